@@ -18,7 +18,7 @@ import uvloop
 from benchmarks.peers.etcd import GO_HEAP_GROWTH, TUNING, _field, _parse, _varint
 from benchmarks.peers.servers import find_program
 from rollcall.log.admin import socket_address
-from rollcall.net.link import Link
+from rollcall.log.wire import Paced
 from rollcall.protocol import log
 
 GROUP_BYTES = 8 << 20
@@ -47,7 +47,7 @@ class Adapter:
     async def run(self):
         (self._config.data / "log.sock").unlink(missing_ok=True)
         await asyncio.get_running_loop().create_unix_server(
-            lambda: Link(log.FromStore, log.MAX_ENTRY_BYTES, self._from_store), socket_address(self._config.data)
+            lambda: Paced(log.FromStore, log.MAX_ENTRY_BYTES, self._from_store), socket_address(self._config.data)
         )
         async with asyncio.TaskGroup() as self._tasks:
             for work in (self._follow_leader, self._write, self._watch):

@@ -21,6 +21,7 @@ from rollcall.core.ledger.lots import check_shape
 from rollcall.core.raft import messages
 from rollcall.core.raft.disk import Read
 from rollcall.log import revoked
+from rollcall.log.wire import Paced
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
 from rollcall.net.link import Link, frame
@@ -134,7 +135,8 @@ ORDER = agent.Order("id", "create", "v", SAMPLE, hostile.sign(hostile.Generation
 )
 def test_a_damaged_stream_closes_its_link_however_it_is_split(kinds, sent):
     def receive(pieces):
-        heard, link = [], Link(kinds, 4096, lambda _, message: heard.append(msgspec.msgpack.encode(message)))
+        kind_of_link = Paced if kinds is messages.Envelope else Link
+        heard, link = [], kind_of_link(kinds, 4096, lambda _, message: heard.append(msgspec.msgpack.encode(message)))
         link.connection_made(Mock())
         for piece in pieces:
             link.data_received(piece)

@@ -2,11 +2,16 @@
 
 import os
 import time
+from collections import deque
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import Protocol
 
 from rollcall import disk
+from rollcall.protocol.log import Opaque
+
+_MOST_PARTS = os.sysconf("SC_IOV_MAX")
 
 
 class Folder(Protocol):
@@ -14,7 +19,7 @@ class Folder(Protocol):
     def path(self, name: str) -> str: ...
     def size(self, name: str) -> int: ...
     def read(self, name: str, offset: int, size: int) -> bytes: ...
-    def write(self, name: str, offset: int, parts: list[bytes]) -> None:
+    def write(self, name: str, offset: int, parts: list[Opaque]) -> None:
         """Creates the file if need be."""
 
     def truncate(self, name: str, size: int) -> None: ...
@@ -50,13 +55,17 @@ class RealFolder:
             file.seek(offset)
             return file.read(size)
 
-    def write(self, name: str, offset: int, parts: list[bytes]) -> None:
+    def write(self, name: str, offset: int, parts: list[Opaque]) -> None:
         descriptor = os.open(self.path(name), os.O_WRONLY | os.O_CREAT, 0o600)
         try:
-            rest = memoryview(b"".join(parts))
+            rest = deque(part for part in parts if part)
             while rest:
-                written = os.pwrite(descriptor, rest, offset)
-                rest, offset = rest[written:], offset + written
+                written = os.pwritev(descriptor, list(islice(rest, _MOST_PARTS)), offset)
+                offset += written
+                while rest and len(rest[0]) <= written:
+                    written -= len(rest.popleft())
+                if written:
+                    rest[0] = memoryview(rest[0])[written:]
         finally:
             os.close(descriptor)
 

@@ -7,12 +7,14 @@ from typing import NamedTuple
 import google_crc32c
 
 from rollcall.model.errors import BadInput
+from rollcall.protocol.log import Opaque
 
 VERSION = 1
 _MAGIC = b"RCLG"
 _FIELDS = struct.Struct(">4sBBIQQQI")  # Magic, version, kind, length, index, stamp, synced, the body's CRC.
 _CRC = struct.Struct(">I")
 HEADER_BYTES = _FIELDS.size + _CRC.size
+STEP_BYTES = 1 << 20  # The most that is copied at once. The event loop cannot run while another thread copies.
 
 
 class Damaged(Exception):
@@ -24,11 +26,13 @@ class Frame(NamedTuple):
     number: int  # The entry's index.
     stamp: int
     synced: int  # How much of this file was on disk before the frame was written.
-    body: bytes
+    body: Opaque
 
 
-def checksum(data: bytes, so_far: int = 0) -> int:
-    return int(google_crc32c.extend(so_far, data))
+def checksum(data: Opaque, so_far: int = 0) -> int:
+    for start in range(0, len(data), STEP_BYTES):
+        so_far = google_crc32c.extend(so_far, bytes(data[start : start + STEP_BYTES]))
+    return so_far
 
 
 def header(frame: Frame) -> bytes:
@@ -48,7 +52,7 @@ def parse(data: bytes, offset: int) -> Frame | None:
         return None
     if version != VERSION:
         raise BadInput(f"the log on this disk has format {version}, and this release reads format {VERSION}")
-    body = data[start : start + length]
+    body = (memoryview(data) if length > STEP_BYTES else data)[start : start + length]
     return Frame(kind, index, stamp, synced, body) if len(body) == length and checksum(body) == crc else None
 
 

@@ -25,6 +25,7 @@ from rollcall.log.folder import RealFolder
 from rollcall.log.frames import Damaged
 from rollcall.log.peers import MAX_FRAME_BYTES, Peers
 from rollcall.log.storage import Storage
+from rollcall.log.wire import Paced
 from rollcall.log.worker import Worker
 from rollcall.model.errors import BadInput
 from rollcall.net.link import Link
@@ -173,7 +174,7 @@ class _Driver:
             self._handle(self._node.adopted, snapshot)
 
     def _store_link(self) -> Link[FromStore]:
-        return Link(FromStore, MAX_FRAME_BYTES, self._from_store, on_close=self._store_closed)
+        return Paced(FromStore, MAX_FRAME_BYTES, self._from_store, on_close=self._store_closed)
 
     def _from_store(self, link: Link[FromStore], message: FromStore) -> None:
         if isinstance(message, Subscribe) and link is not self._store:

@@ -1,12 +1,18 @@
 """Store <-> its own replica's log process, over a Unix socket. The log never looks inside an entry."""
 
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
 from rollcall.protocol.agent import Message
 
 MAX_ENTRY_BYTES = 128 << 20
+
+# An entry's bytes inside the log process. Decoding gives a view of the frame: a copy of a large entry would stall it.
+if TYPE_CHECKING:
+    Opaque = bytes | memoryview
+else:
+    Opaque = memoryview
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
@@ -31,7 +37,7 @@ class Propose(Message, frozen=True):
     in order unless that happens. `urgent` ones are small, and are not shed under load.
     """
 
-    data: bytes
+    data: Opaque
     urgent: bool = False
 
 

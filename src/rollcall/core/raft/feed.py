@@ -1,6 +1,7 @@
 """The stream of committed entries to the store."""
 
 from collections.abc import Callable
+from typing import cast
 
 from rollcall.core.raft.member import Member
 from rollcall.core.raft.messages import Snapshot, term_of
@@ -31,7 +32,9 @@ class Feed:
             if not records:
                 break
             numbered = enumerate(records, self.sent + 1)
-            messages.append(Committed([Entry(index, term_of(r.stamp), r.kind, r.data) for index, r in numbered]))
+            # A view is encoded as bytes are, and the store decodes bytes.
+            entries = [Entry(index, term_of(r.stamp), r.kind, cast(bytes, r.data)) for index, r in numbered]
+            messages.append(Committed(entries))
             self.sent += len(records)
         return messages
 

@@ -8,6 +8,7 @@ from rollcall.core.raft.history import OVERHEAD
 from rollcall.core.raft.member import Member
 from rollcall.core.raft.messages import STAMP_BITS, Beat, Kind, ReadAt, Record, Snapshot, Standing
 from rollcall.core.raft.progress import Progress
+from rollcall.protocol.log import Opaque
 
 _MOST_READS = 10_000
 
@@ -51,7 +52,7 @@ class Leader:
         if progress := self.followers.pop(number, None):
             progress.transfer = None
 
-    def propose(self, data: bytes, urgent: bool) -> None:
+    def propose(self, data: Opaque, urgent: bool) -> None:
         member, log = self.member, self.member.log
         backlog = log.bytes_between(min(member.commit, log.synced), log.last) + self._batch_bytes
         if backlog < member.tuning.backlog_bytes * (2 if urgent else 1):
@@ -105,7 +106,7 @@ class Leader:
                 member.send(number, Beat(member.commit, self._round, progress.rejoin_at, self._beat_due))
         self._beat_due = False
 
-    def _add(self, kind: Kind, data: bytes) -> int:
+    def _add(self, kind: Kind, data: Opaque) -> int:
         self._batch.append(Record(self._stamp, kind, data))
         self._batch_bytes += len(data) + OVERHEAD
         return self.member.log.last + len(self._batch)

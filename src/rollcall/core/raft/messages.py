@@ -9,6 +9,8 @@ from typing import Literal
 
 import msgspec
 
+from rollcall.protocol.log import Opaque
+
 Kind = Literal["lead", "cold", "data", "member"]
 STAMP_BITS = 32
 
@@ -26,7 +28,7 @@ class Standing(IntEnum):
 class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stamp: int
     kind: Kind
-    data: bytes
+    data: Opaque
 
 
 class Snapshot(msgspec.Struct, frozen=True, array_like=True):
@@ -107,7 +109,7 @@ class ChunkAck(_Body, frozen=True):
 
 
 class Forward(_Body, frozen=True):
-    data: bytes
+    data: Opaque
     urgent: bool
 
 
