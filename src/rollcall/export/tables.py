@@ -1,9 +1,7 @@
 """An unpacked export as batches of typed columns, which every other format is written from."""
 
 import csv
-from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
@@ -15,13 +13,13 @@ import pyarrow.csv
 from rollcall.backup.leftovers import PROVENANCE
 from rollcall.backup.sheet import COUNTS
 from rollcall.backup.text import EMPTY, join
+from rollcall.export.threads import map_ahead
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS
 
 FLAGS = ("shared", "multiattach")
 ATTRIBUTES = "attributes"
 BATCH_BYTES = 16 << 20  # No row is longer: that is the limit of a backup's rows.
-THREADS = 8
 
 T = TypeVar("T")
 
@@ -40,23 +38,14 @@ def header_of(export: Path, table: str) -> list[str]:
 
 def convert(export: Path, table: str, function: Callable[[pa.RecordBatch], T]) -> Iterator[T]:
     """Apply `function` to the table's batches of text, a few at a time, and yield the results in order."""
-    waiting: deque[Future[T]] = deque()
     try:
-        with (
-            ThreadPoolExecutor(THREADS) as pool,
-            pyarrow.csv.open_csv(
-                export / f"{table}.csv",
-                pyarrow.csv.ReadOptions(block_size=BATCH_BYTES),
-                pyarrow.csv.ParseOptions(newlines_in_values=True),
-                pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(header_of(export, table), pa.string())),
-            ) as batches,
-        ):
-            for batch in filter(len, batches):
-                waiting.append(pool.submit(function, batch))
-                if len(waiting) > THREADS:
-                    yield waiting.popleft().result()
-            while waiting:
-                yield waiting.popleft().result()
+        with pyarrow.csv.open_csv(
+            export / f"{table}.csv",
+            pyarrow.csv.ReadOptions(block_size=BATCH_BYTES),
+            pyarrow.csv.ParseOptions(newlines_in_values=True),
+            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(header_of(export, table), pa.string())),
+        ) as batches:
+            yield from map_ahead(function, filter(len, batches))
     except pa.ArrowInvalid as error:
         raise BadInput(f"the export's {table}.csv is malformed: {error}") from error
 

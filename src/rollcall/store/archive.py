@@ -1,32 +1,55 @@
-"""The export archive that `rollcall.model.service.Service.export` describes, written with Arrow."""
+"""The export archive that `rollcall.model.service.Service.export` describes.
+
+A tar member begins with its size, and a CSV file with the names of all its attributes. So each large table is gone
+through twice, a slice at a time: once to measure it, and once to write it. Only a few slices' text exists at once.
+"""
 
 import tarfile
-from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from typing import Any, BinaryIO
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from itertools import chain
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.csv
 import zstandard
+from numpy.typing import NDArray
 
 from rollcall.core.ledger import proofs
 from rollcall.core.ledger.claims import JUDGED
-from rollcall.core.ledger.columns import Columns, view
+from rollcall.core.ledger.columns import view
 from rollcall.core.ledger.hashing import Numbers
-from rollcall.core.ledger.lots import factor
 from rollcall.core.ledger.state import Provenance
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census, readings
 from rollcall.core.queries.scopes import Scopes
+from rollcall.export.threads import map_ahead
 from rollcall.model.tables import COLUMNS
+from rollcall.store import cells
 
 FORMAT = 1
 VERDICT_COLUMNS = ("state", "reason", "source", "report", "from_backup")
+SLICE_ROWS = 1 << 15  # Numbered in 16 bits.
 _OURS = (*VERDICT_COLUMNS, "proof")
+
+
+@dataclass(frozen=True, slots=True)
+class _File:
+    size: int
+    pieces: Iterable[bytes | memoryview]
+    rows: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class _Extras:
+    """A slice's attributes, and what the backup fills in. Rows that come out alike are of one kind."""
+
+    kind: NDArray[np.uint16]  # Of each row.
+    fields: dict[str, pa.Array]  # By column, one for each kind.
+    unseen: dict[str, list[int]]  # By column, the kinds that take it from the backup.
 
 
 def _header(attribute: str) -> str:
@@ -37,41 +60,20 @@ def _report(origin: Provenance | None) -> str:
     return f"{origin.session}.{origin.sequence}@{origin.log_index}" if origin else ""
 
 
-def _spread(texts: Iterable[str], places: Any) -> pa.Array:
-    return pa.array(texts, pa.large_string()).take(places)
+def _slices(found: census.Census) -> list[census.Census]:
+    """Agents' rows, then those that only the backup has, each in the order in which they lie in memory."""
+    order = np.where(found.claim >= 0, found.claim, found.backup + (1 << 31)).astype(np.uint64) << np.uint64(32)
+    order |= np.arange(len(order), dtype=np.uint32)
+    order.sort()  # Several times faster than argsort.
+    sides = np.split(order, [np.count_nonzero(found.claim >= 0)])
+    parts = (side[at : at + SLICE_ROWS].astype(np.uint32) for side in sides for at in range(0, len(side), SLICE_ROWS))
+    return [census.Census(found.table, found.claim[part], found.backup[part], found.label[part]) for part in parts]
 
 
-def _column(columns: Columns, table: str, column: int, rows: Numbers) -> pa.Array:
-    buffers = [None, pa.py_buffer(columns.offsets), pa.py_buffer(columns.pool)]
-    pool = pa.Array.from_buffers(pa.large_binary(), len(columns.offsets) - 1, buffers)
-    return pc.binary_slice(pool.take(columns.matrix(table)[rows, column]), 0, -1).view(pa.large_string())
-
-
-def _resources(world: World, found: census.Census) -> pa.Table:
-    table = found.table
-    order = np.argsort(found.claim < 0, kind="stable")  # Agents' rows first, then those that only the backup has.
-    claim, backup, label = found.claim[order], found.backup[order], found.label[order]
-    seen = int(np.count_nonzero(claim >= 0))
-    claims, listed = world.claims, world.backup.columns
-    data = {
-        name: pa.concat_arrays(
-            [_column(claims.columns, table, at, claim[:seen]), _column(listed, table, at, backup[seen:])]
-        )
-        for at, name in enumerate(COLUMNS[table])
-    }
-    data["state"] = _spread((state for state, _ in census.LABELS), label)
-    data["reason"] = _spread((reason for _, reason in census.LABELS), label)
-    numbers, places = factor(view(claims.report[table])[claim[:seen]], claims.notes.last_report + 1)
-    origins = [claims.notes.reports[number] for number in numbers.tolist()]
-    places = np.concatenate([places, np.full(len(claim) - seen, len(origins))])
-    data["source"] = _spread([*(f"agent:{world.state.sources[o.source].host}" for o in origins), "backup"], places)
-    data["report"] = _spread([*map(_report, origins), ""], places)
-    return pa.table(data | _attributes(world, table, claim, backup, data))
-
-
-def _attributes(world: World, table: str, claim: Numbers, backup: Numbers, data: dict[str, Any]) -> dict[str, Any]:
-    """Attributes, and what the backup fills in. Rows that would come out alike are worked out once."""
-    last, pair = len(COLUMNS[table]), np.zeros(len(claim), np.uint64)
+def _extras(world: World, part: census.Census) -> _Extras:
+    table, claim, backup = part.table, part.claim, part.backup
+    # No attributes hash to 0, and that must differ from no row in the backup.
+    last, pair = len(COLUMNS[table]), (backup >= 0).astype(np.uint64)
     for columns, rows in ((world.claims.columns, claim), (world.backup.columns, backup)):
         pair *= np.uint64(1_000_003)
         pair[rows >= 0] += columns.hashes(table, last, rows[rows >= 0])
@@ -86,18 +88,72 @@ def _attributes(world: World, table: str, claim: Numbers, backup: Numbers, data:
             unseen.setdefault(name, []).append(kind)
         extra = {_header(name): value for name, value in fields.items() if name not in COLUMNS[table]}
         extras.append(extra | {"from_backup": " ".join(names)})
-    names = ["from_backup", *sorted({name for extra in extras for name in extra} - {"from_backup"})]
-    result = {name: _spread((extra.get(name, "") for extra in extras), places) for name in names}
-    for name, kinds in unseen.items():
-        wanted = np.isin(places, kinds)
-        values = _column(world.backup.columns, table, COLUMNS[table].index(name), backup[wanted])
-        result[name] = pc.replace_with_mask(data[name], wanted, values)
-    return result
+    by_column = {name: cells.from_rows([[extra.get(name, "") for extra in extras]], 1) for name in set().union(*extras)}
+    return _Extras(places.astype(np.uint16), by_column, unseen)
 
 
-def _from_dicts(columns: Iterable[str], rows: list[dict[str, str]]) -> pa.Table:
-    names = dict.fromkeys([*columns, *sorted({name for row in rows for name in row})])
-    return pa.table({name: pa.array([row.get(name, "") for row in rows], pa.string()) for name in names})
+def _own_columns(world: World, part: census.Census, extras: _Extras) -> pa.Array:
+    table, width, listed = part.table, len(COLUMNS[part.table]), world.backup.columns
+    side, rows = (world.claims.columns, part.claim) if part.claim[0] >= 0 else (listed, part.backup)
+    shown = cells.from_pool(side, side.matrix(table).take(rows, axis=0)[:, :width].ravel())
+    if extras.unseen:
+        wanted = np.stack([np.isin(extras.kind, extras.unseen.get(name, [])) for name in COLUMNS[table]], axis=1)
+        filled = cells.from_pool(listed, listed.matrix(table)[part.backup, :width][wanted])
+        shown = pc.replace_with_mask(shown, wanted.ravel(), filled)
+    return cells.fields(shown, width)
+
+
+class _Resources:
+    """The tables that are too large for a Python call a row."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._labels = cells.from_rows(census.LABELS, 2)
+        reports = sorted(world.claims.notes.reports.items())
+        self._report_numbers = np.array([number for number, _ in reports], np.int64)
+        origins = ((f"agent:{world.state.sources[origin.source].host}", _report(origin)) for _, origin in reports)
+        self._origins = cells.from_rows(chain(origins, [("backup", "")]), 2)
+
+    def file(self, table: str) -> _File:
+        slices = _slices(census.take(self._world, table))
+        measured = list(map_ahead(self._measure, slices))
+        names = ["from_backup", *sorted({name for extras, _ in measured for name in extras.fields} - {"from_backup"})]
+        header = _text([(*COLUMNS[table], *VERDICT_COLUMNS[:-1], *names)])
+        commas = sum(len(extras.kind) * (len(names) - len(extras.fields)) for extras, _ in measured)
+        jobs = (partial(self._lines, part, extras, names) for part, (extras, _) in zip(slices, measured, strict=True))
+        return _File(
+            size=len(header) + sum(size for _, size in measured) + commas,
+            pieces=chain([header], map_ahead(lambda job: job(), jobs)),
+            rows=sum(len(part.label) for part in slices),
+        )
+
+    def _origin(self, part: census.Census) -> Numbers:
+        if part.claim[0] < 0:
+            return np.full(len(part.claim), len(self._origins) - 1)
+        return np.searchsorted(self._report_numbers, view(self._world.claims.report[part.table])[part.claim])
+
+    def _measure(self, part: census.Census) -> tuple[_Extras, int]:
+        """The size leaves out the columns that only other slices have."""
+        extras = _extras(self._world, part)
+        size = cells.size(_own_columns(self._world, part, extras))
+        size += cells.size(self._labels, part.label) + cells.size(self._origins, self._origin(part))
+        return extras, size + sum(cells.size(column, extras.kind) for column in extras.fields.values())
+
+    def _lines(self, part: census.Census, extras: _Extras, names: list[str]) -> memoryview:
+        empty = cells.from_rows([[""] * len(extras.fields["from_backup"])], 1)
+        last = cells.side_by_side([extras.fields.get(name, empty) for name in names]).take(extras.kind)
+        verdict = self._labels.take(part.label), self._origins.take(self._origin(part))
+        return cells.lines([_own_columns(self._world, part, extras), *verdict, last])
+
+
+def _text(rows: list[tuple[str, ...]]) -> memoryview:
+    return cells.lines([cells.from_rows(rows, len(rows[0]))])
+
+
+def _from_dicts(columns: Iterable[str], rows: list[dict[str, str]]) -> _File:
+    names = tuple(dict.fromkeys([*columns, *sorted({name for row in rows for name in row})]))
+    text = _text([names, *(tuple(row.get(name, "") for name in names) for row in rows)])
+    return _File(len(text), [text], len(rows))
 
 
 def _described(
@@ -121,7 +177,7 @@ def _proof(world: World, name: str) -> str:
     return proof if isinstance(proof, str) else ""
 
 
-def _table(world: World, name: str) -> pa.Table:
+def _small_table(world: World, name: str) -> _File:
     topology = world.topology
     if name == "scopes":
         scopes = [{"scope": s.scope, "state": s.state, "because": s.because} for s in Scopes(world).all()]
@@ -133,52 +189,26 @@ def _table(world: World, name: str) -> pa.Table:
     return _from_dicts((*COLUMNS[name], *_OURS), [row | {"proof": _proof(world, row["subnet"])} for row in rows])
 
 
-def _csv(table: pa.Table, header: bool) -> pa.Buffer:
-    """Quotes only if some value needs them, so that most files can be read with grep and cut."""
-    for style in ("none", "needed"):
-        sink = pa.BufferOutputStream()
-        with suppress(pa.ArrowInvalid):
-            options = pyarrow.csv.WriteOptions(
-                include_header=header, batch_size=4096, quoting_style=style, quoting_header=style
-            )
-            pyarrow.csv.write_csv(table, sink, options)
-            break
-    return sink.getvalue()
-
-
-def _file(slices: list[pa.Table]) -> list[pa.Buffer]:
-    """The pieces of one CSV file. A slice lacks the attributes that none of its rows has."""
-    names = dict.fromkeys(name for part in slices for name in part.column_names)
-
-    def piece(number: int) -> pa.Buffer:
-        part = slices[number]
-        columns = {name: part[name] if name in part.column_names else pa.repeat("", len(part)) for name in names}
-        return _csv(pa.table(columns), header=not number)
-
-    with ThreadPoolExecutor(8) as pool:
-        return list(pool.map(piece, range(len(slices))))
+def _members(world: World) -> Iterator[tuple[str, _File]]:
+    state, resources, counts = world.state, _Resources(world), {}
+    for name in ("hosts", "subnets", *JUDGED, "scopes"):
+        file = resources.file(name) if name in JUDGED else _small_table(world, name)
+        counts[name] = file.rows
+        yield f"{name}.csv", file
+    manifest = {"format": FORMAT, "index": state.index, "generation": state.generation, "rows": counts}
+    for name, text in (("epoch.txt", b"%d\n" % state.generation), ("manifest.json", msgspec.json.encode(manifest))):
+        yield name, _File(len(text), [text])
 
 
 def write(world: World, out: BinaryIO) -> None:
-    state, counts = world.state, {}
+    """Not through `tarfile`, which would copy every byte three times."""
     compressor = zstandard.ZstdCompressor(level=1, threads=4, write_checksum=True)
     with compressor.stream_writer(out, closefd=False) as stream:
-
-        def add(name: str, pieces: list[Any]) -> None:
-            """`tarfile` would copy every byte three times."""
+        for name, file in _members(world):
             member = tarfile.TarInfo(name)
-            member.size, member.mtime = sum(map(len, pieces)), int(state.at)
-            for piece in (member.tobuf(), *pieces, bytes(-member.size % tarfile.BLOCKSIZE)):
-                stream.write(piece)
-
-        for name in ("hosts", "subnets", *JUDGED, "scopes"):
-            if name in JUDGED:
-                slices = census.survey(world, [name], lambda found: _resources(world, found))[name]
-            else:
-                slices = [_table(world, name)]
-            counts[name] = sum(map(len, slices))
-            add(f"{name}.csv", _file(slices))
-        add("epoch.txt", [b"%d\n" % state.generation])
-        manifest = {"format": FORMAT, "index": state.index, "generation": state.generation, "rows": counts}
-        add("manifest.json", [msgspec.json.encode(manifest)])
+            member.size, member.mtime = file.size, int(world.state.at)
+            stream.write(member.tobuf())
+            if (written := sum(map(stream.write, file.pieces))) != file.size:
+                raise RuntimeError(f"{name} came to {written} bytes, and was measured as {file.size}")
+            stream.write(bytes(-file.size % tarfile.BLOCKSIZE))
         stream.write(bytes(2 * tarfile.BLOCKSIZE))
