@@ -6,7 +6,7 @@ import socket
 import pytest
 
 from rollcall.api.http import Shed
-from rollcall.client import Client, calls
+from rollcall.client import Client, calls, pool
 from rollcall.client.aio import AsyncClient
 from rollcall.client.failover import Failover
 from rollcall.config import split_address
@@ -150,3 +150,24 @@ def test_in_a_burst_each_call_gets_its_own_answer(replicas):
             assert [reading.id for reading in readings] == [ref.id for ref in refs]
 
     asyncio.run(burst())
+
+
+def test_no_call_waits_for_a_handshake_while_a_connection_is_free(replicas, monkeypatch):
+    """A busy replica answers on the connections that it has long before it accepts new ones."""
+    handshakes = []
+
+    async def never(self):
+        handshakes.append(self)
+        await asyncio.Event().wait()
+
+    async def burst():
+        async with AsyncClient.from_file(replicas.site.client_config()) as every:
+            client = every.only(every.config.servers[0])
+            await client.call(READ)
+            monkeypatch.setattr(pool.Pool, "_connect", never)
+            readings = await asyncio.gather(*(client.call(READ) for _ in range(200)))
+            await client.close()
+            return readings
+
+    assert len(asyncio.run(burst())) == 200
+    assert len(handshakes) == pool.MOST_HANDSHAKES

@@ -1,15 +1,15 @@
 """The asyncio client: the same calls and the same failover as `Client`, for many requests at once."""
 
 import asyncio
-import contextlib
 import time
-from functools import cached_property
+from collections import deque
+from functools import cached_property, partial
 from typing import Self, TypeVar
 
 from rollcall.client.base import BaseClient
 from rollcall.client.calls import Call
 from rollcall.client.failover import Failover, Failure, Reply
-from rollcall.client.pool import Pool
+from rollcall.client.pool import Attempt, Pool
 
 T = TypeVar("T")
 
@@ -23,10 +23,6 @@ class AsyncClient(BaseClient):
         methods = ("GET", "POST", "PUT")
         return {(server, method): Pool(server, self._tls) for server in self.config.servers for method in methods}
 
-    @cached_property
-    def _attempts(self) -> set[asyncio.Task[None]]:
-        return set()
-
     async def __aenter__(self) -> Self:
         return self
 
@@ -34,33 +30,32 @@ class AsyncClient(BaseClient):
         await self.close()
 
     async def close(self) -> None:
-        for attempt in self._attempts:
-            attempt.cancel()
-        await asyncio.gather(*self._attempts, return_exceptions=True)
         for pool in self._pools.values():
-            pool.close()
+            await pool.close()
 
     async def call(self, call: Call[T]) -> T:
-        failover = Failover(self, call, time.monotonic())
-        ended: asyncio.Queue[tuple[str, Reply | Failure]] = asyncio.Queue()
-        queued: dict[str, asyncio.Task[None]] = {}
+        failover, loop = Failover(self, call, time.monotonic()), asyncio.get_running_loop()
+        attempts: dict[str, Attempt] = {}
+        results: deque[tuple[str, Reply | Failure]] = deque()
+        news = asyncio.Event()
 
-        async def attempt(server: str) -> None:
-            pool = self._pools[server, call.method]
-            await pool.window.take()
-            del queued[server]  # From here it runs to its end: cancelling it would cost a handshake.
-            ended.put_nowait((server, await pool.send(call)))
+        def ended(server: str, result: Reply | Failure) -> None:
+            results.append((server, result))
+            news.set()
 
         try:
             while not failover.over(now := time.monotonic()):
                 if server := failover.due(now):
-                    queued[server] = task = asyncio.create_task(attempt(server))
-                    self._attempts.add(task)
-                    task.add_done_callback(self._attempts.discard)
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(max(failover.wake_at - now, 0.001)):
-                        failover.record(*await ended.get(), time.monotonic())
+                    attempts[server] = Attempt(call, partial(ended, server))
+                    self._pools[server, call.method].submit(attempts[server])
+                if not results:
+                    news.clear()
+                    timer = loop.call_later(max(failover.wake_at - now, 0.001), news.set)
+                    await news.wait()
+                    timer.cancel()
+                if results:
+                    failover.record(*results.popleft(), time.monotonic())
         finally:
-            for task in queued.values():
-                task.cancel()
+            for server, attempt in attempts.items():
+                self._pools[server, call.method].withdraw(attempt)
         return failover.result()

@@ -2,6 +2,10 @@
 
 import asyncio
 import ssl
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import islice
 from typing import Any, cast
 
 import httptools
@@ -12,74 +16,39 @@ from rollcall.client.failover import Failure, Reply
 from rollcall.config import split_address
 
 FIRST_CONNECTIONS, MOST_CONNECTIONS = 4, 512
+MOST_HANDSHAKES = 2
 CONNECT_EVERY_S = 0.01
 
 
-class Window:
-    """Turns to use a connection to one replica.
-
-    A handshake costs as much as several reads. If every request that found the connections busy opened its own, a
-    short stall would set off enough handshakes to cause the next one. So requests queue, and the window widens slowly.
-    """
-
-    def __init__(self) -> None:
-        self._turns = asyncio.Semaphore(FIRST_CONNECTIONS)
-        self._size, self._waiting = FIRST_CONNECTIONS, 0
-        self._timer: asyncio.TimerHandle | None = None
-
-    async def take(self) -> None:
-        if self._turns.locked():
-            self._widen_soon()
-        self._waiting += 1
-        try:
-            await self._turns.acquire()
-        finally:
-            self._waiting -= 1
-
-    def give_back(self, *, broken: bool) -> None:
-        if broken:
-            self._size -= 1
-            self._widen_soon()
-        else:
-            self._turns.release()
-
-    def _widen_soon(self) -> None:
-        self._timer = self._timer or asyncio.get_running_loop().call_later(CONNECT_EVERY_S, self._widen)
-
-    def _widen(self) -> None:
-        self._timer = None
-        if self._size < (MOST_CONNECTIONS if self._waiting else FIRST_CONNECTIONS):
-            self._size += 1
-            self._turns.release()
-            self._widen_soon()
+@dataclass(slots=True, eq=False)
+class Attempt:
+    call: Call[Any]
+    done: Callable[[Reply | Failure], None]
 
 
 class _Connection(asyncio.Protocol):
-    """One request at a time."""
+    """One request at a time. `freed` is called when it could take another, and when it has closed."""
 
-    def __init__(self) -> None:
+    def __init__(self, freed: Callable[["_Connection"], None]) -> None:
         self.transport: asyncio.Transport
+        self._freed = freed
         self._parser = httptools.HttpResponseParser(self)
-        self._result: asyncio.Future[Reply | Failure] | None = None
+        self._pending: tuple[Attempt, asyncio.TimerHandle] | None = None
         self._body: list[bytes] = []
         self._retry_after = ""
 
-    async def ask(self, request: bytes, timeout_s: float) -> Reply | Failure:
-        loop = asyncio.get_running_loop()
-        self._result, self._body, self._retry_after = loop.create_future(), [], ""
-        timer = loop.call_later(timeout_s, self._fail, TimeoutError())
-        try:
-            self.transport.write(request)
-            return await self._result
-        except asyncio.CancelledError:
-            self.transport.abort()
-            raise
-        finally:
-            timer.cancel()
+    def ask(self, attempt: Attempt, request: bytes) -> None:
+        timer = asyncio.get_running_loop().call_later(attempt.call.attempt_s, self._fail, TimeoutError())
+        self._pending, self._body, self._retry_after = (attempt, timer), [], ""
+        self.transport.write(request)
 
     def _end(self, result: Reply | Failure) -> None:
-        if self._result and not self._result.done():
-            self._result.set_result(result)
+        pending, self._pending = self._pending, None
+        if pending:
+            attempt, timer = pending
+            timer.cancel()
+            attempt.done(result)
+        self._freed(self)
 
     def _fail(self, error: Exception) -> None:
         self.transport.abort()
@@ -105,54 +74,115 @@ class _Connection(asyncio.Protocol):
         self._body.append(data)
 
     def on_message_complete(self) -> None:
-        self._end(Reply(self._parser.get_status_code(), b"".join(self._body), self._retry_after))
-        if not self._parser.should_keep_alive():
+        if not (self._pending and self._parser.should_keep_alive()):
             self.transport.abort()
+        self._end(Reply(self._parser.get_status_code(), b"".join(self._body), self._retry_after))
 
 
 class Pool:
-    """Connections to one replica. Take a turn in `window` before each `send`, which gives it back."""
+    """Connections to one replica. Requests queue, and each takes the first connection that is free.
+
+    A handshake costs as much as several reads, and a busy replica is slow to grant one. So no request waits for a
+    particular handshake, and connections open a few at a time: a short stall must not set off the next one.
+    """
 
     def __init__(self, server: str, tls: ssl.SSLContext) -> None:
-        self.window = Window()
         self._server, self._tls = server, tls
-        self._idle: list[_Connection] = []
+        self._waiting = OrderedDict[Attempt, None]()
+        self._open: set[_Connection] = set()
+        self._idle: dict[_Connection, None] = {}
+        self._opening: set[asyncio.Task[None]] = set()
+        self._timer: asyncio.TimerHandle | None = None
+
+    def submit(self, attempt: Attempt) -> None:
+        self._waiting[attempt] = None
+        self._serve()
+
+    def withdraw(self, attempt: Attempt) -> None:
+        """One that has been sent runs to its end, since breaking it off would cost a handshake."""
+        self._waiting.pop(attempt, None)
 
     async def send(self, call: Call[Any]) -> Reply | Failure:
-        result = await self._send(call)
-        self.window.give_back(broken=isinstance(result, Failure))
-        return result
+        ended = asyncio.Queue[Reply | Failure]()
+        self.submit(Attempt(call, ended.put_nowait))
+        return await ended.get()
 
-    async def _send(self, call: Call[Any]) -> Reply | Failure:
-        while self._idle and self._idle[-1].transport.is_closing():
-            self._idle.pop()
-        try:
-            connection = self._idle.pop() if self._idle else await self._connect()
-        except OSError as error:
-            return Failure(error, sent=False)
-        body = call.body or b""
+    async def close(self) -> None:
+        self._waiting.clear()
+        for task in self._opening:
+            task.cancel()
+        await asyncio.gather(*self._opening, return_exceptions=True)
+        for connection in list(self._open):
+            connection.transport.abort()
+        await asyncio.sleep(0)  # Their sockets close on the next turn.
+
+    def _freed(self, connection: _Connection) -> None:
+        if connection.transport.is_closing():
+            self._open.discard(connection)
+            self._idle.pop(connection, None)
+        elif connection in self._open:
+            self._idle[connection] = None
+        self._serve()
+
+    def _serve(self) -> None:
+        while self._waiting and self._idle:
+            connection, _ = self._idle.popitem()
+            if not connection.transport.is_closing():
+                attempt, _ = self._waiting.popitem(last=False)
+                connection.ask(attempt, self._request(attempt.call))
+        if not self._wants_more():
+            return
+        if len(self._open) + len(self._opening) < FIRST_CONNECTIONS:
+            self._open_one()
+        elif not self._timer:
+            self._timer = asyncio.get_running_loop().call_later(CONNECT_EVERY_S, self._widen)
+
+    def _request(self, call: Call[Any]) -> bytes:
         head = f"{call.method} {call.target} HTTP/1.1\r\nHost: {self._server}\r\n"
         if call.body is not None:
-            head += f"Content-Type: {call.content_type}\r\nContent-Length: {len(body)}\r\n"
-        result = await connection.ask(f"{head}\r\n".encode() + body, call.attempt_s)
-        self._idle.append(connection)
-        return result
+            head += f"Content-Type: {call.content_type}\r\nContent-Length: {len(call.body)}\r\n"
+        return f"{head}\r\n".encode() + (call.body or b"")
+
+    def _wants_more(self) -> bool:
+        return len(self._opening) < min(len(self._waiting), MOST_HANDSHAKES, MOST_CONNECTIONS - len(self._open))
+
+    def _widen(self) -> None:
+        self._timer = None
+        if self._wants_more():
+            self._open_one()
+            self._serve()
+
+    def _open_one(self) -> None:
+        def ended(task: asyncio.Task[None]) -> None:
+            self._opening.remove(task)
+            self._serve()
+
+        self._opening.add(task := asyncio.create_task(self._add_connection()))
+        task.add_done_callback(ended)
+
+    async def _add_connection(self) -> None:
+        try:
+            connection = await self._connect()
+        except OSError as error:
+            # While other connections serve the queue, only the request that has waited longest looks elsewhere.
+            for attempt in list(islice(self._waiting, 1 if self._open else None)):
+                del self._waiting[attempt]
+                attempt.done(Failure(error, sent=False))
+        else:
+            self._open.add(connection)
+            self._freed(connection)
 
     async def _connect(self) -> _Connection:
         host, port = split_address(self._server)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             transport, connection = await asyncio.get_running_loop().create_connection(
-                _Connection, host, port, ssl=self._tls
+                lambda: _Connection(self._freed), host, port, ssl=self._tls
             )
+        if transport.is_closing():
+            raise ConnectionError("the replica closed the connection")
         try:
             check_replica(transport.get_extra_info("ssl_object"))
         except OSError:
             transport.abort()
             raise
-        if transport.is_closing():
-            raise ConnectionError("the replica closed the connection")
         return connection
-
-    def close(self) -> None:
-        while self._idle:
-            self._idle.pop().transport.abort()
