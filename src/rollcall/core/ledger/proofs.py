@@ -104,7 +104,7 @@ def address_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacl
             return Obstacle("subnet-gone", message, "Choose another subnet.", passing=not state.warm)
     if name in state.sealed:
         return "sealed"
-    if fresh := verdicts.warming(world, subnet):
+    if not state.warm and (fresh := verdicts.warming(world, subnet)):
         return Obstacle("subnet-blocked", "The first roll call is still under way", "Try again.", fresh, passing=True)
     if verdicts.trusted_registrar(world, subnet):
         return "registrar"

@@ -16,19 +16,10 @@ PATIENCE_S = 10.0  # How long a request waits out something that is likely to pa
 CALL_PATIENCE_S = 18.0  # The same for hosts that are slow to answer its call. A client gives up after 20 s.
 PROBE_S = 0.7  # How long a chosen host has to answer before another is called as well.
 RETRY_S = 0.5  # A proposal that has not been applied by then is made again.
+LOOK_AGAIN_S = 0.1  # The longest that a waiting job goes unchecked.
 STALE_S = 30.0  # An interrupted job older than this is refused, since its caller has gone.
 _RANDOM_TRIES = 200
 _SWEEP_STEP = 1000
-
-
-@dataclass(slots=True)
-class Draft:
-    since: float
-    state: tuple[int, int] = (0, -1)  # The job's (asked, tries) when a proposal was last made.
-    proposed_at: float = 0
-    hosts: list[str] = field(default_factory=list)  # Chosen and called.
-    chosen_at: float = 0
-    swept: int = 0
 
 
 @dataclass(slots=True)
@@ -43,6 +34,28 @@ class Calls:
             self.everyone = max(self.everyone, obstacle.after)
         for host in obstacle.call or ():
             self.hosts[host] = max(self.hosts.get(host, 0), obstacle.after)
+
+
+@dataclass(slots=True)
+class Draft:
+    since: float
+    state: tuple[int, int] = (0, -1)  # The job's (asked, tries) when it was last looked at.
+    look_at: float = 0  # It is left alone until then, unless those whom it has called answer first.
+    calls: Calls | None = None  # Those still to answer, if it waits for any.
+    hosts: list[str] = field(default_factory=list)  # Chosen and called.
+    chosen_at: float = 0
+    swept: int = 0
+
+
+def _answered(world: World, calls: Calls) -> bool:
+    """Strikes off the hosts that have answered, so that each costs about one look."""
+    while calls.hosts:
+        host, after = calls.hosts.popitem()
+        source = world.topology.agent(host)
+        if source and source.reachable and source.round <= after:
+            calls.hosts[host] = after
+            return False
+    return calls.everyone < 0 or world.cover.everyone().round > calls.everyone
 
 
 class Placement:
@@ -63,13 +76,31 @@ class Placement:
         planned: list[entries.Planned] = []
         for vm, draft in self._drafts.items():
             job = jobs[vm]
-            if job.orders or (draft.state == (job.asked, job.tries) and now < draft.proposed_at + RETRY_S):
-                continue
-            world.catch_up()
-            if entry := self._step(world, job, draft, now, calls):
-                draft.state, draft.proposed_at = (job.asked, job.tries), now
-                planned.append(entry)
+            if not job.orders and self._is_due(world, job, draft, now):
+                planned += self._look_at(world, job, draft, now, calls)
+            if not job.orders and draft.calls:
+                calls.everyone = max(calls.everyone, draft.calls.everyone)
         return planned
+
+    def _is_due(self, world: World, job: Job, draft: Draft, now: float) -> bool:
+        """Checking every waiting job after every input would cost the most just when the leader is behind."""
+        if draft.state != (job.asked, job.tries) or now >= draft.look_at:
+            return True
+        return draft.calls is not None and _answered(world, draft.calls)
+
+    def _look_at(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> list[entries.Planned]:
+        world.catch_up()
+        draft.state, own = (job.asked, job.tries), Calls()
+        if entry := self._step(world, job, draft, now, own):
+            draft.look_at, draft.calls = now + RETRY_S, None
+            return [entry]
+        for host, after in own.hosts.items():
+            calls.hosts[host] = max(calls.hosts.get(host, 0), after)
+        draft.calls = None if _answered(world, own) else own
+        pause_s = min((now - draft.since) / 4, LOOK_AGAIN_S) if draft.calls is None else LOOK_AGAIN_S
+        draft.look_at = now if draft.swept else now + pause_s
+        calls.everyone = max(calls.everyone, own.everyone)
+        return []
 
     def _step(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> entries.Planned | None:
         request = job.request
