@@ -109,12 +109,9 @@ def play(random, causes):
     return desk, machines
 
 
-@pytest.fixture(params=[0, 8, lots.FEW_ROWS], ids=["bulk", "mixed", "few"])
+@pytest.fixture(params=[1, 3000, lots.LOT_BYTES], ids=["each", "some", "all"])
 def _lot_size(request, monkeypatch):
-    monkeypatch.setattr(claims, "FEW_ROWS", request.param)
-    monkeypatch.setattr(lots, "FEW_ROWS", request.param)
-    monkeypatch.setattr(lots, "LOT_BYTES", 100 + 50 * request.param)
-    monkeypatch.setattr(census, "_SLICE_ROWS", 50 + 10 * request.param)
+    monkeypatch.setattr(lots, "LOT_BYTES", request.param)
 
 
 @pytest.mark.usefixtures("_lot_size")

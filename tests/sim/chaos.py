@@ -7,7 +7,7 @@ from random import Random
 from unittest.mock import patch
 
 from rollcall.core.agent import memory, session
-from rollcall.core.ledger import claims, history
+from rollcall.core.ledger import history, lots
 from rollcall.core.queries import diff, queue, status
 from rollcall.model import requests
 from rollcall.protocol import agent as wire
@@ -55,7 +55,7 @@ class Chaos:
         self.limits = [
             (history, "KEPT_ROWS", shape.choice([2, 10, 100_000])),
             (history, "_STEP", 2),
-            (claims, "FEW_ROWS", shape.choice([0, 2, 128, 128])),
+            (lots, "LOT_BYTES", shape.choice([1, 500, lots.LOT_BYTES, lots.LOT_BYTES])),
             (session, "SLOT_BYTES", shape.choice([300, wire.SLOT_BYTES])),
         ]
         everything = [getattr(self, name) for name in sorted(vars(Chaos)) if name.startswith("fault_")]

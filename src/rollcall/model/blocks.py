@@ -53,7 +53,7 @@ def stated_size(data: bytes) -> int:
 def unpack(data: bytes) -> Block:
     stated_size(data)
     try:
-        return _decoder.decode(zstandard.decompress(memoryview(data)[1:]))
+        return _decoder.decode(zstandard.ZstdDecompressor().decompress(memoryview(data)[1:], allow_extra_data=False))
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise BadInput(f"damaged block: {error}") from error
 

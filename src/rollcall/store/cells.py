@@ -21,7 +21,7 @@ def _parts(cells: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
 
 
 def from_pool(columns: Columns, codes: NDArray[np.uint32]) -> pa.Array:
-    buffers = [None, pa.py_buffer(columns.offsets), pa.py_buffer(columns.pool)]
+    buffers = [None, pa.py_buffer(columns.offsets.cells), pa.py_buffer(columns.pool.cells)]
     return pa.Array.from_buffers(_TYPE, len(columns.offsets) - 1, buffers).take(codes)
 
 

@@ -14,7 +14,7 @@ import structlog
 
 from rollcall.config import ServerConfig
 from rollcall.core.ledger import snapshot
-from rollcall.core.store.node import SMALL_BACKLOG_BYTES, Node
+from rollcall.core.store.node import Node
 from rollcall.log import revoked
 from rollcall.log.admin import socket_address
 from rollcall.model.errors import BadInput, Unavailable
@@ -27,8 +27,8 @@ from rollcall.store import child
 logger = structlog.get_logger()
 
 TICK_S = 0.02
-TURN_S = 0.2
-MERGE_EVERY_S = 0.25
+TURN_S = 0.02
+CHORES_EVERY_S = 0.25
 SNAPSHOT_BYTES = 32 << 20  # Of log since the last snapshot.
 SNAPSHOT_CALM_S = 3.0  # A snapshot waits this long after the last bulk of reports, so it stays out of a storm.
 MAX_BACKLOG_BYTES = 256 << 20  # Unsent to one gateway, or to the log.
@@ -51,7 +51,7 @@ class Driver:
         self._gateways: dict[int, Link[gateway.FromGateway]] = {}
         self._inbox: deque[log.ToStore] = deque()
         self._scheduled = False
-        self._merged_at = self._busy_at = time.monotonic()
+        self._chores_at = self._busy_at = time.monotonic()
         self._bytes_seen = self._revoked_told = 0
         self._snapshot: asyncio.Task[None] | None = None
 
@@ -152,12 +152,14 @@ class Driver:
         self.loop.call_later(TICK_S, self._tick)
         self.soon()
         now, node = time.monotonic(), self.node
-        if now < self._merged_at + MERGE_EVERY_S or self.stopped.done():
+        if self.stopped.done():
+            return
+        if not self._inbox:
+            node.world.catch_up()
+        if now < self._chores_at + CHORES_EVERY_S:
             return
         self._tell_revoked()
-        if node.world.backlog_bytes <= SMALL_BACKLOG_BYTES:  # The node paces larger merges itself.
-            node.world.catch_up()
-        self._merged_at = now
+        self._chores_at = now
         if node.applied_bytes > self._bytes_seen + (2 << 20):
             self._busy_at = now
         self._bytes_seen = node.applied_bytes

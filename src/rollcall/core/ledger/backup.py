@@ -1,11 +1,9 @@
 """The backup's rows. They never meet agents' rows in one table, so they cannot overwrite one."""
 
-import numpy as np
-
-from rollcall.core.ledger.columns import Columns
+from rollcall.core.ledger.columns import PARENT_COLUMN, Columns
 from rollcall.core.ledger.hashing import hash_text
-from rollcall.core.ledger.index import Index, pack
-from rollcall.core.ledger.lots import PARENT_COLUMN, Intake, Lot
+from rollcall.core.ledger.index import Index
+from rollcall.core.ledger.lots import Intake
 from rollcall.core.ledger.topology import Topology
 from rollcall.model.tables import Key, Row
 
@@ -19,8 +17,8 @@ class Backup:
 
     def add(self, block: bytes) -> None:
         self.intake.add(block, None)
-        for lot, _ in self.intake.take(only_full=True):
-            self._merge(lot)
+        if self.intake.full:
+            self.merge()
 
     def find(self, table: str, key: Key) -> list[Row]:
         """Sorted, because the backup's parts may arrive in any order."""
@@ -30,34 +28,27 @@ class Backup:
         """A VM's ports or attachments, or a port's addresses. The first call for a table builds its index."""
         column = PARENT_COLUMN[table]
         if table not in self._children:
-            hashes = self.columns.hashes(table, column)
-            self._children[table] = Index()
-            self._children[table].add_run(pack(hashes, np.arange(len(hashes))))
+            self._children[table] = Index.of(self.columns.hashes(table, column))
         rows = (self.columns.row(table, number) for number in self._children[table].find(hash_text(parent)))
         return sorted(row for row in rows if row[column] == parent)
 
     def merge(self) -> None:
-        if self.intake.waiting_bytes:
-            for lot, _ in self.intake.take():
-                self._merge(lot)
-            self.columns.index_new()
-
-    def _merge(self, lot: Lot) -> None:
-        topology = self._topology
+        if not self.intake.waiting_bytes:
+            return
+        topology, columns = self._topology, self.columns
         self._children.clear()
-        self.columns.append(lot)
-        for new in lot.parts:
+        for new in columns.append(self.intake.take()[0]):
             if new.table == "hosts":
-                for row in new.decoded:
+                for row in columns.rows(new.table, new.rows):
                     topology.map.backup_hosts[row[0]] = row
                     topology.locate(row[0])
             elif new.table == "vms":
-                for host in filter(None, new.distinct[1][0]):
+                for host in filter(None, columns.values("vms", 1, new.rows)[0]):
                     if host not in topology.map.backup_holders:
                         topology.map.backup_holders[host] = None
                         topology.locate(host)
             elif new.table == "subnets":
-                for row in new.decoded:
+                for row in columns.rows(new.table, new.rows):
                     topology.map.backup_subnets[row[0]] = row
                     topology.forget_subnet(row[0])
 

@@ -4,7 +4,6 @@ Reports queue up and are merged together. Merging judges nothing: it only notes,
 are not plainly in agreement, and `Troubles` looks at those one by one.
 """
 
-from array import array
 from collections.abc import Iterable, Iterator
 from typing import Literal, NamedTuple
 
@@ -12,10 +11,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from rollcall.core.ledger.columns import Columns, extend, hash_key, replace, view
-from rollcall.core.ledger.hashing import Hashes, Numbers, among, hash_text
-from rollcall.core.ledger.index import Index, pack
-from rollcall.core.ledger.lots import FEW_ROWS, PARENT_COLUMN, Intake, Lot, Part
+from rollcall.core.ledger.column import Column, Numbers, view
+from rollcall.core.ledger.columns import INDEXED, PARENT_COLUMN, Added, Columns, hash_key
+from rollcall.core.ledger.hashing import BLANK, among, hash_text
+from rollcall.core.ledger.index import Index
+from rollcall.core.ledger.lots import Intake
 from rollcall.core.ledger.state import Ending, Provenance, Source, State
 from rollcall.core.ledger.topology import Topology
 from rollcall.model.tables import COLUMNS, VALUE_SEPARATOR, Key, Row, Tables, unpack_attributes
@@ -25,8 +25,6 @@ JUDGED = ("vms", "ports", "ips", "volumes", "attachments")
 
 # Each row of ips has a role. UNBOUND is a claim that no binding is known to match yet.
 CLAIM, UNBOUND, BINDING, WITNESS = 0, 1, 2, 3
-_NONE_CHECKED = (0, np.zeros(0, np.bool_))
-_NO_PORT = hash_text("")
 
 
 class Claim(NamedTuple):
@@ -60,29 +58,28 @@ class Claims:
     def __init__(self, state: State, topology: Topology, notes: Notes) -> None:
         self._state, self._topology, self.notes = state, topology, notes
         self.columns = Columns()
-        self.source = {table: array("I") for table in COLUMNS}
-        self.report = {table: array("I") for table in COLUMNS}
-        self.status = {table: array("B") for table in COLUMNS}
-        self.parent = {table: array("Q") for table in PARENT_COLUMN}
-        self.subnet, self.role = array("I"), array("B")
-        self.children = {table: Index() for table in PARENT_COLUMN}
+        self.source = {table: Column("I") for table in COLUMNS}
+        self.report = {table: Column("I") for table in COLUMNS}
+        self.status = {table: Column("B") for table in COLUMNS}
+        self.parent = {table: Column("Q") for table in PARENT_COLUMN}
+        self.subnet, self.role = Column("I"), Column("B")
+        self.children = {table: Index(self.parent[table], skip=BLANK) for table in PARENT_COLUMN}
         self.touched: dict[str, set[Key]] = {table: set() for table in JUDGED}
         # Hashes that `Troubles` cares about: of a row's parent, or for volumes of the row's own key.
         self.watched: dict[str, set[int]] = {table: set() for table in (*PARENT_COLUMN, "volumes")}
         self.intake: Intake[tuple[int, Ending | None]] = Intake()
         self._queued_sources: set[int] = set()
-        self._unbound_unchecked = False
-        self._unbound_checked = _NONE_CHECKED  # So many rows, against these registered subnets.
+        self._registered = Column("B")  # By subnet's number: whether a registrar had reported it, when last checked.
+        self._newly_registered: set[str] = set()
+        self._unbound_from = 0  # Earlier rows of ips were checked against `_registered`.
 
-    def row_arrays(self, table: str) -> dict[str, "array[int]"]:
+    def row_columns(self, table: str) -> dict[str, Column]:
         named = {"source": self.source[table], "report": self.report[table], "status": self.status[table]}
-        if table in PARENT_COLUMN:
-            named["parent"] = self.parent[table]
         return named | {"subnet": self.subnet, "role": self.role} if table == "ips" else named
 
-    def arrays(self) -> dict[str, "array[int]"]:
-        own = {f"{table}.{name}": column for table in COLUMNS for name, column in self.row_arrays(table).items()}
-        return self.columns.arrays() | own
+    def stored(self) -> dict[str, Column]:
+        own = {f"{table}.{name}": column for table in COLUMNS for name, column in self.row_columns(table).items()}
+        return self.columns.stored() | own
 
     def find(self, table: str, key: Key) -> list[Claim]:
         """Current and ended rows that begin with `key`, oldest first."""
@@ -95,7 +92,8 @@ class Claims:
     def children_of(self, table: str, parent: str) -> list[Claim]:
         """A VM's ports or attachments, or a port's claims on addresses; ended ones too."""
         numbers = self.children[table].find(hash_text(parent))
-        return [claim for claim in self.at(table, numbers) if claim.row[PARENT_COLUMN[table]] == parent]
+        column = PARENT_COLUMN[table]
+        return [claim for claim in self.at(table, numbers) if claim.row[column] == parent and claim.role == "claim"]
 
     def at(self, table: str, numbers: Iterable[int]) -> Iterator[Claim]:
         status, endings = self.status[table], self.notes.endings[table]
@@ -114,7 +112,9 @@ class Claims:
         return list(numbers[view(self.status[table])[numbers] == CURRENT].tolist())
 
     def rows_of(self, source: Source) -> Tables:
-        return {table: [self.columns.row(table, n) for n in self.numbers_of(table, source)] for table in COLUMNS}
+        return {
+            table: self.columns.rows(table, np.array(self.numbers_of(table, source), np.int64)) for table in COLUMNS
+        }
 
     @property
     def rows(self) -> int:
@@ -131,15 +131,15 @@ class Claims:
             notes.reports[notes.last_report] = report
         self.intake.add(block, (notes.last_report, ending))
         self._queued_sources.add(report.source)
-        for lot, tags in self.intake.take(only_full=True):
-            self._merge(lot, tags)
+        if self.intake.full:
+            self.merge()
 
     def own(self, source: Source, table: str, rows: Iterable[Row]) -> list[Claim]:
         """The source's current and ended rows with the same first column as any of these, or the same address."""
         if source.id in self._queued_sources:
             self.merge()
         sources = self.source[table]
-        width, find = 2 if table == "ips" else 1, self.columns.index[table].find
+        width, find = len(INDEXED[table]), self.columns.index[table].find
         keys = dict.fromkeys(row[:width] for row in rows)  # Each is looked up once, however many rows share it.
         numbers = dict.fromkeys(n for key in keys for n in find(hash_key(table, key)) if sources[n] == source.id)
         return [claim for claim in self.at(table, numbers) if claim.row[:width] in keys]
@@ -164,14 +164,12 @@ class Claims:
 
     def touch(self, table: str, row: Row) -> None:
         if table in self.touched:
-            self.touched[table].add(row[: 2 if table == "ips" else 1])
+            self.touched[table].add(row[: len(INDEXED[table])])
 
     def await_registrar(self, claims: list[Claim], waiting: bool) -> None:
         """Only a claim that still waits for its registrar's report may be matched with a binding unseen."""
         for claim in claims:
             self.role[claim.number] = UNBOUND if waiting else CLAIM
-            if waiting:
-                self._unbound_checked = _NONE_CHECKED
 
     def recast(self, source: Source, subnet: str) -> None:
         """The source has become, or stopped being, the subnet's registrar: its rows there change their role."""
@@ -182,80 +180,80 @@ class Claims:
             if claim.source is source and not claim.ending and claim.role == ("claim" if registrar else "binding"):
                 self.role[claim.number] = BINDING if registrar else CLAIM
                 self._topology.count_claims(subnet, source.id, -1 if registrar else 1)
-        if len(rows):
-            self._reindex_children("ips")
 
     def merge(self) -> None:
-        if self._queued_sources:
-            self._queued_sources.clear()
-            for lot, tags in self.intake.take():
-                self._merge(lot, tags)
-            for table, first, keys in self.columns.unindexed():
-                self._index(table, first, keys)
-
-    def _merge(self, lot: Lot, tags: list[tuple[int, Ending | None]]) -> None:
+        if not self._queued_sources:
+            return
+        self._queued_sources.clear()
+        lot, tags = self.intake.take()
         reports = np.array([report for report, _ in tags], np.uint32)
         sources = np.array([self.notes.reports[report].source for report, _ in tags], np.uint32)
-        standing = np.array([ending is None for _, ending in tags])
-        for new, first in zip(lot.parts, self.columns.append(lot), strict=True):
-            source, current = sources[new.block], standing[new.block]
-            extend(self.source[new.table], source)
-            extend(self.report[new.table], reports[new.block])
-            extend(self.status[new.table], ~current)
-            ended = np.flatnonzero(~current)
-            for place in ended.tolist():
-                if ending := tags[new.block[place]][1]:
-                    self.notes.endings[new.table][first + place] = ending
-            if new.table == "ips":
-                self._cast(new, source, current)
-            else:
-                self._map(new, source, current)
+        endings = [(block, ending) for block, (_, ending) in enumerate(tags) if ending]
+        for new in self.columns.append(lot):
+            self.source[new.table].extend(sources.repeat(new.counts))
+            self.report[new.table].extend(reports.repeat(new.counts))
+            self.status[new.table].grow(len(self.source[new.table]) - new.first)
+            if endings:
+                self._note_endings(new, endings)
             if new.table in PARENT_COLUMN:
-                extend(self.parent[new.table], new.parents)
-            elif new.table == "vms":
-                powers, power_of = new.distinct[6]
-                migrating = np.array([power.startswith("migrating") for power in powers])[power_of]
-                self._touch_rows("vms", first + np.flatnonzero(migrating))
-            self._touch_rows(new.table, first + ended)
+                self.columns.hash_new(new.table, (PARENT_COLUMN[new.table],), self.parent[new.table])
+                self.children[new.table].update()
+            if new.table == "ips":
+                self._cast(new, sources)
+            else:
+                self._map(new)
+            if new.table in JUDGED:
+                self._screen(new)
+
+    def _note_endings(self, new: Added, endings: list[tuple[int, Ending]]) -> None:
+        ends = new.first + new.counts.cumsum()
+        for block, ending in endings:
+            rows = np.arange(ends[block] - new.counts[block], ends[block])
+            view(self.status[new.table])[rows] = ENDED
+            self.notes.endings[new.table].update(dict.fromkeys(rows.tolist(), ending))
+            self._touch_rows(new.table, rows)
 
     def touch_unbound(self) -> None:
         """Hand over the claims that lack a binding although their subnet's registrar has reported."""
-        if not self._unbound_unchecked:
+        if self._unbound_from == len(self.role) and not self._newly_registered:
             return
-        self._unbound_unchecked = False
-        numbers = self.notes.subnet_numbers
-        registered = np.zeros(len(numbers), np.bool_)
-        registered[[numbers[name] for name, by in self._topology.registrars.items() if by and name in numbers]] = True
-        first, before = self._unbound_checked
-        if registered[: len(before)][~before].any():  # Older rows name no later subnet.
-            first = 0
-        self._unbound_checked = (len(self.role), registered)
-        rows = first + np.flatnonzero(view(self.role)[first:] == UNBOUND)
-        rows = rows[registered[view(self.subnet)[rows]]]
-        view(self.role)[rows] = CLAIM
-        self._touch_rows("ips", rows)
+        numbers, registrars = self.notes.subnet_numbers, self._topology.registrars
+        first, self._unbound_from = self._unbound_from, len(self.role)
+        if known := [numbers[name] for name in self._newly_registered if name in numbers]:
+            view(self._registered)[known], first = True, 0
+        self._newly_registered.clear()
+        registered = self.subnet.look_up(view(self._registered), first).view(np.bool_)
+        rows = first + np.flatnonzero(registered & (view(self.role)[first:] == UNBOUND))
+        if len(rows):
+            names, places = self.columns.values("ips", 0, rows)
+            rows = rows[np.array([bool(registrars.get(name)) for name in names])[places]]
+            view(self.role)[rows] = CLAIM
+            self._touch_rows("ips", rows)
 
-    def _map(self, new: Part, source: NDArray[np.uint32], current: NDArray[np.bool_]) -> None:
+    def _map(self, new: Added) -> None:
         """Pass on what the rows say of hosts, subnets and capacity."""
-        topology, sources = self._topology, self._state.sources
+        topology, sources, columns = self._topology, self._state.sources, self.columns
+        source, current = view(self.source[new.table])[new.rows], view(self.status[new.table])[new.rows] == CURRENT
         if new.table == "exports":
-            for client in dict.fromkeys(new.distinct[2][0]):
+            for client in columns.values("exports", 2, new.rows)[0]:
                 topology.witness(client)
         elif new.table == "vms":
-            ids, places = np.unique(source, return_inverse=True)
-            totals = np.zeros((3, len(ids)), np.int64)
-            np.add.at(totals[0], places, current.astype(np.int64))
-            for total, (values, place) in zip(totals[1:], (new.distinct[4], new.distinct[5]), strict=True):
-                np.add.at(total, places, np.array([int(value or 0) for value in values])[place] * current)
-            for source_id, used in zip(ids.tolist(), totals.T.tolist(), strict=True):
+            amounts = [np.ones(len(current), np.int64)]
+            for values, places in (columns.values("vms", column, new.rows) for column in (4, 5)):
+                amounts.append(np.array([int(value or 0) for value in values])[places])
+            starts = (new.counts.cumsum() - new.counts)[new.counts > 0]
+            totals = np.add.reduceat(np.array(amounts) * current, starts, axis=1)
+            for source_id, used in zip(source[starts].tolist(), totals.T.tolist(), strict=True):
                 self._use(source_id, *used)
         elif new.table in ("hosts", "subnets", "links"):
-            for row, source_id, now in zip(new.decoded, source.tolist(), current.tolist(), strict=True):
+            rows = columns.rows(new.table, new.rows)
+            for row, source_id, now in zip(rows, source.tolist(), current.tolist(), strict=True):
                 if new.table == "links":
                     topology.witness(row[1], switch=row[0])
                 elif now and new.table == "subnets":
                     topology.report_subnet(sources[source_id], row)
-                    self._unbound_unchecked |= topology.binds(source_id, row[0])
+                    if topology.binds(source_id, row[0]):
+                        self._newly_registered.add(row[0])
                 elif now:
                     topology.map.reported_hosts[source_id] = row
                     topology.locate(row[0])
@@ -264,80 +262,82 @@ class Claims:
         used = self._topology.map.usage.get(source, (0, 0, 0))
         self._topology.map.usage[source] = [have + more for have, more in zip(used, change, strict=True)]
 
-    def _cast(self, new: Part, source: NDArray[np.uint32], current: NDArray[np.bool_]) -> None:
+    def _cast(self, new: Added, sources: NDArray[np.uint32]) -> None:
         """Give each row of ips its subnet's number and its role, and count who claims addresses where."""
-        names, place = new.distinct[0]
-        numbers = self.notes.subnet_numbers
-        owners = np.empty(len(names), np.uint32)  # A string belongs to one block, and so to one source.
-        owners[place] = source
-        pairs = list(zip(owners.tolist(), names, strict=True))
-        role = np.array([BINDING if self._topology.binds(*pair) else UNBOUND for pair in pairs], np.uint8)[place]
-        attributes, attribute = new.distinct[5]
+        topology = self._topology
+        names, place = self.columns.values("ips", 0, new.rows)
+        self.subnet.extend(np.array(list(map(self._number, names)), np.uint32)[place])
+        role = np.full(len(place), UNBOUND, np.uint8)
+        ends = new.counts.cumsum()
+        registrars = set[int]().union(*(topology.registrars.get(name, ()) for name in names))
+        for block, source in enumerate(sources.tolist()):
+            if source in registrars:
+                rows = slice(ends[block] - new.counts[block], ends[block])
+                role[rows][np.array([topology.binds(source, name) for name in names])[place[rows]]] = BINDING
+        attributes, attribute = self.columns.values("ips", 5, new.rows)
         if any(witnesses := list(map(is_witness, attributes))):
             role[np.array(witnesses)[attribute]] = WITNESS
-        extend(self.subnet, np.array([numbers.setdefault(name, len(numbers)) for name in names], np.uint32)[place])
-        extend(self.role, role)
-        counts = np.bincount(place[(role == UNBOUND) & current], minlength=len(names))
-        for (source_id, name), count in zip(pairs, counts.tolist(), strict=True):
-            if count:
-                self._topology.count_claims(name, source_id, count)
+        self.role.extend(role)
+        claimed = (role == UNBOUND) & (view(self.status["ips"])[new.rows] == CURRENT)
+        place += np.arange(0, len(sources) * len(names), len(names)).repeat(new.counts)
+        counts = np.bincount(place[claimed])
+        pairs = np.flatnonzero(counts)
+        for name, source, count in zip(
+            (pairs % len(names)).tolist(), sources[pairs // len(names)].tolist(), counts[pairs].tolist(), strict=True
+        ):
+            topology.count_claims(names[name], source, count)
 
-    def _index(self, table: str, first: int, keys: Hashes) -> None:
-        rows, few = np.arange(first, first + len(keys)), len(keys) <= FEW_ROWS
-        parents = view(self.parent[table])[first:] if table in PARENT_COLUMN else keys
-        if table in PARENT_COLUMN:
-            linked = self._linked(table, first)
-            if few:
-                self.children[table].add_few(parents[linked], rows[linked])
-            else:
-                self.children[table].add_run(pack(parents[linked], rows[linked]))
-        if few:
-            self.columns.index[table].add_few(keys, rows)
-            self._touch_rows(table, rows)
-            return
-        # A row is plain if it is alone in its bucket, or is one of a claim and a binding that agree.
-        suspects, others = self.columns.index[table].add_and_meet(keys, first)
-        if table == "ips":
-            pairs = np.flatnonzero(others >= 0)
-            suspects = np.delete(suspects, pairs[self._agree(suspects[pairs], others[pairs])])
-            self._unbound_unchecked = True
-        self._touch_rows(table, suspects)
+    def _number(self, subnet: str) -> int:
+        numbers = self.notes.subnet_numbers
+        if subnet not in numbers:
+            numbers[subnet] = self._registered.grow(1)
+            self._registered[numbers[subnet]] = bool(self._topology.registrars.get(subnet))
+        return numbers[subnet]
+
+    def _screen(self, new: Added) -> None:
+        """A row is plain if it is alone with its key, or is one of a claim and a binding that agree."""
+        table, index = new.table, self.columns.index[new.table]
+        others = index.before(new.rows)
+        if len(met := np.flatnonzero(others >= 0)):
+            rows, others = met + new.first, others[met]
+            self._touch_rows(table, rows[~self._agree(rows, others)] if table == "ips" else rows)
+        if table == "vms":
+            powers, places = self.columns.values("vms", 6, new.rows)
+            if any(migrating := [power.startswith("migrating") for power in powers]):
+                self._touch_rows(table, new.first + np.flatnonzero(np.array(migrating)[places]))
         if watched := self.watched.get(table):
-            self._touch_rows(table, first + among(parents, np.fromiter(watched, np.uint64)))
+            parents = view(self.parent.get(table) or index.keys)[new.rows]
+            self._touch_rows(table, new.first + among(parents, watched))
 
     def _agree(self, one: Numbers, other: Numbers) -> NDArray[np.bool_]:
-        role, port, keys = view(self.role), view(self.parent["ips"]), view(self.columns.keys["ips"])
+        role, port, status = view(self.role), view(self.parent["ips"]), view(self.status["ips"])
         swap = role[one] > role[other]
         claim, record = np.where(swap, other, one), np.where(swap, one, other)
         record_role, record_port = role[record], port[record]
-        agree = (role[claim] == UNBOUND) & (record_role >= BINDING) & (keys[claim] == keys[record])
-        agree &= (record_port == port[claim]) | (record_port == _NO_PORT) | (record_role == WITNESS)
-        status = view(self.status["ips"])
+        agree = (role[claim] == UNBOUND) & (record_role >= BINDING) & (self.columns.index["ips"].before(other) < 0)
+        agree &= (record_port == port[claim]) | (record_port == BLANK) | (record_role == WITNESS)
         agree &= (status[claim] | status[record]) == CURRENT
         role[claim[agree & (record_role == BINDING)]] = CLAIM
         return np.asarray(agree)
 
     def _touch_rows(self, table: str, rows: Numbers) -> None:
-        if table in JUDGED:
-            for number in rows.tolist():
-                self.touch(table, self.columns.row(table, number))
-
-    def _linked(self, table: str, first: int) -> NDArray[np.bool_]:
-        """Which rows from `first` on are indexed under their parent."""
-        linked = view(self.parent[table])[first:] != _NO_PORT
-        return np.asarray(linked & (view(self.role)[first:] <= UNBOUND) if table == "ips" else linked)
-
-    def _reindex_children(self, table: str) -> None:
-        rows = np.flatnonzero(self._linked(table, 0))
-        self.children[table] = Index()
-        self.children[table].add_run(pack(view(self.parent[table])[rows], rows))
+        if table in JUDGED and len(rows):
+            width = len(INDEXED[table])
+            texts = self.columns.texts(self.columns.matrix(table)[rows, :width].ravel().tolist())
+            self.touched[table].update(zip(*[iter(texts)] * width, strict=True))
 
     def reindex(self) -> None:
-        """After the arrays were loaded."""
+        """After the stored columns were loaded."""
         self.columns.reindex()
-        for table in PARENT_COLUMN:
-            self._reindex_children(table)
-        self._unbound_unchecked, self._unbound_checked = True, _NONE_CHECKED
+        self._link_children()
+        self._registered = Column("B", len(self.notes.subnet_numbers))
+        self._newly_registered = {name for name, sources in self._topology.registrars.items() if sources}
+
+    def _link_children(self) -> None:
+        for table, parents in self.parent.items():
+            parents.replace(np.zeros(0))
+            self.columns.hash_new(table, (PARENT_COLUMN[table],), parents)
+            self.children[table].rebuild()
 
     def compact(self) -> None:
         """Free forgotten rows. It changes no answer, so each replica does it when it likes."""
@@ -348,14 +348,13 @@ class Claims:
             endings = self.notes.endings[table]
             numbers = (np.cumsum(rows) - 1)[np.fromiter(endings, np.int64)].tolist()
             self.notes.endings[table] = dict(zip(numbers, endings.values(), strict=True))
-            for column in self.row_arrays(table).values():
-                replace(column, view(column)[rows])
+            for column in self.row_columns(table).values():
+                column.replace(view(column)[rows])
             used.update(np.unique(view(self.report[table])).tolist())
         self.notes.reports = {number: report for number, report in self.notes.reports.items() if number in used}
-        self.notes.forgotten, self._unbound_checked = 0, _NONE_CHECKED
+        self.notes.forgotten = self._unbound_from = 0
         self.columns.keep(kept)
-        for table in PARENT_COLUMN:
-            self._reindex_children(table)
+        self._link_children()
 
 
 _ROLE_NAMES: tuple[Literal["claim", "binding", "witness"], ...] = ("claim", "claim", "binding", "witness")

@@ -1,121 +1,177 @@
-"""Rows as dictionary-coded columns over one growing pool of strings. There is never an object per row.
+"""Rows as dictionary-coded columns over one growing pool of strings. There is never an object per row."""
 
-Columns are byte arrays: they grow in place, Python reads single cells quickly, and numpy sees them without a copy.
-A numpy view must not outlive the call that made it, because an array that is being viewed cannot grow.
-"""
-
-from array import array
-from typing import Any
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from rollcall.core.ledger.hashing import Hashes, Numbers, hash_pair, hash_spans, hash_text
-from rollcall.core.ledger.index import Index, pack
-from rollcall.core.ledger.lots import PADDING, Lot, factor
+from rollcall import native
+from rollcall.core.ledger.column import Column, Hashes, Numbers, view
+from rollcall.core.ledger.hashing import hash_texts
+from rollcall.core.ledger.index import Index
+from rollcall.core.ledger.lots import Opened
 from rollcall.model.blocks import width
 from rollcall.model.tables import COLUMNS, Key, Row
 
+PARENT_COLUMN = {"ports": 2, "ips": 2, "attachments": 1}
+# Addresses are indexed by subnet and address, everything else by its first column.
+INDEXED = {table: (0, 1) if table == "ips" else (0,) for table in COLUMNS}
+Rows = Numbers | slice
+
 _WIDTHS = {table: width(table) for table in COLUMNS}
+_ALL = slice(None)
+_FIRST_OFFSET = 8  # As snapshots have it.
+_BYTES_PER_GRAIN = 256 << 10
+_BYTES, _SIZE, _STRINGS, _FIRST_CODE, _AT = range(5)  # The kernel's `Piece`.
 
 
-def view(column: "array[int]") -> NDArray[Any]:
-    return np.frombuffer(column, np.dtype(column.typecode))
+class Added(NamedTuple):
+    """One table's new rows."""
 
+    table: str
+    first: int
+    counts: Numbers  # From each block.
 
-def extend(column: "array[int]", values: NDArray[Any]) -> None:
-    column.frombytes(np.ascontiguousarray(values, np.dtype(column.typecode)).reshape(-1).view(np.uint8).data)
-
-
-def replace(column: "array[int]", values: NDArray[Any]) -> None:
-    """`values` must not be a view of `column`."""
-    del column[:]
-    extend(column, values)
+    @property
+    def rows(self) -> slice:
+        return slice(self.first, None)
 
 
 def hash_key(table: str, key: Key) -> int:
-    """Addresses are indexed by subnet and address, everything else by its first column."""
-    first = hash_text(key[0])
-    return hash_pair(first, hash_text(key[1])) if table == "ips" else first
+    return hash_texts(key[: len(INDEXED[table])])
+
+
+def _pieces(buffers: list[memoryview]) -> Numbers:
+    pieces = np.zeros((len(buffers), 5), np.int64)
+    pieces[:, _BYTES], pieces[:, _SIZE] = list(map(native.address, buffers)), list(map(len, buffers))
+    return pieces
+
+
+def _starts(sizes: Numbers, first: int) -> Numbers:
+    return np.asarray(sizes.cumsum() - sizes + first)
 
 
 class Columns:
     def __init__(self) -> None:
-        self.pool = array("B", PADDING)
-        self.offsets = array("Q", [len(PADDING)])
-        self.codes = {table: array("I") for table in COLUMNS}
-        self.keys = {table: array("Q") for table in COLUMNS}
-        self.index = {table: Index() for table in COLUMNS}
-        self._indexed = dict.fromkeys(COLUMNS, 0)
+        self.pool, self.offsets = Column("B", _FIRST_OFFSET), Column("Q", 1)
+        self.offsets[0] = _FIRST_OFFSET
+        self.codes = {table: Column("I") for table in COLUMNS}
+        self.keys = {table: Column("Q") for table in COLUMNS}
+        self.index = {table: Index(self.keys[table]) for table in COLUMNS}
 
-    def arrays(self) -> dict[str, "array[int]"]:
-        named = {"pool": self.pool, "offsets": self.offsets}
-        return named | {f"{t}.codes": self.codes[t] for t in COLUMNS} | {f"{t}.keys": self.keys[t] for t in COLUMNS}
+    def stored(self) -> dict[str, Column]:
+        """`reindex` derives the rest."""
+        return {"pool": self.pool, "offsets": self.offsets} | {f"{t}.codes": self.codes[t] for t in COLUMNS}
 
     def row(self, table: str, number: int) -> Row:
-        size, pool, offsets = _WIDTHS[table], self.pool, self.offsets
-        codes = self.codes[table][number * size : (number + 1) * size]
-        return tuple(b"".join([pool[offsets[code] : offsets[code + 1]] for code in codes]).decode().split("\0")[:-1])
+        size = _WIDTHS[table]
+        return tuple(self.texts(self.codes[table].cells[number * size : (number + 1) * size]))
+
+    def rows(self, table: str, rows: Rows) -> list[Row]:
+        return list(zip(*[iter(self.texts(self.matrix(table)[rows].ravel().tolist()))] * _WIDTHS[table], strict=True))
+
+    def texts(self, codes: Sequence[int]) -> list[str]:
+        pool, offsets = self.pool.cells, self.offsets.cells
+        return b"".join([pool[offsets[code] : offsets[code + 1]] for code in codes]).decode().split("\0")[:-1]
 
     def text(self, code: int) -> str:
-        return self.pool[self.offsets[code] : self.offsets[code + 1] - 1].tobytes().decode()
-
-    def distinct(self, table: str, column: int, rows: Numbers | slice = slice(None)) -> tuple[list[int], Numbers]:
-        """The codes in a column, and for each row the place of its code."""
-        codes, places = factor(self.matrix(table)[rows, column], len(self.offsets))
-        return codes.tolist(), places.astype(np.int64)
-
-    def hashes(self, table: str, column: int, rows: Numbers | slice = slice(None)) -> Hashes:
-        """Equal where the column's text is, also between two `Columns`."""
-        codes, places = factor(np.ascontiguousarray(self.matrix(table)[rows, column]), len(self.offsets))
-        offsets = view(self.offsets).view(np.int64)
-        ends = offsets[codes + 1] - 1
-        return hash_spans(view(self.pool), ends, ends - offsets[codes])[places]
-
-    def scan(self, table: str, column: int, text: str) -> Numbers:
-        """The rows with this text in a column that has no index."""
-        wanted = np.frombuffer(text.encode(errors="replace") + b"\0", np.uint8)
-        codes, offsets, pool = self.matrix(table)[:, column], view(self.offsets), view(self.pool)
-        rows, starts = np.arange(len(codes)), offsets[codes].view(np.int64)
-        for at, byte in enumerate(wanted):  # A shorter string fails at its NUL, so this never reads past the pool.
-            same = pool[starts + at] == byte
-            rows, starts = rows[same], starts[same]
-            if not byte:
-                break
-        return rows
+        return self.texts((code,))[0]
 
     def matrix(self, table: str) -> NDArray[np.uint32]:
-        return view(self.codes[table]).reshape(-1, width(table))
+        return view(self.codes[table]).reshape(-1, _WIDTHS[table])
 
     def find(self, table: str, key: Key) -> list[Row]:
         """Rows that begin with `key`, oldest first."""
         rows = (self.row(table, number) for number in self.index[table].find(hash_key(table, key)))
         return [row for row in rows if row[: len(key)] == key]
 
-    def append(self, lot: Lot) -> list[int]:
-        """Returns the number of each part's first row. Indexing is left for later: it is cheaper in bulk."""
-        first_code, firsts = np.uint32(len(self.offsets) - 1), []
-        extend(self.offsets, lot.offsets[1:] + (len(self.pool) - len(PADDING)))
-        self.pool.frombytes(memoryview(lot.pool)[len(PADDING) :])
-        for part in lot.parts:
-            firsts.append(len(self.keys[part.table]))
-            extend(self.codes[part.table], part.codes + first_code)
-            extend(self.keys[part.table], part.keys)
-        return firsts
+    def distinct(self, table: str, column: int, rows: Rows = _ALL) -> tuple[list[int], Numbers]:
+        """A code for each text in a column, and for each row the place of its text."""
+        codes = self.matrix(table)[rows, column]
+        count, bits = len(codes), (2 * len(codes) + 1).bit_length()
+        slots, found, places = np.zeros(1 << bits, np.uint32), np.empty(count + 1, np.uint32), np.empty(count, np.int64)
+        found[0] = 0
+        native.run("find_distinct", count, *self._cells(codes), slots, 64 - bits, found, places, grain=count)
+        return found[1 : found[0] + 1].tolist(), places
 
-    def unindexed(self) -> list[tuple[str, int, Hashes]]:
-        """Tables with new rows, the first one's number and their keys. The caller indexes them."""
-        news = [(table, first) for table, first in self._indexed.items() if first < len(self.keys[table])]
-        self._indexed = {table: len(keys) for table, keys in self.keys.items()}
-        return [(table, first, view(self.keys[table])[first:].copy()) for table, first in news]
+    def values(self, table: str, column: int, rows: Rows = _ALL) -> tuple[list[str], Numbers]:
+        codes, places = self.distinct(table, column, rows)
+        return self.texts(codes), places
 
-    def index_new(self) -> None:
-        for table, first, keys in self.unindexed():
-            self.index[table].add_run(pack(keys, np.arange(first, first + len(keys))))
+    def hashes(self, table: str, columns: int | Sequence[int], rows: Rows = _ALL) -> Hashes:
+        """Equal where the text of these columns is, also between two `Columns`."""
+        cells = [self.matrix(table)[rows, column] for column in ([columns] if isinstance(columns, int) else columns)]
+        hashes = np.empty(len(cells[0]), np.uint64)
+        self._mix(cells, hashes)
+        return hashes
+
+    def hash_new(self, table: str, columns: Sequence[int], hashes: Column) -> None:
+        """Extend `hashes` to the rows that it lacks."""
+        matrix = self.matrix(table)[len(hashes) :]
+        self._mix([matrix[:, column] for column in columns], hashes.address_of(hashes.grow(len(matrix))))
+
+    def _mix(self, cells: list[NDArray[np.uint32]], hashes: Hashes | int) -> None:
+        for place, codes in enumerate(cells):
+            native.run("mix_hashes", len(codes), *self._cells(codes), hashes, not place)
+
+    def same(self, table: str, columns: list[int], rows: Numbers, other: "Columns", its: Numbers) -> NDArray[np.bool_]:
+        """Whether each of `rows` has the same text in these columns as that row of `other`. -1 is no row."""
+        ours, theirs = self.matrix(table)[:, min(columns)], other.matrix(table)[:, min(columns)]
+        if len(rows) != len(its) or rows.max(initial=-1) >= len(ours) or its.max(initial=-1) >= len(theirs):
+            raise IndexError(f"rows to compare that {table} lacks")
+        bits, same = sum(1 << column - min(columns) for column in columns), np.zeros(len(rows), np.bool_)
+        pairs = (np.ascontiguousarray(numbers, np.int64) for numbers in (rows, its))
+        if len(theirs):
+            native.run("compare_rows", len(rows), *self._cells(ours), *other._cells(theirs), bits, *pairs, same)
+        return same
+
+    def scan(self, table: str, column: int, text: str) -> Numbers:
+        """The rows with this text in a column that has no index."""
+        rows = np.flatnonzero(self.hashes(table, column) == np.uint64(hash_texts((text,))))
+        values, places = self.values(table, column, rows)
+        return rows[np.array([value == text for value in values], np.bool_)[places]]
+
+    def _cells(self, codes: NDArray[np.uint32]) -> tuple[int, int, NDArray[np.uint32], int]:
+        return self.pool.address, self.offsets.address, codes, codes.strides[0] // 4
+
+    def append(self, lot: list[Opened]) -> list[Added]:
+        pools = _pieces([block.pool for block in lot])
+        size = int(pools[:, _SIZE].sum())
+        grain = len(lot) * _BYTES_PER_GRAIN // (size + 1)
+        native.run("count_strings", len(lot), pools, grain=4 * grain)
+        pools[:, _FIRST_CODE] = _starts(pools[:, _STRINGS], self.offsets.grow(int(pools[:, _STRINGS].sum())) - 1)
+        pools[:, _AT] = _starts(pools[:, _SIZE], self.pool.grow(size))
+        native.run("copy_pools", len(lot), pools, self.pool.address, self.offsets.address, grain=grain)
+        holders: dict[str, list[int]] = {table: [] for table in COLUMNS}
+        for number, block in enumerate(lot):
+            for table, codes in block.tables.items():
+                if codes:
+                    holders[table].append(number)
+        return [self._append_table(table, lot, numbers, pools) for table, numbers in holders.items() if numbers]
+
+    def _append_table(self, table: str, lot: list[Opened], holders: list[int], pools: Numbers) -> Added:
+        pieces, codes = _pieces([lot[number].tables[table] for number in holders]), self.codes[table]
+        counts = np.zeros(len(lot), np.int64)
+        counts[holders], rest = np.divmod(pieces[:, _SIZE], 4 * _WIDTHS[table])
+        if rest.any():
+            raise ValueError(f"a block holds part of a row of {table}")
+        size = int(pieces[:, _SIZE].sum())
+        first = codes.grow(size // 4)
+        pieces[:, _STRINGS:_AT] = pools[holders, _STRINGS:_AT]
+        pieces[:, _AT] = _starts(pieces[:, _SIZE], codes.address_of(first))
+        native.run("copy_codes", len(pieces), pieces, grain=len(pieces) * _BYTES_PER_GRAIN // size)
+        if not pieces[:, _STRINGS].all():
+            raise ValueError(f"a row of {table} refers to a string that its block lacks")
+        self.hash_new(table, INDEXED[table], self.keys[table])
+        self.index[table].update()
+        return Added(table, first // _WIDTHS[table], counts)
 
     def reindex(self) -> None:
-        self.index, self._indexed = {table: Index() for table in COLUMNS}, dict.fromkeys(COLUMNS, 0)
-        self.index_new()
+        for table, keys in self.keys.items():
+            keys.replace(np.zeros(0))
+            self.hash_new(table, INDEXED[table], keys)
+            self.index[table].rebuild()
 
     def keep(self, rows: dict[str, NDArray[np.bool_]]) -> None:
         """Drop every other row, and the strings that only they used. Rows are renumbered in order."""
@@ -125,9 +181,8 @@ class Columns:
             used[codes] = True
         sizes = np.diff(view(self.offsets)).astype(np.int64)
         renumber = np.cumsum(used, dtype=np.uint32) - np.uint32(1)
-        replace(self.pool, view(self.pool)[np.repeat(np.append(True, used), np.append(len(PADDING), sizes))])
-        replace(self.offsets, np.cumsum(np.append(len(PADDING), sizes[used])))
-        for table, kept in rows.items():
-            replace(self.codes[table], renumber[chosen[table]])
-            replace(self.keys[table], view(self.keys[table])[kept])
+        self.pool.replace(view(self.pool)[np.repeat(np.append(True, used), np.append(_FIRST_OFFSET, sizes))])
+        self.offsets.replace(np.cumsum(np.append(_FIRST_OFFSET, sizes[used])))
+        for table, codes in chosen.items():
+            self.codes[table].replace(renumber[codes])
         self.reindex()

@@ -1,24 +1,26 @@
 """The ledger as bytes.
 
-Format 1 is the line `rollcall ledger 1`, then one zstd stream: an 8-byte little-endian length, a MessagePack `Header`,
-each array that the header lists, raw and little-endian, and an XXH3-64 checksum of all that. Indexes are rebuilt on
-loading.
+Format 2 is the line `rollcall ledger 2`, then one zstd stream: an 8-byte little-endian length, a MessagePack `Header`,
+each column that the header lists, raw and little-endian, and an XXH3-64 checksum of all that. Hashes and indexes are
+made again on loading. Format 1 also holds columns of hashes, which are skipped.
 """
 
-from array import array
 from collections.abc import Iterator
 from typing import BinaryIO
 
 import msgspec
+import numpy as np
 import zstandard
 from xxhash import xxh3_64
 
 from rollcall.core.ledger.claims import Notes
+from rollcall.core.ledger.column import Column
 from rollcall.core.ledger.state import State
 from rollcall.core.ledger.world import World
 from rollcall.model.tables import Key
 
-MAGIC = b"rollcall ledger 1\n"
+MAGIC = b"rollcall ledger 2\n"
+_READABLE = (b"rollcall ledger 1\n", MAGIC)
 _CHUNK_BYTES = 4 << 20
 
 
@@ -29,27 +31,27 @@ class Header(msgspec.Struct):
     sizes: dict[str, int]
 
 
-def _arrays(world: World) -> dict[str, "array[int]"]:
-    return world.claims.arrays() | {f"backup.{name}": column for name, column in world.backup.columns.arrays().items()}
+def _stored(world: World) -> dict[str, Column]:
+    return world.claims.stored() | {f"backup.{name}": column for name, column in world.backup.columns.stored().items()}
 
 
 def write(world: World, file: BinaryIO) -> None:
     world.catch_up()
-    arrays = _arrays(world)
-    sizes = {name: len(column) * column.itemsize for name, column in arrays.items()}
+    columns = _stored(world)
+    sizes = {name: column.cells.nbytes for name, column in columns.items()}
     header = msgspec.msgpack.encode(Header(world.state, world.claims.notes, world.troubles.keys(), sizes))
     file.write(MAGIC)
     with zstandard.ZstdCompressor(level=-1).stream_writer(file, closefd=False) as stream:
         checksum = xxh3_64()
         parts: list[bytes | memoryview] = [len(header).to_bytes(8, "little"), header]
-        for part in parts + [memoryview(column) for column in arrays.values()]:
+        for part in parts + [column.cells for column in columns.values()]:
             stream.write(part)
             checksum.update(part)
         stream.write(checksum.digest())
 
 
 def read(file: BinaryIO) -> World:
-    if (magic := file.readline(100)) != MAGIC:
+    if (magic := file.readline(100)) not in _READABLE:
         raise ValueError(f"the snapshot begins with {magic!r}, a format that this version does not read")
     try:
         with zstandard.ZstdDecompressor().stream_reader(file, closefd=False) as stream:
@@ -76,11 +78,12 @@ def _load(stream: BinaryIO) -> tuple[Header, World]:
 
     header = msgspec.msgpack.decode(b"".join(chunks(int.from_bytes(b"".join(chunks(8)), "little"))), type=Header)
     world = World(header.state, header.notes)
-    arrays = _arrays(world)
+    columns = _stored(world)
     for name, size in header.sizes.items():
-        del arrays[name][:]
+        column = Column("Q") if name.endswith((".keys", ".parent")) else columns[name]
+        column.replace(np.zeros(0))
         for chunk in chunks(size):
-            arrays[name].frombytes(chunk)
+            column.extend(np.frombuffer(chunk, column.dtype))
     if stream.read(8) != checksum.digest():
         raise ValueError("the snapshot fails its checksum")
     return header, world

@@ -42,11 +42,6 @@ class World:
                 if not connection.source:
                     self.newcomers.setdefault(connection.hello.host, []).append(connection)
 
-    @property
-    def backlog_bytes(self) -> int:
-        """Roughly how much `catch_up` would have to merge, as compressed blocks."""
-        return self.claims.intake.waiting_bytes + self.backup.intake.waiting_bytes
-
     def catch_up(self) -> None:
         """Rows merge lazily, in bulk. Call this before asking anything; when it is called changes no answer."""
         self.backup.merge()

@@ -4,20 +4,17 @@ Resources that differ in nothing that `judge` reads fall into one class, and one
 rules stand only in `verdicts`, and what is here must merely never put two unlike resources together.
 """
 
-from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.core.ledger import verdicts
-from rollcall.core.ledger.claims import BINDING, CURRENT, FORGOTTEN, UNBOUND
-from rollcall.core.ledger.columns import Columns, hash_key, view
-from rollcall.core.ledger.hashing import Hashes, Numbers, hash_pair, hash_pairs, hash_text
-from rollcall.core.ledger.index import ROW_BITS, pack, rows_of
-from rollcall.core.ledger.lots import factor
+from rollcall.core.ledger.claims import BINDING, CURRENT, ENDED
+from rollcall.core.ledger.column import Numbers, view
+from rollcall.core.ledger.columns import Columns
+from rollcall.core.ledger.hashing import BLANK, hash_texts
+from rollcall.core.ledger.index import Index
 from rollcall.core.ledger.world import World
 from rollcall.model.tables import Key, row_key
 
@@ -25,10 +22,12 @@ LABELS = [("live", ""), ("absent", ""), ("reserved", "")] + [
     ("unknown", reason) for reason in ("conflict", "moving", "unreachable", "unconfirmed")
 ]
 LIVE, ABSENT, RESERVED, CONFLICT, MOVING, UNREACHABLE, UNCONFIRMED = range(len(LABELS))
-_SLICE_ROWS = 600_000
-_THREADS = 8
+Flags = NDArray[np.bool_]
+Labels = NDArray[np.uint8]
 
-T = TypeVar("T")
+# What an agent's row is, for `Index.tally`. A record is a binding or a witness's row.
+_CLAIM, _RECORD, _HISTORY = np.uint8(1), np.uint8(2), np.uint8(4)
+_SEVERAL = (_CLAIM | _RECORD) << 4
 
 
 @dataclass(slots=True)
@@ -38,41 +37,20 @@ class Census:
     table: str
     claim: Numbers  # The agent's row that is shown, or -1.
     backup: Numbers  # The backup's row for the same resource, or -1.
-    label: NDArray[np.uint8]  # Into `LABELS`.
+    label: Labels  # Into `LABELS`.
 
     def key(self, world: World, entry: int) -> Key:
-        return _key(world, self.table, int(self.claim[entry]), int(self.backup[entry]))
+        claim, backup = int(self.claim[entry]), int(self.backup[entry])
+        side, number = (world.claims, claim) if claim >= 0 else (world.backup, backup)
+        return row_key(self.table, side.columns.row(self.table, number))
 
-    def where(self, world: World, column: int, text: str) -> NDArray[np.bool_]:
+    def where(self, world: World, column: int, text: str) -> Flags:
         """The entries whose shown row has this text in a column."""
         ours, listed = (side.columns.scan(self.table, column, text) for side in (world.claims, world.backup))
         return np.where(self.claim >= 0, np.isin(self.claim, ours), np.isin(self.backup, listed))
 
-
-def _key(world: World, table: str, claim: int, backup: int) -> Key:
-    row = world.claims.columns.row(table, claim) if claim >= 0 else world.backup.columns.row(table, backup)
-    return row_key(table, row)
-
-
-def _keys(columns: Columns, table: str) -> Hashes:
-    keys = view(columns.keys[table])
-    return hash_pairs(keys, columns.hashes(table, 1)) if table == "attachments" else keys
-
-
-def _full_hash(table: str, key: Key) -> int:
-    hashed = hash_key(table, key)
-    return hash_pair(hashed, hash_text(key[1])) if table == "attachments" else hashed
-
-
-def survey(world: World, tables: Iterable[str], work: Callable[[Census], T]) -> dict[str, list[T]]:
-    """Run `work` on the census of each slice of each table. Threads share the slices, as numpy lets them."""
-    world.cover.everyone()  # Brings its summaries up to date, which only one thread may do.
-    with ThreadPoolExecutor(_THREADS) as pool:
-        started = {
-            table: [pool.submit(lambda *a: work(_take(*a)), world, table, share) for share in _slices(world, table)]
-            for table in tables
-        }
-        return {table: [future.result() for future in futures] for table, futures in started.items()}
+    def only(self, entries: Numbers) -> "Census":
+        return Census(self.table, self.claim[entries], self.backup[entries], self.label[entries])
 
 
 def joined(parts: list[Census]) -> Census:
@@ -81,114 +59,120 @@ def joined(parts: list[Census]) -> Census:
 
 
 def take(world: World, table: str) -> Census:
-    return joined(survey(world, [table], lambda census: census)[table])
+    return joined(survey(world, table))
 
 
-def _slices(world: World, table: str) -> list[tuple[int, int]]:
-    rows = len(world.claims.status[table]) + len(world.backup.columns.keys[table])
-    count = 1 << min((rows // _SLICE_ROWS).bit_length(), 4)
-    return [(number, count) for number in range(count)]
+def survey(world: World, table: str) -> list[Census]:
+    """The census in parts: what one claim holds, what one record holds, what only the backup has, and the rest."""
+    ours, listed = (_by_resource(side.columns, table) for side in (world.claims, world.backup))
+    marks = _marks(world, table)
+    beside, against = (ours.tally(view(side.keys), marks) for side in (ours, listed))
+    unclaimed = beside & _CLAIM == 0
+    # Special resources are judged one by one.
+    special = (beside & _SEVERAL != 0) | (unclaimed & (beside & _HISTORY != 0))
+    lone = against == 0
+    noted = {*map(hash_texts, world.troubles.found[table])}
+    noted.update(map(hash_texts, world.state.released if table == "ips" else ()))
+    noted.update(view(listed.keys)[listed.before(slice(None)) >= 0].tolist())
+    named: set[Key] = set()
+    for hashed in noted:
+        special[ours.find(hashed)] = True
+        if twins := [number for number in listed.find(hashed) if lone[number]]:
+            lone[twins] = False
+            named.update(row_key(table, world.backup.columns.row(table, number)) for number in twins)
+    crowded = np.flatnonzero(against == 255)  # Their agents' rows may all be forgotten.
+    for side, rows in ((world.claims, np.flatnonzero(special & (marks != 0))), (world.backup, crowded)):
+        named.update(row_key(table, row) for row in side.columns.rows(table, rows))
+
+    claimed, recorded = (np.flatnonzero(rows & ~special) for rows in (marks == _CLAIM, (marks == _RECORD) & unclaimed))
+    backups = [listed.newest(view(ours.keys)[rows]) for rows in (claimed, recorded)]
+    old = np.flatnonzero(lone)
+    return [
+        _judge_classes(world, table, claimed, backups[0], _claimed_classes(world, table, claimed)),
+        _judge_classes(world, table, recorded, backups[1], _recorded_classes(world, recorded)),
+        _judge_classes(world, table, np.full(len(old), -1), old, _listed_classes(world, table, old)),
+        _judge_each(world, table, sorted(named), listed),
+    ]
 
 
-def _group(keys: Hashes) -> tuple[Numbers, Hashes, NDArray[np.bool_]]:
-    """For each key its group; each group's bucket, sorted; and whether a group holds more than one key."""
-    run = pack(keys, np.arange(len(keys)))
-    order, buckets = rows_of(run), run >> np.uint64(ROW_BITS)
-    starts = np.ones(len(keys), np.bool_)
-    starts[1:] = buckets[1:] != buckets[:-1]
-    numbers = np.cumsum(starts) - 1
-    group, ordered, mixed = np.empty_like(order), keys[order], np.zeros(np.count_nonzero(starts), np.bool_)
-    group[order] = numbers
-    mixed[numbers[1:][(ordered[1:] != ordered[:-1]) & ~starts[1:]]] = True
-    return group, buckets[starts], mixed
+def _by_resource(columns: Columns, table: str) -> Index:
+    return Index.of(columns.hashes(table, (0, 1))) if table == "attachments" else columns.index[table]
 
 
-def _take(world: World, table: str, share: tuple[int, int]) -> Census:
-    claims = world.claims
-    status = view(claims.status[table])
-    our_keys, listed_keys = _keys(claims.columns, table), _keys(world.backup.columns, table)
-    live, old = (
-        np.flatnonzero(keys.view(np.uint8)[4::8] & (share[1] - 1) == share[0]) for keys in (our_keys, listed_keys)
-    )
-    live = live[status[live] != FORGOTTEN]
-    # `group` gives each agent's row, then each backup row, its resource. Special ones are judged one by one.
-    group, keys, special = _group(np.concatenate([our_keys[live], listed_keys[old]]))
-
-    current = status[live] == CURRENT
-    role = view(claims.role)[live] if table == "ips" else np.zeros(len(live), np.uint8)
-
-    def only(rows: Numbers, groups: Numbers) -> Numbers:
-        found = np.full(len(keys), -1, np.int64)
-        found[groups] = rows
-        special[groups[found[groups] != rows]] = True
-        return found
-
-    ours, listed = group[: len(live)], group[len(live) :]
-    is_claim, is_record = current & (role <= UNBOUND), current & (role >= BINDING)
-    claim, record = only(live[is_claim], ours[is_claim]), only(live[is_record], ours[is_record])
-    backup = only(old, listed)
-    special[ours[~current & (claim[ours] < 0)]] = True
-    if table == "attachments":
-        special |= claim < 0
-    noted = [*world.troubles.found[table], *(world.state.released if table == "ips" else ())]
-    hashes = np.array([_full_hash(table, key) for key in noted], np.uint64) >> np.uint64(ROW_BITS)
-    at = np.searchsorted(keys, hashes).clip(max=max(len(keys) - 1, 0))
-    special[at[keys[at] == hashes] if len(keys) else []] = True
-
-    plain = np.flatnonzero(~special)
-    census = Census(table, np.where(claim >= 0, claim, record)[plain], backup[plain], np.zeros(len(plain), np.uint8))
-    classes = _classes(world, census, claim[plain] >= 0).astype(np.uint32)
-    distinct, place = factor(classes, int(classes.max(initial=0)) + 1)
-    first = np.empty(len(distinct), np.int64)  # Any member stands for its class.
-    first[place] = np.arange(len(place))
-    labels = [_label(verdicts.judge(world, table, census.key(world, entry))) for entry in first.tolist()]
-    census.label = np.array(labels, np.uint8)[place]
-
-    named = {_key(world, table, number, -1): int(backup[g]) for number, g in _pairs(live, ours, special)}
-    named |= {_key(world, table, -1, number): number for number, _ in _pairs(old, listed, special)}
-    return _with_specials(world, census, named)
-
-
-def _pairs(rows: Numbers, groups: Numbers, special: NDArray[np.bool_]) -> list[tuple[int, int]]:
-    wanted = special[groups]
-    return list(zip(rows[wanted].tolist(), groups[wanted].tolist(), strict=True))
+def _marks(world: World, table: str) -> NDArray[np.uint8]:
+    status = view(world.claims.status[table])
+    marks = (status == CURRENT).view(np.uint8)
+    if table == "ips":
+        marks <<= (view(world.claims.role) >= BINDING).view(np.uint8)
+    marks |= (status == ENDED) * _HISTORY
+    return np.asarray(marks)
 
 
 def _label(verdict: verdicts.Verdict) -> int:
     return LABELS.index((verdict.state, verdict.reason))
 
 
-def _classes(world: World, census: Census, claimed: NDArray[np.bool_]) -> Numbers:
-    """A claimed resource depends on whether its source is reachable or cloned; an unclaimed address on its subnet and
-    records; the rest on whether the host that the backup names is attested."""
-    claims, table = world.claims, census.table
-    classes = np.zeros(len(claimed), np.int64)
-    standing = np.zeros(world.state.last_source + 1, np.int64)
+def _judge_classes(world: World, table: str, claim: Numbers, backup: Numbers, classes: NDArray[np.integer]) -> Census:
+    """Classes are small numbers."""
+    labels = np.zeros(int(classes.max(initial=0)) + 1, np.uint8)
+    census, member = Census(table, claim, backup, labels), np.full(len(labels), -1)
+    member[classes] = np.arange(len(classes))
+    for each in np.flatnonzero(member >= 0).tolist():
+        labels[each] = _label(verdicts.judge(world, table, census.key(world, member[each])))
+    census.label = labels[classes]
+    return census
+
+
+def _claimed_classes(world: World, table: str, rows: Numbers) -> NDArray[np.uint8]:
+    """By whether the source is reachable, and whether it is cloned."""
+    standing = np.zeros(world.state.last_source + 1, np.uint8)
     for sources in world.topology.sources.values():
         for source in sources:
             standing[source.id] = source.reachable + 2 * (len(sources) > 1)
-    classes[claimed] = standing[view(claims.source[table])[census.claim[claimed]]] << 3
-    listed = census.claim < 0
-    column = 0 if table == "ips" else verdicts.HOST_COLUMN[table]
-    codes, places = world.backup.columns.distinct(table, column, census.backup[listed])
-    names = [
-        name if table == "ips" or name in world.state.attested else "" for name in map(world.backup.columns.text, codes)
-    ]
-    numbers = {name: number for number, name in enumerate(names)}
-    classes[listed] = np.array([numbers[name] for name in names], np.int64)[places] << 3 | 1
+    return world.claims.source[table].look_up(standing)[rows]
+
+
+def _recorded_classes(world: World, rows: Numbers) -> Numbers:
+    """Addresses: by subnet, and whether the record names a port."""
+    bound = view(world.claims.parent["ips"])[rows] != np.uint64(BLANK)
+    return np.asarray(2 * view(world.claims.subnet)[rows].astype(np.int64) + bound)
+
+
+def _listed_classes(world: World, table: str, rows: Numbers) -> Numbers:
+    """Addresses go by subnet. The rest go by the host that the backup names if it is attested, and attachments also
+    by what is reported of their volume."""
+    columns = world.backup.columns
     if table == "ips":
-        recorded = ~claimed & ~listed
-        rows = census.claim[recorded]
-        bound = view(claims.parent["ips"])[rows] != np.uint64(hash_text(""))
-        classes[recorded] = view(claims.subnet)[rows].astype(np.int64) << 3 | 2 | bound
+        return columns.distinct(table, 0, rows)[1]
+    hosts, places = columns.values(table, verdicts.HOST_COLUMN[table], rows)
+    attested = np.array([at + 1 if host in world.state.attested else 0 for at, host in enumerate(hosts)], np.int64)
+    classes = attested[places]
+    if table == "attachments":
+        traits = np.array([classes.view(np.uint64), *_volume_traits(world, rows)])
+        classes = np.unique(traits, axis=1, return_inverse=True)[1].ravel()
     return classes
 
 
-def _with_specials(world: World, census: Census, named: dict[Key, int]) -> Census:
+def _volume_traits(world: World, attachments: Numbers) -> list[NDArray[np.uint64]]:
+    """Hashes of a volume's one row, by host and attributes, and of its one export, by client. A volume with more rows
+    than that, or with history, is unlike any other."""
+    volumes, claims, traits = world.backup.columns.hashes("attachments", 0, attachments), world.claims, []
+    for table, told_by in (("volumes", (1, 5)), ("exports", (2,))):
+        index = claims.columns.index[table]
+        rows = index.newest(volumes)
+        known = np.flatnonzero(rows >= 0)
+        rows = rows[known]
+        plain = (index.before(rows) < 0) & (view(claims.status[table])[rows] == CURRENT)
+        traits.append(np.zeros(len(volumes), np.uint64))
+        traits[-1][known] = np.where(plain, claims.columns.hashes(table, told_by, rows), volumes[known])
+    return traits
+
+
+def _judge_each(world: World, table: str, keys: list[Key], listed: Index) -> Census:
     entries = []
-    for key, backup in named.items():
-        verdict = verdicts.judge(world, census.table, key)
-        numbers = [claim.number for claim in verdict.shown] or [-1]
-        entries += [(number, backup if verdict.backup else -1, _label(verdict)) for number in numbers]
-    claim, listed, label = np.array(entries, np.int64).reshape(-1, 3).T
-    return joined([census, Census(census.table, claim, listed, label.astype(np.uint8))])
+    for key in keys:
+        verdict = verdicts.judge(world, table, key)
+        backup = listed.find(hash_texts(key))[-1] if verdict.backup else -1
+        entries += [(number, backup, _label(verdict)) for number in [claim.number for claim in verdict.shown] or [-1]]
+    claim, backup_rows, label = np.array(entries, np.int64).reshape(-1, 3).T
+    return Census(table, claim.copy(), backup_rows.copy(), label.astype(np.uint8))

@@ -1,15 +1,14 @@
 """What has changed since the backup, by project."""
 
-from concurrent.futures import ThreadPoolExecutor
 from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.core.ledger.claims import CURRENT, FORGOTTEN, JUDGED
-from rollcall.core.ledger.columns import Columns, view
-from rollcall.core.ledger.hashing import Hashes, Numbers, among, hash_pairs, hash_text
-from rollcall.core.ledger.lots import PARENT_COLUMN
+from rollcall.core.ledger.column import Hashes, Numbers, view
+from rollcall.core.ledger.columns import PARENT_COLUMN, Columns
+from rollcall.core.ledger.hashing import hash_text
 from rollcall.core.ledger.troubles import PARENT_TABLE, unseen_columns
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census, readings
@@ -26,20 +25,12 @@ def _compared(table: str) -> list[int]:
     return [at for at in columns if (table, COLUMNS[table][at]) != ("ips", "host")]
 
 
-def _contents(columns: Columns, table: str) -> Hashes:
-    """For each row, one hash of all the columns that are compared."""
-    hashed = np.zeros(len(columns.keys[table]), np.uint64)
-    for column in _compared(table):
-        hashed = hash_pairs(hashed, columns.hashes(table, column))
-    return hashed
-
-
-def _suspects(found: census.Census, ours: Hashes, listed: Hashes) -> census.Census:
+def _suspects(world: World, found: census.Census) -> census.Census:
     """Entries that are not plainly as the backup has them."""
-    same = (found.claim >= 0) & (found.backup >= 0) & np.isin(found.label, (census.LIVE, census.RESERVED))
-    same[same] = ours[found.claim[same]] == listed[found.backup[same]]
-    entries = np.flatnonzero(~same & ((found.backup >= 0) | (found.label != census.ABSENT)))
-    return census.Census(found.table, found.claim[entries], found.backup[entries], found.label[entries])
+    table, label = found.table, found.label
+    same = world.claims.columns.same(table, _compared(table), found.claim, world.backup.columns, found.backup)
+    entries = np.flatnonzero(~(same & ((label == census.LIVE) | (label == census.RESERVED))))
+    return found.only(entries[(found.backup[entries] >= 0) | (label[entries] != census.ABSENT)])
 
 
 class _Projects:
@@ -57,26 +48,25 @@ class _Projects:
     def _of_rows(self, table: str, columns: Columns, rows: Numbers) -> Numbers:
         owner, present = np.zeros(len(rows), np.int64), np.flatnonzero(rows >= 0)
         if table not in PARENT_TABLE:
-            codes, places = columns.distinct(table, COLUMNS[table].index("project"), rows[present])
-            numbers = [self.numbers.setdefault(columns.text(code), len(self.numbers)) for code in codes]
+            names, places = columns.values(table, COLUMNS[table].index("project"), rows[present])
+            numbers = [self.numbers.setdefault(name, len(self.numbers)) for name in names]
             owner[present] = np.array(numbers, np.int64)[places]
         elif len(present):
-            above, claims, backup = PARENT_TABLE[table], self._world.claims, self._world.backup.columns
-            parents, places = np.unique(columns.hashes(table, PARENT_COLUMN[table], rows[present]), return_inverse=True)
-            kept = np.flatnonzero(view(claims.status[above]) != FORGOTTEN)
-            claim = _last(view(claims.columns.keys[above]), kept, parents)
-            listed = _last(view(backup.keys[above]), np.arange(len(backup.keys[above])), parents)
-            owner[present] = self.of(above, claim, np.where(claim < 0, listed, -1))[places]
+            above, parents = PARENT_TABLE[table], columns.hashes(table, PARENT_COLUMN[table], rows[present])
+            owner[present] = self._of_keys(above, parents)
         return owner
 
-
-def _last(keys: Hashes, rows: Numbers, wanted: Hashes) -> Numbers:
-    """For each of the sorted hashes `wanted`, the last of `rows` with that key, or -1."""
-    found = np.full(len(wanted), -1, np.int64)
-    rows = rows[among(keys[rows], wanted)]
-    at = np.searchsorted(wanted, keys[rows])
-    np.maximum.at(found, at, rows)
-    return found
+    def _of_keys(self, table: str, keys: Hashes) -> Numbers:
+        claims, backup = self._world.claims, self._world.backup
+        fresh = np.append(True, keys[1:] != keys[:-1])  # A parent's children mostly lie together.
+        keys, index = keys[fresh], claims.columns.index[table]
+        claim, status = index.newest(keys), view(claims.status[table])
+        at = np.flatnonzero(claim >= 0)
+        while len(at := at[status[claim[at]] == FORGOTTEN]):
+            claim[at] = index.before(claim[at])
+            at = at[claim[at] >= 0]
+        listed = np.where(claim < 0, backup.columns.index[table].newest(keys), -1)
+        return np.asarray(self.of(table, claim, listed)[fresh.cumsum() - 1])
 
 
 def _differing(table: str, row: Row | None, old: Row | None) -> list[int]:
@@ -102,8 +92,8 @@ def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: N
     )
     changed, columns = np.flatnonzero(changes == CHANGES.index("changed")), world.claims.columns
     # A suspect differs in some column. That may not count if the agent cannot see it, or the address is shared.
-    codes, places = columns.distinct(table, len(COLUMNS[table]), claim[changed])
-    doubtful = np.array([bool(unseen_columns((columns.text(code),))) for code in codes], np.bool_)[places]
+    attributes, places = columns.values(table, len(COLUMNS[table]), claim[changed])
+    doubtful = np.array([bool(unseen_columns((text,))) for text in attributes], np.bool_)[places]
     if table == "ips":
         doubtful |= columns.hashes(table, 4, claim[changed]) == np.uint64(hash_text("true"))
     for at in changed[doubtful].tolist():
@@ -114,12 +104,8 @@ def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: N
 
 def diff(world: World, project: str, limit: int) -> Diff:
     result, projects = Diff(index=world.state.index, totals={}, projects={}, differences=[]), _Projects(world)
-    with ThreadPoolExecutor() as pool:
-        sides = (world.claims.columns, world.backup.columns)
-        contents = {table: [pool.submit(_contents, side, table) for side in sides] for table in JUDGED}
-        surveyed = census.survey(world, JUDGED, lambda c: _suspects(c, *(side.result() for side in contents[c.table])))
-    for table, parts in surveyed.items():
-        kind, found = readings.KIND[table], census.joined(parts)
+    for table in JUDGED:
+        kind, found = readings.KIND[table], census.joined([_suspects(world, c) for c in census.survey(world, table)])
         claim, listed, label = found.claim, found.backup, found.label
         if table == "ips":  # Of some reserved addresses, only the history is left.
             reserved = np.flatnonzero((label == census.RESERVED) & (claim >= 0))

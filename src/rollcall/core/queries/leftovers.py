@@ -5,8 +5,8 @@ from numpy.typing import NDArray
 
 from rollcall.core.ledger import verdicts
 from rollcall.core.ledger.claims import BINDING, CURRENT, Claim
-from rollcall.core.ledger.columns import view
-from rollcall.core.ledger.hashing import Hashes, Numbers, hash_pairs, hash_text
+from rollcall.core.ledger.column import Hashes, Numbers, view
+from rollcall.core.ledger.hashing import BLANK
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census
 
@@ -27,7 +27,7 @@ def bindings(world: World, addresses: census.Census) -> list[Claim]:
     """Those to a port that no longer exists. A reservation, or a binding to a live port, is somebody's intent."""
     claims = world.claims
     rows = _records(world, addresses)[0]
-    rows = rows[(view(claims.role)[rows] == BINDING) & (view(claims.parent["ips"])[rows] != np.uint64(hash_text("")))]
+    rows = rows[(view(claims.role)[rows] == BINDING) & (view(claims.parent["ips"])[rows] != np.uint64(BLANK))]
     return [
         binding
         for binding in claims.at("ips", rows.tolist())
@@ -46,7 +46,7 @@ def exports(world: World) -> list[Claim]:
 
 def _volume_and_client(world: World, table: str) -> tuple[Numbers, Hashes]:
     columns, rows = world.claims.columns, np.flatnonzero(view(world.claims.status[table]) == CURRENT)
-    return rows, hash_pairs(view(columns.keys[table])[rows], columns.hashes(table, 2, rows))
+    return rows, columns.hashes(table, (0, 2), rows)
 
 
 def _is_left_over(world: World, export: Claim) -> bool:

@@ -18,10 +18,6 @@ ASK_AGAIN_S = 0.3
 NO_QUORUM_S = 1.5  # A read waits this long for a quorum: enough for an election.
 READ_S = 10.0  # And this long for the ledger to catch up.
 PROPOSE_AGAIN_S = 1.0
-MERGE_GAP_S, LONGEST_MERGE_GAP_S = 0.15, 1.5
-USUAL_TURN_S = 0.25
-SMALL_BACKLOG_BYTES = 8 << 10
-LARGE_BACKLOG_BYTES = 32 << 20  # Bounds the pause that one merge makes.
 PROGRESS_EVERY_S = 0.5  # A store that is working through a backlog says so, or its gateways would move and resend.
 
 Done = Callable[[bool], None]  # False: no answer in time.
@@ -68,9 +64,6 @@ class Node:
         self._asked, self._answered, self._asked_at = 0, 0, 0.0
         self._writes: dict[str, _Write] = {}
         self._swept_at = 0.0
-        self._backlog = (0, 0.0)  # Its size, and since when.
-        self._merged_at = 0.0
-        self._next_merge_at: float | None = 0.0
 
     def on_log(self, message: log.Committed | log.IndexIs | log.LogStatus) -> None:
         if isinstance(message, log.Committed):
@@ -150,37 +143,15 @@ class Node:
                 done(True)
         for expiry in self._leases.check(self.world.state, now):
             self.propose(expiry, wall, urgent=True)
-        merged = self._merge(now)
         if self._reads:
-            self._serve_reads(now, merged)
+            self._serve_reads(now)
         if now >= self._swept_at + 0.1:
             self._sweep_writes(now)
         status = self.status
         if status.role == "leader" and status.serving and self.world.state.term == status.term:
             self._planner = self._planner or Planner(self._random, now)
-            for entry in self._planner.plan(self.world, now, merged):
+            for entry in self._planner.plan(self.world, now):
                 self.propose(entry, wall, urgent=True)
-
-    def _merge(self, now: float) -> bool:
-        """Whether the ledger may be asked now. A merge has a high fixed cost, so in a storm questions wait for the next
-        one instead of each forcing its own; and with nobody asking, it waits for the storm to pause."""
-        if self._next_merge_at is None:  # The last call merged, and this is the first look at the clock since.
-            # A large ledger's merges take longer, and must still leave most of the time to the log.
-            excess = now - self._merged_at - USUAL_TURN_S
-            self._next_merge_at = now + min(max(MERGE_GAP_S, 2 * excess), LONGEST_MERGE_GAP_S)
-        backlog, last = self.world.backlog_bytes, self._backlog
-        if backlog != last[0]:
-            self._backlog = (backlog, now)
-        if backlog <= SMALL_BACKLOG_BYTES:
-            return True
-        index = self.world.state.index
-        asked = any(read.index is not None and read.index <= index for read in self._reads)
-        paused = now >= self._backlog[1] + MERGE_GAP_S / 5
-        if now < self._next_merge_at or not (asked or paused or backlog > LARGE_BACKLOG_BYTES):
-            return False
-        self.world.catch_up()
-        self._merged_at, self._next_merge_at = now, None
-        return True
 
     def _send(self, write: _Write, now: float) -> None:
         write.again_at = now + PROPOSE_AGAIN_S * (1 if len(write.data) < 10_000 else 8)
@@ -196,10 +167,10 @@ class Node:
             elif now >= write.again_at and self.status.serving and not write.taken():
                 self._send(write, now)
 
-    def _serve_reads(self, now: float, merged: bool) -> None:
+    def _serve_reads(self, now: float) -> None:
         reads, self._reads = self._reads, []
         for read in reads:
-            if merged and read.index is not None and read.index <= self.world.state.index and not self._leases.overdue:
+            if read.index is not None and read.index <= self.world.state.index and not self._leases.overdue:
                 read.done(True)
             elif now > read.since + (NO_QUORUM_S if read.index is None or self._leases.overdue else READ_S):
                 read.done(False)

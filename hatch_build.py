@@ -1,0 +1,38 @@
+"""Compiles the ledger's kernel when the package is built. `python hatch_build.py` does the same in a checkout."""
+
+import os
+import shutil
+import subprocess
+import sys
+import sysconfig
+from pathlib import Path
+
+from hatchling.builders.hooks.plugin.interface import BuildHookInterface
+
+SOURCE = Path(__file__).parent / "src/rollcall/native/kernel.c"
+LIBRARY = SOURCE.with_name("libkernel.so")
+FLAGS = ("-std=c11", "-O3", "-Wall", "-Wextra", "-shared", "-fPIC", "-fno-semantic-interposition", "-pthread")
+
+
+def compile_kernel() -> None:
+    compiler = ["cc"] if shutil.which("cc") else [sys.executable, "-m", "ziglang", "cc"]
+    # Into a new file: a running replica has the old one mapped.
+    fresh = LIBRARY.with_name(f"{os.getpid()}.so")
+    subprocess.run([*compiler, *FLAGS, "-o", fresh, SOURCE], check=True)
+    fresh.replace(LIBRARY)
+
+
+class KernelHook(BuildHookInterface):
+    def dependencies(self) -> list[str]:
+        """A machine with no C compiler gets Zig's, for the build only."""
+        return [] if shutil.which("cc") else ["ziglang>=0.13"]
+
+    def initialize(self, version: str, build_data: dict) -> None:
+        compile_kernel()
+        platform = sysconfig.get_platform().replace("-", "_").replace(".", "_")
+        build_data.update(pure_python=False, tag=f"py3-none-{platform}")
+        build_data["artifacts"].append(LIBRARY.name)
+
+
+if __name__ == "__main__":
+    compile_kernel()

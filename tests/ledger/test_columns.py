@@ -1,0 +1,104 @@
+"""The native loops against plain Python, on enough rows to be shared between threads."""
+
+from collections import defaultdict
+from random import Random
+
+import numpy as np
+import pytest
+
+from rollcall.core.ledger.column import view
+from rollcall.core.ledger.columns import Columns, hash_key
+from rollcall.core.ledger.hashing import among, hash_text, hash_texts
+from rollcall.core.ledger.lots import Intake
+from rollcall.model import blocks
+from rollcall.model.errors import BadInput
+
+
+def add(columns, packed):
+    intake = Intake()
+    for block in packed:
+        intake.add(block, None)
+    return columns.append(intake.take()[0])
+
+
+def filled(seed, count=90_000):
+    """Lots of uneven size, so that columns and indexes grow many times."""
+    random = Random(seed)
+    texts = ["".join(random.choices("ab9é-", k=random.randrange(1, 150))) for _ in range(300)]
+    listed = [
+        (random.choice(texts[:3]), f"10.0.{n >> 8 & 127}.{n & 255}", random.choice(texts), "", "false", "")
+        for n in (random.randrange(40_000) for _ in range(count))
+    ]
+    columns, at = Columns(), 0
+    while at < count:
+        lot = listed[at : at + 1 + random.randrange(3 * at + 1)]
+        add(columns, [b for first in range(0, len(lot), 700) for b in blocks.encode({"ips": lot[first : first + 700]})])
+        at += len(lot)
+    return columns, listed
+
+
+@pytest.fixture(scope="module")
+def sample():
+    return filled(1)
+
+
+def test_rows_hashes_and_distinct_texts_are_those_that_went_in(sample):
+    columns, listed = sample
+    assert columns.rows("ips", slice(None)) == listed
+    assert columns.hashes("ips", (2, 1)).tolist() == [hash_texts((row[2], row[1])) for row in listed]
+    for column in (1, 2, 3):
+        values, places = columns.values("ips", column)
+        assert values == list(dict.fromkeys(row[column] for row in listed))
+        assert [values[place] for place in places] == [row[column] for row in listed]
+    assert columns.scan("ips", 2, listed[5][2]).tolist() == [
+        n for n, row in enumerate(listed) if row[2] == listed[5][2]
+    ]
+
+
+def test_the_index_finds_what_a_dict_does(sample):
+    columns, listed = sample
+    index, by_key = columns.index["ips"], defaultdict(list)
+    before = []
+    for number, row in enumerate(listed):
+        before.append(by_key[row[:2]][-1] if by_key[row[:2]] else -1)
+        by_key[row[:2]].append(number)
+    by_key["no", "such"] = []
+    wanted = np.array([hash_key("ips", key) for key in by_key], np.uint64)
+    assert list(map(index.find, wanted.tolist())) == list(by_key.values())
+    assert index.newest(wanted).tolist() == [numbers[-1] if numbers else -1 for numbers in by_key.values()]
+    assert index.before(slice(None)).tolist() == before
+    counts = [[sum(n % 3 == mark for n in numbers) for mark in (1, 2)] for numbers in by_key.values()]
+    tallies = [(a > 0) | (b > 0) << 1 | (a > 1) << 4 | (b > 1) << 5 for a, b in counts]
+    assert index.tally(wanted, (np.arange(len(listed)) % 3).astype(np.uint8)).tolist() == tallies
+    few = set(wanted[:500].tolist())
+    assert among(view(index.keys), few).tolist() == [n for n, key in enumerate(index.keys.cells) if key in few]
+
+
+def test_rows_are_compared_by_text_and_no_row_equals_none(sample):
+    (columns, listed), (other, its) = sample, filled(1, 50_000)
+    random = np.random.default_rng(1)
+    ours = random.integers(-1, 50_000, 60_000)
+    theirs = np.where(random.random(60_000) < 0.5, ours, random.integers(-1, 50_000, 60_000))
+    expected = [min(a, b) >= 0 and listed[a][0:3:2] == its[b][0:3:2] for a, b in zip(ours, theirs, strict=True)]
+    assert columns.same("ips", [0, 2], ours, other, theirs).tolist() == expected
+    assert 25_000 < sum(expected) < 35_000
+    assert not columns.same("ips", [0], ours, Columns(), np.full(60_000, -1)).any()
+
+
+def test_near_strings_get_different_hashes_and_spread_over_buckets():
+    texts = [f"10.{a}.{b}.{c}" for a in range(4) for b in range(256) for c in range(64)]
+    hashes = np.array(list(map(hash_text, texts)), np.uint64)
+    assert len(set(hashes.tolist())) == len(texts)
+    assert np.bincount((hashes >> np.uint64(48)).astype(np.int64)).max() <= 10
+
+
+@pytest.mark.parametrize("codes", [b"\x01\0\0\0" * 3, b"\xff" * 12, bytes(10)])
+def test_a_block_that_points_outside_itself_is_never_read(codes):
+    with pytest.raises(ValueError, match="links"):
+        add(Columns(), [blocks.pack(blocks.Block(b"a\0", {"links": codes}))])
+
+
+def test_a_block_with_bytes_after_its_frame_is_refused_before_the_log():
+    (block,) = blocks.encode({"links": [("a", "b", "")]})
+    with pytest.raises(BadInput, match="damaged"):
+        blocks.validate(block + b"more")
