@@ -22,7 +22,8 @@ from rollcall.model.views import Provisioned
 from rollcall.net import tls
 
 REFUSALS_LOGGED_PER_S = 20
-SHED_PER_S, LONGEST_SHED_S = 250, 2.0
+SHED_PER_S = 250
+LONGEST_SHED_S = {"read": 2.0, "write": 8.0}  # Within what a client allows for one attempt.
 STREAM_STALL_S = 60
 _ROLES = {route.path: route.role for route in ROUTES}
 _CALLER = web.RequestKey("caller", tls.Identity)
@@ -36,7 +37,7 @@ class Api:
         self.monitoring = Monitoring(service, self._machine)
         self._under_way = Counter[Lane]()
         self._log_second, self._logged = 0, 0
-        self._shed_at = 0.0
+        self._shed_at = dict.fromkeys(LONGEST_SHED_S, 0.0)
 
     def application(self) -> web.Application:
         app = web.Application(middlewares=[http.problems, self._admit])
@@ -67,14 +68,14 @@ class Api:
             raise
         except Unavailable as error:
             if error.code == http.Shed.code:
-                await self._await_turn_to_shed()
+                await self._await_turn_to_shed("write" if request.method in ("POST", "PUT") else "read")
             raise
 
-    async def _await_turn_to_shed(self) -> None:
+    async def _await_turn_to_shed(self, kind: str) -> None:
         """Shedding costs nearly as much as a read. A caller that is kept waiting cannot ask again meanwhile."""
         now = time.monotonic()
-        self._shed_at = min(max(self._shed_at + 1 / SHED_PER_S, now), now + LONGEST_SHED_S)
-        await asyncio.sleep(self._shed_at - now)
+        at = self._shed_at[kind] = min(max(self._shed_at[kind] + 1 / SHED_PER_S, now), now + LONGEST_SHED_S[kind])
+        await asyncio.sleep(at - now)
 
     def _check(self, caller: tls.Identity, path: str) -> None:
         if self._service.revoked(caller.serial):
