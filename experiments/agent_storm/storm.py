@@ -6,6 +6,7 @@ From the repository root: python -m experiments.agent_storm.storm --help
 
 import argparse
 import asyncio
+import functools
 import gc
 import os
 import signal
@@ -119,7 +120,8 @@ def choose(variants):
     if "no-fsync" in variants:
         driver.write_memory = lambda directory, memory: None
     if "accept-all" in variants:
-        listener.ACCEPTS_PER_TURN = listener.MAX_HANDSHAKES = 100_000
+        listener.ACCEPTS_PER_TURN = 100_000
+        listener.Policy = functools.partial(listener.Policy, max_handshakes=100_000)
     if "fixed-patience" in variants:
         line.LONGEST_PATIENCE_S = line.FIRST_PATIENCE_S
 

@@ -1,12 +1,14 @@
-"""Takes TLS connections a few at a time, so that a storm of handshakes cannot starve heartbeats and renewals.
+"""Takes connections a few at a time, so that a storm of handshakes cannot starve heartbeats and renewals.
 
-Those that wait do so in the kernel's queue, where they cost nothing.
+Those that wait do so in the kernel's queue, where they cost nothing. The event loop's own server would accept without
+bound, and hide failed handshakes.
 """
 
 import asyncio
 import socket
 import ssl
 from collections.abc import Callable
+from dataclasses import dataclass
 
 import structlog
 
@@ -14,27 +16,47 @@ from rollcall.config import split_address
 
 BACKLOG = 4096
 ACCEPTS_PER_TURN = 8
-HANDSHAKE_TIMEOUT_S = 20.0
-MAX_HANDSHAKES = 2048
 RETRY_AFTER_S = 0.2
 _TCP_ESTABLISHED = b"\x01"
 
 log = structlog.get_logger()
 
 
+def _log_refusal(source: str, error: ssl.SSLError) -> None:
+    log.warning("refused a connection", source=source, reason=str(error))
+
+
+@dataclass(frozen=True, slots=True)
+class Policy:
+    max_handshakes: int = 2048
+    handshake_timeout_s: float = 20.0
+    family: int = socket.AF_UNSPEC
+    shares_port: bool = True
+    has_room: Callable[[], bool] = lambda: True  # If not, new connections are closed at once.
+    on_refusal: Callable[[str, ssl.SSLError], None] = _log_refusal
+
+
 class Listener:
-    def __init__(self, address: str, context: ssl.SSLContext, protocol: Callable[[], asyncio.Protocol]) -> None:
-        host, port = split_address(address)
-        found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+    def __init__(
+        self,
+        address: str,
+        context: ssl.SSLContext | None,
+        protocol: Callable[[], asyncio.BaseProtocol],
+        policy: Policy | None = None,
+    ) -> None:
+        self._context, self._protocol, self._policy = context, protocol, policy or Policy()
+        found = socket.getaddrinfo(*split_address(address), self._policy.family, socket.SOCK_STREAM)[0]
         self._family, self._address = found[0], found[4]
-        self._context, self._protocol = context, protocol
         self._loop = asyncio.get_running_loop()
         self._socket: socket.socket | None = None
+        self._paused = False
         self._handshakes: set[asyncio.Task[None]] = set()
 
     def open(self) -> None:
         if self._socket is None:
-            self._socket = socket.create_server(self._address, family=self._family, backlog=BACKLOG, reuse_port=True)
+            self._socket = socket.create_server(
+                self._address, family=self._family, backlog=BACKLOG, reuse_port=self._policy.shares_port
+            )
             self._socket.setblocking(False)
             self._resume()
 
@@ -48,16 +70,18 @@ class Listener:
             handshake.cancel()
 
     def _resume(self) -> None:
+        self._paused = False
         if self._socket is not None:
             self._loop.add_reader(self._socket.fileno(), self._accept, self._socket)
 
     def _pause(self, listening: socket.socket) -> None:
+        """Until a handshake ends."""
+        self._paused = True
         self._loop.remove_reader(listening.fileno())
-        self._loop.call_later(RETRY_AFTER_S, self._resume)
 
     def _accept(self, listening: socket.socket) -> None:
         for _ in range(ACCEPTS_PER_TURN):
-            if len(self._handshakes) >= MAX_HANDSHAKES:
+            if len(self._handshakes) >= self._policy.max_handshakes:
                 return self._pause(listening)
             try:
                 plain, (source, *_) = listening.accept()
@@ -65,23 +89,32 @@ class Listener:
                 break
             except OSError as error:
                 log.error("cannot accept connections", error=str(error))
-                return self._pause(listening)
+                self._loop.remove_reader(listening.fileno())
+                self._loop.call_later(RETRY_AFTER_S, self._resume)
+                break
             # Under overload the oldest have given up. Shaking hands with them would leave no time for the others.
-            if plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED:
+            gone = self._context and plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
+            if gone or not self._policy.has_room():
                 plain.close()
                 continue
             handshake = self._loop.create_task(self._shake_hands(plain, source))
             self._handshakes.add(handshake)
-            handshake.add_done_callback(self._handshakes.discard)
+            handshake.add_done_callback(self._ended)
         return None
 
+    def _ended(self, handshake: asyncio.Task[None]) -> None:
+        self._handshakes.discard(handshake)
+        if self._paused:
+            self._resume()
+
     async def _shake_hands(self, plain: socket.socket, source: str) -> None:
+        timeout_s = self._policy.handshake_timeout_s if self._context else None
         try:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             await self._loop.connect_accepted_socket(
-                self._protocol, plain, ssl=self._context, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
+                self._protocol, plain, ssl=self._context, ssl_handshake_timeout=timeout_s
             )
-        except ssl.SSLError as error:
-            log.warning("refused a connection", source=source, reason=str(error))
-        except OSError:
-            pass  # The peer gave up, and will dial again.
+        except OSError as error:
+            plain.close()
+            if isinstance(error, ssl.SSLError):  # Otherwise the peer gave up, and will dial again.
+                self._policy.on_refusal(source, error)
