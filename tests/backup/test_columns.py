@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 from rollcall.backup import columns, read, read_backup, read_rows, read_table, sheet
 from rollcall.backup.folder import TABLES
 from rollcall.model import blocks
+from rollcall.model.address_shapes import PLAIN_ADDRESS
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS, KINDS, POWERS, make_row
@@ -80,9 +81,11 @@ def test_only_canonical_addresses_skip_the_rule():
     spellings.update(["A::1", "01::1", "12345::1", "1::2::3"])
     ordered = sorted(spellings)
     passed = list(itertools.compress(ordered, columns.is_canonical_address(pa.array(ordered)).to_pylist()))
+    passed += filter(PLAIN_ADDRESS.fullmatch, ordered)
     assert passed == [canonical_ip(text) for text in passed]
     usual = [str(ipaddress.ip_address(text)) for text in ("10.0.0.255", "fd00:0:1::9", "2001:db8:1:2:3:4:0:6", "fd::")]
     assert all(columns.is_canonical_address(pa.array(usual)).to_pylist())
+    assert all(map(PLAIN_ADDRESS.fullmatch, usual))
 
 
 def test_long_attributes_make_smaller_blocks(tmp_path, monkeypatch):

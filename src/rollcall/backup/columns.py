@@ -6,7 +6,7 @@ costs more than most kernels do, so the usual path makes few calls, on many rows
 """
 
 import re
-from typing import Literal
+from typing import Literal, cast
 
 import numpy as np
 import pyarrow as pa
@@ -15,6 +15,7 @@ import pyarrow.compute as pc
 from rollcall.backup.sheet import COUNTS, ORIGIN, Sheet
 from rollcall.backup.text import EMPTY, join, number, text_bytes
 from rollcall.model import blocks
+from rollcall.model.address_shapes import GROUP, GROUPS, IPV4
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import (
     ATTRIBUTE_SEPARATOR,
@@ -29,10 +30,8 @@ from rollcall.model.tables import (
 
 TARGET_BLOCK_BYTES = 16 << 20  # Uncompressed. Rows with long attributes go into smaller blocks.
 
-_OCTET = r"(?:25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])"
-_GROUP = r"[1-9a-f][0-9a-f]{0,3}"
-_GROUPS = rf"{_GROUP}(?::(?:0:)?{_GROUP})*"  # A zero only ever stands alone, between others.
-_ADDRESS = rf"\A(?:{_OCTET}(?:\.{_OCTET}){{3}}|{_GROUPS}(?:::(?:{_GROUPS})?|:(?:0:)?{_GROUP}))\z"
+_ADDRESS = rf"\A(?:{IPV4}|{GROUPS}(?:::(?:{GROUPS})?|:(?:0:)?{GROUP}))\z"
+_RESERVED = np.frombuffer(RESERVED_CHARACTERS.encode(), np.uint8)
 
 
 def canonical_columns(sheet: Sheet, part: pa.Table) -> list[pa.DictionaryArray]:
@@ -48,7 +47,7 @@ def canonical_columns(sheet: Sheet, part: pa.Table) -> list[pa.DictionaryArray]:
 def encode_part(sheet: Sheet, part: pa.Table) -> list[bytes]:
     columns = canonical_columns(sheet, part)
     values = pa.concat_arrays([column.dictionary for column in columns])
-    pool = text_bytes(join(values, "\0")).tobytes()
+    pool = text_bytes(join(values, "\0"))
     size = len(pool) + 4 * len(columns) * len(part)
     if size > TARGET_BLOCK_BYTES and len(part) > 1:
         half = len(part) // 2
@@ -56,8 +55,14 @@ def encode_part(sheet: Sheet, part: pa.Table) -> list[bytes]:
     if size > TARGET_BLOCK_BYTES:
         raise sheet.error(part[ORIGIN][0].as_py(), f"the row is over {TARGET_BLOCK_BYTES} bytes")
     firsts = np.cumsum([0, *(len(column.dictionary) for column in columns[:-1])], dtype="<u4")
-    codes = np.column_stack([column.indices.to_numpy().view("<u4") for column in columns]) + firsts
-    return [blocks.pack(blocks.Block(pool, {sheet.table: codes.tobytes()}))]
+    codes = np.empty((len(part), len(columns)), "<u4")
+    for place, column in enumerate(columns):
+        indices = column.indices  # Read from their buffer, since `to_numpy` would hand over the lock once more.
+        np.add(
+            np.frombuffer(indices.buffers()[1], "<u4", len(part), 4 * indices.offset), firsts[place], codes[:, place]
+        )
+    # As views, since copying megabytes would hold the interpreter lock.
+    return [blocks.pack(blocks.Block(cast(bytes, pool.data), {sheet.table: cast(bytes, codes.data)}))]
 
 
 def _empty(rows: int) -> pa.DictionaryArray:
@@ -100,8 +105,8 @@ def _doubtful(values: pa.StringArray, typed: str) -> pa.BooleanArray | Literal[T
     """Which values the rules have to see: those of a mask, all, or none."""
     if typed:
         return pc.invert(is_canonical_address(values)) if typed == "ip" else True
-    data = text_bytes(values).tobytes()
-    if any(byte in data for byte in RESERVED_CHARACTERS.encode()):
+    data = text_bytes(values)
+    if data.min(initial=0xFF) <= _RESERVED.max() and np.isin(data, _RESERVED).any():
         return True
     return True if len(data) > MAX_FIELD_BYTES and pc.max(pc.binary_length(values)).as_py() > MAX_FIELD_BYTES else None
 

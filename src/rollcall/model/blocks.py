@@ -5,12 +5,13 @@ Format 1 is one version byte, then a zstd frame holding a MessagePack `Block`. I
 
 from array import array
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from itertools import chain, count, islice
+from itertools import chain, count, filterfalse, islice
 from typing import NamedTuple
 
 import msgspec
 import zstandard
 
+from rollcall.model.address_shapes import PLAIN_ADDRESS
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import CANONICAL, COLUMNS, KEY_WIDTH, Row, Tables
 
@@ -27,6 +28,7 @@ class Block(msgspec.Struct, frozen=True, array_like=True):
 
 
 _decoder = msgspec.msgpack.Decoder(Block)
+_decompressors: list[zstandard.ZstdDecompressor] = []  # Not in use. Making one costs more than a small block does.
 
 
 def width(table: str) -> int:
@@ -53,9 +55,15 @@ def stated_size(data: bytes) -> int:
 def unpack(data: bytes) -> Block:
     stated_size(data)
     try:
-        return _decoder.decode(zstandard.ZstdDecompressor().decompress(memoryview(data)[1:], allow_extra_data=False))
+        decompressor = _decompressors.pop()
+    except IndexError:
+        decompressor = zstandard.ZstdDecompressor()
+    try:
+        block = _decoder.decode(decompressor.decompress(memoryview(data)[1:], allow_extra_data=False))
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise BadInput(f"damaged block: {error}") from error
+    _decompressors.append(decompressor)
+    return block
 
 
 def build(tables: Mapping[str, Collection[Row]]) -> Block:
@@ -133,11 +141,18 @@ def _validate_table(table: str, data: bytes, strings: list[str], host: str | Non
         canonical, is_key, is_own = CANONICAL.get(column), place < KEY_WIDTH[table], column == "host" and host
         if not (canonical or is_key or is_own):
             continue
-        values = list(map(strings.__getitem__, set(codes[place :: width(table)])))
+        values = list(map(strings.__getitem__, _distinct(codes[place :: width(table)])))
         if is_key and not all(values):
             raise BadInput(f"a row of {table} has no {column}")
         if is_own and any(value != host for value in values):
             raise BadInput(f"{host} reported a row of {table} for another host", code="wrong-identity")
+        if column == "ip":
+            values = list(filterfalse(PLAIN_ADDRESS.fullmatch, values))
         if canonical and list(map(canonical, values)) != values:
             raise BadInput(f"a value of {table}.{column} is not in its canonical spelling")
     return len(codes) // width(table)
+
+
+def _distinct(codes: "array[int]") -> Iterable[int]:
+    first = codes[:1]
+    return first if codes.tobytes() == first.tobytes() * len(codes) else set(codes)
