@@ -6,7 +6,6 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from math import inf
 from random import Random
@@ -16,16 +15,18 @@ import structlog
 
 from rollcall.agent.connection import Connection, Route
 from rollcall.agent.memory import read_memory, write_memory
+from rollcall.agent.threads import Threads, attempt
 from rollcall.config import AgentConfig, split_address
 from rollcall.core.agent.core import TICK_S, AgentCore
 from rollcall.core.agent.effects import Act, Dial, Effect, HangUp, Judged, Look, Now, Save, Send
+from rollcall.core.agent.fence import rehearse
 from rollcall.core.agent.memory import Memory
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import ActionFailed, Actuator, Blind, Collector, Scan
 from rollcall.net import tls
-from rollcall.protocol.agent import Declined, FromAgent, Order, Reset, ToAgent
+from rollcall.protocol.agent import Declined, FromAgent, Order, Ping, Reset, ToAgent
 
-__all__ = ["Agent", "Observer", "Route"]
+__all__ = ["Agent", "Observer", "Route", "Threads"]
 
 log = structlog.get_logger()
 
@@ -59,11 +60,13 @@ class Agent:
         *,
         observer: Observer | None = None,
         route: Route | None = None,
+        threads: Threads | None = None,
     ) -> None:
         _check_addresses(config.gateways)
         self._config, self._collector, self._actuator = config, collector, actuator
         self._observer = observer or Observer()
         self._first_route = route
+        self._threads = threads or Threads()
         self._context = tls.context(config.credentials, server=False)
         self._operator = tls.operator_public_key(config.credentials)
         self._routes: dict[int, Route] = {}
@@ -85,6 +88,8 @@ class Agent:
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
         # A collector whose whole scans are known to be slow, such as that of a large storage pool, may say so.
         self._core.scan_deadline_s = max(self._core.scan_deadline_s, getattr(self._collector, "deadline_s", 0.0))
+        self._threads.keep_spare()
+        rehearse()
         self.add_link(config.gateways, self._first_route)
 
     def add_link(self, addresses: list[str], route: Route | None = None) -> int:
@@ -103,6 +108,7 @@ class Agent:
         """Stop as a crash would: nothing more is sent, saved or done."""
         with self._disk:  # A write under way must not land on top of a successor's.
             self._killed.set()
+        self._threads.drop_spare()
         if self._timer:
             self._timer.cancel()
         for connection in self._connections.values():
@@ -129,7 +135,10 @@ class Agent:
             log.error("the gateway turned this agent away", host=self._config.host, reason=message.error)
         if self._connections.get(connection.link) is connection:
             self._core.received(connection.link, message, _now())
-            self._perform()
+            if isinstance(message, Ping):
+                self._tick()  # It is awake anyway, and waking up is most of what an idle agent does.
+            else:
+                self._perform()
 
     def on_part(self, connection: Connection) -> None:
         self._core.receiving(connection.link, _now())
@@ -141,10 +150,12 @@ class Agent:
         self._perform()
 
     def _tick(self) -> None:
-        self._timer_at = inf
+        if self._timer:
+            self._timer.cancel()
+        self._timer, self._timer_at = None, inf
         now = _now()
         self._core.tick(now)
-        if now.steady - self._polled_at >= TICK_S / 2:
+        if now.steady - self._polled_at >= TICK_S / 4:
             self._poll(now)
         self._perform()
 
@@ -216,29 +227,15 @@ class Agent:
         self._observer.command(link, sender, order, accepted, reason)
 
     def _run(self, work: Callable[[], T], then: Callable[[T | Exception], None], *, in_thread: bool) -> None:
-        def attempt() -> T | Exception:
-            try:
-                return work()
-            except Exception as error:  # Handed to `then`, which knows what each failure means.
-                return error
-
         def finish(result: T | Exception) -> None:
             if not self._killed.is_set():
                 then(result)
                 self._perform()
 
-        def in_background() -> None:
-            result = attempt()
-            with suppress(RuntimeError):  # The loop has closed.
-                self._loop.call_soon_threadsafe(finish, result)
-
-        if not in_thread:
-            finish(attempt())
-            return
-        try:  # A daemon, not a pool: a probe that hangs for ever must not keep the process from ending.
-            threading.Thread(target=in_background, daemon=True).start()
-        except RuntimeError as error:  # The machine has run out of threads.
-            finish(error)
+        if in_thread:
+            self._threads.run(self._loop, work, finish)
+        else:
+            finish(attempt(work))
 
     def _scanned(self, result: Scan | Exception) -> None:
         if isinstance(result, Exception):

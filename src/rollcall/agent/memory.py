@@ -1,5 +1,6 @@
 """The agent's state file."""
 
+import errno
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import structlog
 
 from rollcall import disk
-from rollcall.core.agent.memory import PAGE_BYTES, Memory, copies, decode, encode
+from rollcall.core.agent.memory import PAGE_BYTES, Memory, decode, encode, is_doubled
 
 MEMORY_FILE = "memory"
 
@@ -35,18 +36,28 @@ def read_memory(directory: Path) -> Memory | None:
 
 def write_memory(directory: Path, memory: Memory, *, sync: bool = True) -> None:
     """A crash at any point leaves either the old memory or the new one."""
-    path, page = directory / MEMORY_FILE, encode(memory)
-    with suppress(FileNotFoundError), path.open("r+b") as file:
-        first, second = copies(file.read(2 * PAGE_BYTES))
-        if first and first == second:
-            file.seek(0)
-            for _ in range(2):
-                file.write(page)
-                file.flush()
-                if sync:
-                    os.fdatasync(file.fileno())
-            return
-    _create(path, 2 * page, sync)
+    page = encode(memory)
+    if not _overwrite(f"{directory}/{MEMORY_FILE}", page, sync):
+        _create(directory / MEMORY_FILE, 2 * page, sync)
+
+
+def _overwrite(path: str, page: bytes, sync: bool) -> bool:
+    """Only if each copy can stand in for the other."""
+    try:
+        file = os.open(path, os.O_RDWR)
+    except FileNotFoundError:
+        return False
+    try:
+        if not is_doubled(os.read(file, 2 * PAGE_BYTES)):
+            return False
+        for offset in (0, PAGE_BYTES):
+            if os.pwrite(file, page, offset) < PAGE_BYTES:
+                raise OSError(errno.ENOSPC, "only part of the page was written", path)
+            if sync:
+                os.fdatasync(file)
+        return True
+    finally:
+        os.close(file)
 
 
 def _create(path: Path, data: bytes, sync: bool) -> None:

@@ -1,6 +1,7 @@
 """One process of a site: production agents, each with a simulated machine below it and a faulty network above."""
 
 import asyncio
+import os
 import signal
 import ssl
 import time
@@ -9,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from rollcall.agent.driver import Agent, Route
+from rollcall.agent.driver import Agent, Route, Threads
 from rollcall.config import AgentConfig
 from rollcall.drill.board import Board, Field
 from rollcall.drill.files import MachineFiles, Plan, SiteFiles
@@ -42,18 +43,19 @@ class SimulatedHost:
     def __init__(self, host: str, files: MachineFiles, subnets: Subnets, numbers: "memoryview[float]") -> None:
         self.machine = Machine(host, files.read_base(), subnets)
         self._files, self._numbers = files, numbers
+        self._journal = os.open(files.journal, os.O_RDONLY)
         self._offset = 0
         self._needs_whole = True
 
     def stale(self) -> bool:
-        return self._needs_whole or bool(self._numbers[Field.BLIND]) or self._files.size() > self._offset
+        return self._needs_whole or bool(self._numbers[Field.BLIND]) or self._has_changed()
 
     def scan(self) -> Scan:
         if self._numbers[Field.BLIND]:
             self._needs_whole = True
             raise Blind("the simulated machine does not answer")
         changes = []
-        if self._files.size() > self._offset:
+        if self._has_changed():
             entries, self._offset = self._files.read_journal(self._offset)
             changes = [self.machine.apply(entry) for entry in entries]
         whole = self.machine.whole() if self._needs_whole else None
@@ -65,6 +67,9 @@ class SimulatedHost:
         if self._numbers[Field.BLIND]:
             raise ActionFailed("the simulated machine does not answer")
         self._files.append(effect(action, rows))
+
+    def _has_changed(self) -> bool:
+        return os.lseek(self._journal, 0, os.SEEK_END) > self._offset
 
 
 class FaultyRoute(Route):
@@ -114,7 +119,7 @@ class FaultyRoute(Route):
 
 
 class Resident:
-    def __init__(self, shared: Shared, number: int) -> None:
+    def __init__(self, shared: Shared, number: int, threads: Threads) -> None:
         plan, files = shared.plan, shared.files.agent(number)
         machine = plan.agents[number]
         host, first = plan.host(number), number % len(plan.gateways)
@@ -123,7 +128,8 @@ class Resident:
         simulated = SimulatedHost(host, shared.files.machine(machine), shared.subnets, self._numbers)
         gateways = plan.gateways[first:] + plan.gateways[:first]
         config = AgentConfig(host=host, gateways=gateways, credentials=files.credentials, state=files.state)
-        self.agent = Agent(config, simulated, simulated, observer=Recorder(files, self._numbers), route=self._route)
+        recorder = Recorder(files, self._numbers)
+        self.agent = Agent(config, simulated, simulated, observer=recorder, route=self._route, threads=threads)
         self._raise_zombie = partial(Zombie, plan.old, files, simulated.machine, shared.zombie_tls)
         self._haunting: asyncio.Task[None] | None = None
 
@@ -141,9 +147,9 @@ class Resident:
 
 
 async def live(shared: Shared, numbers: list[int]) -> None:
-    residents = []
+    residents, threads = [], Threads()
     for number in numbers:
-        residents.append(Resident(shared, number))
+        residents.append(Resident(shared, number, threads))
         residents[-1].agent.start()
         await asyncio.sleep(0)
 

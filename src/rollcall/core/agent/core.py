@@ -21,6 +21,7 @@ from rollcall.protocol import agent as wire
 from rollcall.protocol.gateway import LEASE_S
 
 TICK_S = 1.0
+TICK_SLACK_S = 0.1  # So that a ping comes first, if one is coming, and the driver can tick then.
 SCAN_DEADLINE_S = 5.0
 ACT_DEADLINE_S = 30.0
 RETRY_AFTER_S = 0.5
@@ -60,8 +61,10 @@ class AgentCore:
 
     @property
     def wake_at(self) -> float:
-        scan_at = self._scan_at if self._may_scan else inf
-        return min(self._ticked_at + TICK_S, self._hung_at, scan_at, *(line.wake_at for line in self.lines.values()))
+        at = min(self._ticked_at + TICK_S + TICK_SLACK_S, self._hung_at, self._scan_at if self._may_scan else inf)
+        for line in self.lines.values():
+            at = min(at, line.wake_at)
+        return at
 
     def add_link(self, addresses: list[str], now: Now) -> int:
         line = self.lines[self._links] = Line(self._links, addresses, self._random, now.steady)

@@ -4,11 +4,11 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from rollcall.core.agent.memory import Memory
 from rollcall.model.errors import Forbidden
-from rollcall.model.signed import FRESH_FOR_S, Generation, verify
+from rollcall.model.signed import FRESH_FOR_S, Generation, sign, verify
 from rollcall.protocol.agent import Position, Welcome
 
 
@@ -100,6 +100,12 @@ class Fence:
         # One term has one leader, so a later index under the same nonce implies the earlier one.
         implied = welcome.position == memory.position or _precedes(memory.position, welcome.position)
         return None if (proven or implied) and welcome.session > self._latest_session else AskAgain()
+
+
+def rehearse() -> None:
+    """A process's first check of a signature sets up the libraries. Do that while nobody waits."""
+    key = Ed25519PrivateKey.from_private_bytes(bytes(32))
+    verify(sign(Generation(0, "", 0), key), Generation, key.public_key())
 
 
 def _precedes(first: Position, second: Position) -> bool:

@@ -128,6 +128,8 @@ class Inventory:
     def _all_blocks(self) -> list[bytes]:
         if not self._prepared:
             return blocks.encode(self.rows.tables)
+        if self._prepared_version == self.version:
+            return [block for _, block in self._prepared]
         added, removed = self._net(self._prepared_version)
         gone = {table: set(rows) for table, rows in removed.items()}
         return [_without(block, part, gone) for part, block in self._prepared] + blocks.encode(added)
@@ -170,6 +172,8 @@ class Inventory:
         return added, removed
 
     def _departures(self, version: int, removed: Tables) -> list[Departure]:
+        if version == self.version:
+            return []
         causes, left = self._leavers(version)
         in_base = {(table, row) for table, rows in removed.items() for row in rows}
         leavers: list[tuple[Why, str, Row]] = []

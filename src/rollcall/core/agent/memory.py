@@ -35,6 +35,12 @@ def copies(data: bytes) -> list[Memory | None]:
     return [_decode_page(data[start : start + PAGE_BYTES]) for start in (0, PAGE_BYTES)]
 
 
+def is_doubled(data: bytes) -> bool:
+    """Whether both copies are sound, and alike."""
+    page = data[:PAGE_BYTES]
+    return data == 2 * page and _decode_page(page) is not None
+
+
 def decode(data: bytes) -> Memory | None:
     """A file with no sound copy, or of another format, is no memory."""
     first, second = copies(data)
