@@ -15,6 +15,10 @@ def outage(sample, host):
     fault(sample, 60, "heal", hosts=[host])
 
 
+def stall(sample, replica):
+    fault(sample, 18, "stall_replica", replica=replica, seconds=22)
+
+
 def approved_delete(sample, approve=True):
     sample.events += [{"at": 40, "operator": ["approve", "plan.json"]}] * approve
     sample.commands.append(sample.command("store", "delete", "split", host="b2", at=41))
@@ -50,6 +54,14 @@ RIGHT = {
         fault(s, 28, "kill_replica", replica="leader"),
         s.read(35, MOVER, "live", host="b1"),
     ),
+    "no answer while every disk hangs": lambda s: (stall(s, "all"), s.read(35, PLAIN, None)),
+    "no answer while one disk hangs and one replica is dead": lambda s: (
+        fault(s, 15, "kill_replica", replica=0),
+        stall(s, 1),
+        s.read(16, PLAIN, "live", host="a1"),
+        s.read(35, PLAIN, None),
+    ),
+    "lag just after every disk hung": lambda s: (stall(s, "all"), s.read(41, MOVER, "live", host="b1")),
     "a grant in a covered subnet": lambda s: s.grant("local", "10.0.0.50"),
     "an uncertain request that did create": lambda s: (
         fault(s, 30, "kill_replica", replica="leader"),
@@ -113,6 +125,15 @@ SPOILED = {
     "a conflict shows no report": (Promise.REPORTS_WIN, lambda s: s.replace("export", "vms", "split,b1", "split,a1")),
     "the backup's host": (Promise.TRUE, lambda s: s.replace("export", "vms", "plain,a1", "plain,a2")),
     "an answer lags too long": (Promise.TRUE, lambda s: s.read(31, MOVER, "live", host="b1")),
+    "a stale answer while disks hang": (Promise.TRUE, lambda s: (stall(s, "all"), s.read(35, MOVER, "live", host="b1"))),
+    "a stale answer after one hung": (
+        Promise.TRUE,
+        lambda s: (stall(s, 1), s.read(19, PLAIN, "live", host="a1"), s.read(41, MOVER, "live", host="b1")),
+    ),
+    "no answer while one disk hangs": (
+        Promise.DECIDED,
+        lambda s: (stall(s, 1), s.read(19, PLAIN, "live", host="a1"), s.read(35, PLAIN, None)),
+    ),
     "a moving VM is absent": (Promise.TRUE, lambda s: s.read(20.5, MOVER, "absent")),
     "a dark VM is absent": (Promise.TRUE, lambda s: s.read(30, {"vm": "dark"}, "absent")),
     "a reserved address is free": (Promise.TRUE, lambda s: s.read(30, {"subnet": "local", "ip": "10.0.0.9"}, "absent")),

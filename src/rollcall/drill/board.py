@@ -20,6 +20,8 @@ class Field(IntEnum):
     SCANNED = 6  # Bytes of the machine's journal that its scans have covered.
     SAVED = 7  # Its session's latest report is acknowledged.
     IN_SESSION = 8  # A report was acknowledged on the connection that it has now.
+    SESSION_SINCE = 9  # When that last became so, on the monotonic clock.
+    LEASED_UNTIL = 10  # The end of its latest lease, on the same clock.
 
 
 class Board:

@@ -17,6 +17,7 @@ from rollcall.drill.janitor import Janitor
 from rollcall.drill.load import Line, Load
 from rollcall.drill.monitor import Monitor, Watch
 from rollcall.drill.reach import Reach
+from rollcall.drill.recovery import Recovery
 from rollcall.drill.replicas import Replicas
 from rollcall.drill.site import Site
 from rollcall.drill.waiting import Clock, DrillFailed, Say, in_thread, some, wait_for
@@ -27,7 +28,6 @@ from rollcall.model.requests import RollCall
 
 CALM_S = 1
 QUEUED_AFTER_S = 2.5  # A conflict must last 2 s to reach the operator's queue.
-REDIAL_S = 0.3  # By then an agent that lost its connection has shown it, by dialling again.
 LAG_S = 10  # The most by which the store may lag a change.
 OPERATOR_S, SYNC_S = 180, 20
 
@@ -70,7 +70,8 @@ class Conductor:
         self._monitor = Monitor(self._client, self.clock, self._reach, self._could_be_settled)
         slowest = max((fault.seconds for fault in script.agent_faults if fault.fault == "slow"), default=0)
         self._patience = 60 + len(self.estate.hosts) / (4 * cores()) + 8 * slowest
-        self._recoveries: list[tuple[ReplicaFault, Watch]] = []
+        self._recoveries: list[Recovery] = []
+        self._following: list[asyncio.Task[None]] = []
 
     async def run(self, start: float | None = None) -> Record:
         """`start` is the monotonic time of the order; by default, as soon as the agents are connected."""
@@ -132,9 +133,10 @@ class Conductor:
         await self.clock.until(max((event.at for event in script.on_hosts), default=0))
         self.record.history = requests.result()
         self.record.unfinished = await self._finish(client, settled)
-        ordering.cancel()
-        announcing.cancel()
-        self.record.timings |= {"settled_s": settled.seen, "recoveries": list(map(_recovery, self._recoveries))}
+        await wait_for(lambda: "" if all(each.over for each in self._recoveries) else "recoveries", LAG_S)
+        for task in (ordering, announcing, *self._following):
+            task.cancel()
+        self.record.timings |= {"settled_s": settled.seen, "recoveries": [each.timing() for each in self._recoveries]}
 
     async def _play_zero(self) -> None:
         self._keep_old_disks()
@@ -188,7 +190,10 @@ class Conductor:
         if not hit:
             del self.record.played[-1]["replica"]
         self.say(f"{began:.1f} s: {event.fault} {', '.join(map(str, hit)) or 'had nothing to hit'}.")
-        self._recoveries.append((event, self._monitor.watch(Watch(began + REDIAL_S, self._agents_are_back))))
+        watch = self._monitor.watch(Watch(self.clock.stamp(), self._agents_are_back))
+        recovery = Recovery(event, began, watch, self.site.agents() if self.site else [], self.clock)
+        self._recoveries.append(recovery)
+        self._following.append(asyncio.create_task(recovery.follow(self._reach)))
 
     def _could_be_settled(self) -> bool:
         return "backup_saved_s" in self.record.timings and self._agents_are_back()
@@ -287,10 +292,3 @@ class Conductor:
     def _check_alive(self) -> None:
         if self.replicas:
             self.replicas.check_alive()
-
-
-def _recovery(recovery: tuple[ReplicaFault, Watch]) -> Line:
-    event, watch = recovery
-    at = watch.since - REDIAL_S
-    again = None if watch.seen is None else round(watch.seen - at, 3)
-    return {"at": round(at, 3), "fault": event.fault, "settled_again_after_s": again}

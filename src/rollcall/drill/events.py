@@ -16,11 +16,11 @@ AgentFaultName = Literal[
     "cut", "heal", "slow", "blind", "unblind", "kill_agent", "start_agent", "pause_agent", "zombie"
 ]
 ReplicaFaultName = Literal[
-    "kill_replica", "start_replica", "pause_replica", "cut_replica", "kill_gateway", "pause_gateway"
+    "kill_replica", "start_replica", "pause_replica", "cut_replica", "stall_replica", "kill_gateway", "pause_gateway"
 ]
 Which = int | Literal["leader", "follower", "all"] | None
 _READS = ({"vm"}, {"port"}, {"volume"}, {"scope"}, {"subnet", "ip"})
-_TIMED = ("slow", "pause_agent", "zombie", "pause_replica", "cut_replica", "pause_gateway")
+_TIMED = ("slow", "pause_agent", "zombie", "pause_replica", "cut_replica", "stall_replica", "pause_gateway")
 
 
 class HostChange(msgspec.Struct, frozen=True, tag=True):
@@ -78,6 +78,9 @@ class Script(msgspec.Struct):
     @property
     def replica_faults(self) -> list[ReplicaFault]:
         return [event for event in self.on_store if isinstance(event, ReplicaFault)]
+
+    def has(self, fault: ReplicaFaultName) -> bool:
+        return any(event.fault == fault for event in self.replica_faults)
 
 
 _Rows = dict[str, list[dict[str, str | int | bool | None]]]

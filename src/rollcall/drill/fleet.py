@@ -86,7 +86,7 @@ def prepare(
     with tempfile.TemporaryDirectory(prefix="rollcall-") as scratch:
         generate.write_control(Path(scratch), recipe.preset, recipe.seed, recipe.scale, recipe.script)
         estate = Estate(Path(scratch), len(replicas))
-        if any(fault.fault == "cut_replica" for fault in estate.script.replica_faults):
+        if estate.script.has("cut_replica"):
             raise BadInput("a fleet cannot play cut_replica: choose another script, and partition the real network")
         partitioned = [row[0] for part in dark for row in _part_estate(recipe, part, Path(scratch) / str(part)).hosts]
         cluster = layout.init(bundle, replicas, gateways=gateways, bind=bind)
@@ -177,7 +177,8 @@ def run_replica(
                     await asyncio.sleep(0.1)
 
         async def play() -> None:
-            await replicas.start(partitionable=False)
+            stallable = any(fault.fault == "stall_replica" for fault in bundle.fleet.replica_faults)
+            await replicas.start(partitionable=False, stallable=stallable)
             following = asyncio.create_task(follow_leader())
             await asyncio.sleep(-clock.now() - 1)
             replicas.check_alive()

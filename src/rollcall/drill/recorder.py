@@ -47,7 +47,12 @@ class Recorder(Observer):
         if link != STORE_LINK:
             return
         self._numbers[Field.CONNECTED] = True
-        if isinstance(message, wire.Saved | wire.Welcome):
+        if isinstance(message, wire.Ping) and message.session:
+            suspended_s = time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic()  # The agent's clock counts that.
+            self._numbers[Field.LEASED_UNTIL] = message.stamp + message.lease_s - suspended_s
+        elif isinstance(message, wire.Saved | wire.Welcome):
+            if not self._numbers[Field.IN_SESSION]:
+                self._numbers[Field.SESSION_SINCE] = time.monotonic()
             self._numbers[Field.SAVED] = message == wire.Saved(*self._latest)
             self._numbers[Field.IN_SESSION] = isinstance(message, wire.Saved)
             append_line(self._files.reports, message)

@@ -16,6 +16,7 @@ import psutil
 
 from rollcall import config
 from rollcall.config import Peer, ServerConfig
+from rollcall.drill import stall
 from rollcall.drill.events import Disk, ReplicaFault, Which
 from rollcall.drill.janitor import Child, Janitor, signal_group
 from rollcall.drill.partition import Partitions
@@ -60,11 +61,14 @@ class Replicas:
         self._dying: dict[int, int] = {}  # Their process groups.
         self._pauses: Counter[int] = Counter()
         self._partitions = Partitions()
+        self._stallable = False
+        self._stalls: Counter[int] = Counter()
         self._undoing: list[asyncio.Task[None]] = []
         self._stopped = threading.Event()
         self.peak_bytes = dict.fromkeys(configs, 0)
 
-    async def start(self, *, partitionable: bool) -> None:
+    async def start(self, *, partitionable: bool, stallable: bool = False) -> None:
+        self._stallable = stallable
         for number, path in self._configs.items():
             if partitionable:
                 await self._route_through_proxies(number, path)
@@ -108,6 +112,8 @@ class Replicas:
                     self._later(event.seconds, partial(self._partitions.heal, number))
                 case "pause_replica":
                     self._pause(number, event.seconds)
+                case "stall_replica":
+                    self._stall(number, event.seconds)
                 case "kill_gateway" | "pause_gateway":
                     self._hit_gateway(number, event)
         return hit
@@ -124,7 +130,8 @@ class Replicas:
         return [number for number in self._configs if number == (leader if which == "leader" else which)]
 
     def _trouble(self, number: int) -> tuple[bool, bool]:
-        return number not in self._running, self._is_paused(number) or self._partitions.cuts[number] > 0
+        hindered = self._is_paused(number) or self._partitions.cuts[number] > 0 or self._stalls[number] > 0
+        return number not in self._running, hindered
 
     def _is_paused(self, number: int) -> bool:
         return number in self._running and self._pauses[self._running[number].pid] > 0
@@ -136,8 +143,9 @@ class Replicas:
 
     def _start(self, number: int) -> None:
         with self._log(number).open("ab") as log:
+            program = (stall.__name__, str(self._gate(number))) if self._stallable else ("rollcall",)
             arguments = ("server", "--config", self._configs[number])
-            self._running[number] = self._janitor.start("rollcall", *arguments, stdout=log, stderr=log)
+            self._running[number] = self._janitor.start(*program, *arguments, stdout=log, stderr=log)
         if number in self._killed:
             self._killed.remove(number)
 
@@ -172,6 +180,17 @@ class Replicas:
         self._pauses[child.pid] += 1
         signal_group(child.pid, signal.SIGSTOP)
         self._later(seconds, resume)
+
+    def _stall(self, number: int, seconds: float) -> None:
+        """The fault is the disk's, so it outlasts a restart of the replica."""
+        gate = stall.hold(self._gate(number))
+
+        def release() -> None:
+            self._stalls[number] -= 1
+            gate.close()
+
+        self._stalls[number] += 1
+        self._later(seconds, release)
 
     def _hit_gateway(self, number: int, event: ReplicaFault) -> None:
         def resume() -> None:
@@ -214,6 +233,9 @@ class Replicas:
 
     def _data(self, number: int) -> Path:
         return config.load(self._configs[number], ServerConfig).data
+
+    def _gate(self, number: int) -> Path:
+        return self._janitor.scratch / f"disk-{number}.gate"
 
     def _log(self, number: int) -> Path:
         return self._logs / f"replica-{number}.log"

@@ -54,7 +54,8 @@ def drill(folder: Path, out: Path, options: Options, say: Say) -> Iterator[Finis
         stack.callback(replicas.stop)
 
         async def conduct() -> tuple[Record, float]:
-            await replicas.start(partitionable=any(f.fault == "cut_replica" for f in estate.script.replica_faults))
+            script = estate.script
+            await replicas.start(partitionable=script.has("cut_replica"), stallable=script.has("stall_replica"))
             conductor = Conductor(estate, cluster.client_config(), out, janitor, say, site, replicas)
             return await conductor.run(), conductor.clock.origin
 

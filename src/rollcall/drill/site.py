@@ -73,6 +73,9 @@ class Site:
     def in_session(self, among: Collection[str]) -> bool:
         return all(numbers[Field.IN_SESSION] or host not in among for host, _, numbers in self._agents)
 
+    def agents(self) -> "list[tuple[str, memoryview[float]]]":
+        return [(host, numbers) for host, _, numbers in self._agents]
+
     def changes(self) -> int:
         """Grows whenever any machine changes."""
         return sum(machine.size() for machine in self._machines)

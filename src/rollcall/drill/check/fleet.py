@@ -93,6 +93,7 @@ class Fleet:
         self.unlisted = self._find_unlisted()
         self.shocks: list[Span] = []  # Replica and gateway faults: agents may lose their connections.
         self.outages: list[Span] = []  # The store may have had no quorum.
+        self.stalls: set[Span] = set()  # The outages in which disks hung.
         self._play_replica_faults()
         self.rollbacks = self._find_rollbacks()
         self.racks: dict[str, list[Host]] = defaultdict(list)
@@ -107,12 +108,15 @@ class Fleet:
         at: float = self.files.events[line]["at"]
         return float(max(at, self._played.get(line, at)) + SLACK_S) if at > 0 else 0.0
 
-    def horizon(self, time: float) -> float:
-        """Everything before this shows in an answer given at `time`."""
+    def horizon(self, time: float, answered: float) -> float:
+        """Everything before this shows in an answer about `time`.
+
+        A store whose disks hang can still talk. If it chooses to answer meanwhile, the hang is no excuse.
+        """
         if self.rolled_back(time):
             return -LAG_S
         for start, end in reversed(self.outages):
-            if start < time and time - LAG_S < end:
+            if start < time and time - LAG_S < end and not (answered < end and (start, end) in self.stalls):
                 time = start
         return time - LAG_S
 
@@ -259,12 +263,34 @@ class Fleet:
         for line, event in faults:
             at, latest, seconds = event["at"], self.latest(line), event.get("seconds", 0)
             self.shocks += [(at, latest), (at + seconds, latest + seconds)]
-            if event["fault"] in ("kill_replica", "pause_replica", "cut_replica"):
+            if event["fault"] == "stall_replica" and self._stalls_a_quorum(event):
+                self.outages.append((at, at + seconds))
+                self.stalls.add((at, at + seconds))
+            elif event["fault"] in ("kill_replica", "pause_replica", "cut_replica", "stall_replica"):
                 # An answer to a request sent after the fault shows that there was a quorum again.
                 sent_after = bisect_left(answers, (latest, 0))
                 end = min(first_done[sent_after], repaired + ELECTION_S)
                 if event.get("replica") != "follower" or end > latest + SLACK_S:
                     self.outages.append((at, end))
+
+    def _stalls_a_quorum(self, stall: Record) -> bool:
+        """Whether most replicas may have been dead, paused, cut off or stalled at one moment of this stall."""
+        replicas, dead, spans = self.files.timings.get("replicas", 3), 0, []
+        for event in self.files.events:
+            fault, at = event.get("fault", ""), event["at"]
+            if not fault.endswith("_replica") or at >= stall["at"] + stall["seconds"]:
+                continue
+            hit = replicas if event.get("replica") == "all" else 1
+            if fault == "start_replica":
+                dead = max(dead - hit, 0)
+                continue
+            if fault == "kill_replica":
+                dead += hit
+            else:
+                spans.append((at + event["seconds"], hit))
+            if at >= stall["at"] and 2 * (dead + sum(count for end, count in spans if end > at)) > replicas:
+                return True
+        return False
 
 
 class View:
@@ -274,7 +300,7 @@ class View:
         self.fleet, self.sent, self.done = fleet, sent, done
         lost = done < NEVER and fleet.rolled_back(done)
         self.settled = sent >= fleet.settled and not lost
-        self.horizon = fleet.horizon(done if lost else sent)
+        self.horizon = fleet.horizon(done if lost else sent, done)
         shocked = any(start <= done and self.horizon <= end for start, end in fleet.shocks + fleet.outages)
         self.calm = self.settled and not shocked
         self._fresh: dict[str, float] = {}
@@ -319,7 +345,7 @@ class View:
             known = -NEVER
             for start, end in host.steady if self.settled else ():
                 until = min(end, self.sent)
-                if until >= self.fleet.settled and ((seen := self.fleet.horizon(until)) >= start or start == 0):
+                if until >= self.fleet.settled and ((seen := self.fleet.horizon(until, self.done)) >= start or start == 0):
                     known = max(known, seen, 0)
             self._fresh[host.name] = known
         return known

@@ -37,6 +37,14 @@ def replica_faults(stage: Stage, replicas: int, start: float, end: float) -> Non
         at += seconds + random.choice((REJOIN_S, REJOIN_S, CALM_S)) + random.uniform(0, 2)
 
 
+def stalled_disks(stage: Stage, at: float) -> float:
+    """Mostly for longer than a lease and than answers may lag. Returns when the disks are back."""
+    random = stage.random
+    seconds = round(random.choice((3, 8, 16, 16)) * random.uniform(0.8, 1.2), 2)
+    stage.emit(at, fault="stall_replica", replica=random.choice(("leader", "follower", "all")), seconds=seconds)
+    return at + seconds
+
+
 def agent_faults(stage: Stage, start: float, end: float) -> None:
     """Aimed mostly at the two racks where clients contend. A host suffers one fault at a time."""
     random, cloud, at = stage.random, stage.cloud, start

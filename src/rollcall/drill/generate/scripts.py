@@ -109,9 +109,19 @@ def chaos_script(stage: Stage, planted: Planted, options: Options) -> None:
     chaos.replica_faults(stage, options.replicas, stage.random.uniform(0.1, 4), seconds - 8)
     chaos.agent_faults(stage, 0.1, seconds - 8)
     stage.emit(stage.random.uniform(1, seconds), fault="zombie", seconds=2)
-    clients.stream("provision", clients.provision_contended, options.provisions or 15, 0.05, seconds, options.replicas)
-    clients.stream("read", clients.read, options.reads or 150, 0.02, seconds, options.replicas)
-    clients.stream("read", clients.read_scope, 20, 0.03, seconds, options.replicas)
+    _contend(clients, options, 0, seconds)
+    # Disks hang in an act of their own: a hang that held up a rejoin could make two lost disks count as one fault.
+    start = seconds + chaos.REJOIN_S
+    end = chaos.stalled_disks(stage, start) + chaos.CALM_S
+    churn.keep_moving(stage, restless, start, end - 5)
+    _contend(clients, options, seconds, end)
+
+
+def _contend(clients: Clients, options: Options, start: float, end: float) -> None:
+    vias = options.replicas
+    clients.stream("provision", clients.provision_contended, options.provisions or 15, start + 0.05, end, vias)
+    clients.stream("read", clients.read, options.reads or 150, start + 0.02, end, vias)
+    clients.stream("read", clients.read_scope, 20, start + 0.03, end, vias)
 
 
 SCRIPTS: dict[str, Script] = {
