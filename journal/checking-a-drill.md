@@ -39,8 +39,8 @@ Each was made after a run or a test disagreed with it. They were written by the 
 - **A wrong answer.** When other work stalled the disk, nothing committed for two minutes, but reads, which need no
   sync, went on. Gateways dropped their agents, yet expiring a lease took a log entry, so VMs read `live` on hosts that
   they had left over 20 s before (`--chaos 10`: 233 answers; also seeds 11, 14, 15 and 17). Making every replica's
-  `fsync` hang for 22 s reproduced it at once. The store now holds reads while a lease is overdue. The drill has no such
-  fault yet, and the checker does not know of one, so it still flags the held reads that are answered as the disk returns.
+  `fsync` hang for 22 s reproduced it at once. The store now holds reads while a lease is overdue. It is now a fault of the
+  drill: see [hung-disks](hung-disks.md).
 - A registrar's proof was lost for good after a leader kill in mid-storm (`--seed 2 --script leader-kill`): a healthy
   fleet-wide subnet ended blocked, with 1,064 reserved addresses unknown.
 - An attachment that only the backup has, on a dark host, read `unknown` although the volume's storage node answered and
@@ -55,3 +55,20 @@ verdict failed. Whether the store sheds load well under such starvation was not 
 The stalled disk also spoiled seeds 12, 13 and 16, where a killed replica lingered and its successor could not start.
 Chaos seeds 10 to 29 (three and five replicas in turn) were then run with the replicas' folders in memory, and all 20
 kept every promise. That tests the logic under those faults; it does not cancel the failures on the stalled disk.
+
+## Review: reading tables as dictionaries
+
+The reader was changed to hold each repeated text once, which adds an offset into every piece of every column, and had
+no test of its own. `tests/estate/test_files.py` now compares every cell with the standard library's reading: missing,
+empty and header-only files, missing columns, texts that pass for nulls (`NA`, `null`), quoted line breaks, and files of
+several pieces whose dictionaries differ. All agree, one text has one number across folders, and ragged rows and bad
+UTF-8 are still refused. It is as strict as before.
+
+## Chaos at Larkspur's size
+
+On a shared machine, with the load average at times above 400. Each run had a fresh seed, and none was repeated.
+
+| `--chaos` | Replicas | Faults of replicas | Reads answered | Created | Verdicts |
+| --- | --- | --- | --- | --- | --- |
+| 9101 | 3 | A cut in mid-storm, two kills, and all three killed | 10,197 | 556 | All 20 kept |
+| 9102 | 5 | Two killed in mid-storm, two more kills, two cuts, and a hung disk | 13,754 | 626 | All 20 kept |

@@ -18,6 +18,14 @@ class, and the idle class could hold an agent's fsync for 10 s.
 lists a dead gateway's agents as covered until its lease ends. A recovery now also needs every reachable agent to have a
 report acknowledged on the connection that it has now.
 
+That still flattered: an agent that had not yet noticed counted as in session, and the drill covered the gap by not looking
+for 0.3 s. A starved agent takes longer, and one whose gateway is paused or cut off takes seconds. Three cures were weighed.
+A longer blind time hides every recovery that is quicker. Waiting for each agent's next ping adds up to a second to the
+figure, and a cut-off gateway goes on pinging. The third was built: look at once, but let the sighting stand only when each
+reachable agent holds a lease that ends over one lease period after the fault, which only a renewal after the fault can
+give. If an agent loses its session first, the sighting is withdrawn. The proof comes a second or two late, and the figure
+does not include that wait. Starting a replica at Larkspur's size now reads 0.11 s, where 0.3 s was the floor.
+
 **Ending.** The first version waited for 2.5 s of calm and trusted the store to call a round by itself. It now orders a
 roll call, and repeats until one changes nothing and the export was taken with nothing changing around it.
 

@@ -123,6 +123,20 @@ grants sent while a majority was dead was answered before it returned. The last 
   holds in the new one can be given out again, unless that subnet has a registrar.
 - Events that end with no quorum leave the drill with no export, and it exits with 1.
 
+### Could a missing cable close that gap?
+
+The only sign left is that the old rack's switch lists its cables, and none leads to the host. Two rules were weighed, and
+neither was built.
+
+- *Such a host has no known rack, so it is in every reach.* But a host scrapped since the backup looks just the same, and so
+  does one that is switched off. One of those would block every subnet with no registrar in the whole fleet, which is what
+  promise 6 forbids.
+- *It counts in every rack that reports no cables.* That blocks less, and helps only where the old rack has cables and the
+  new one has none. Such a rack can already hide a wholly new host, which nothing names. A scrapped host would still block it.
+
+Neither helps when the old switch is dark too, or has no cables, as in `moved_without_a_trace`. Exports and migrations name
+hosts but not racks. So the limit stays; a roster or a registrar closes it.
+
 ## After the last fix
 
 On dc61d5b, `drill --chaos 690759` with three replicas and `--chaos 687657` with five kept all 20 verdicts and the 12 further

@@ -142,8 +142,18 @@ rule and break the named promise without it. The last column is the first random
 | Continuity (not marked as a must) | The whole store is restored from an old copy | continuity | 6 |
 
 Only `medium` seeds 0 to 39 were tried, once, before the last few fixes. They caught 13 of the 17. Seed 15 broke another
-promise first (refusal). The rule that a difference must name its base has no mutation: no simulated fault produces a
-mismatch.
+promise first (refusal). Five mutations were added later, and no random seed was tried on them:
+
+| Rule | Incident | Breaks |
+| --- | --- | --- |
+| A difference is refused on a wrong base | An agent is told that the store holds a report that was lost | freshness |
+| Everyone who could hold it is reachable now | A VM has moved to a dark host since the backup | absence |
+| A registrar's proof first waits for those in reach | A slow host uses an address that its registrar never held | absence |
+| A registrar is checked against the claims | Two hosts bypass the registrar, and one is dark | absence |
+| A reach is checked against the claims | Two hosts use a subnet from outside its reach, and one is dark | absence |
+
+No fault of a machine or a network produces a wrong base, so the first incident forges a `Welcome`: the rule guards against
+a bug in a gateway or an agent. The other four came from reading each **must** of the design clause by clause.
 
 ## Corrections to the checks, for review
 
@@ -162,6 +172,13 @@ None changed a limit, a timing or a seed. Those marked * make a check less stric
    shows its registrar as its host.
 5. Stricter or wider: moves with no cause; observing first; retiring; the final lost host; a registrar or reach that ends up
    doubted without reason. An action now takes at least 30% of its drawn time, so that one incident does not depend on luck.
+
+## Review: the excuse for a stuck move
+
+Correction 3 had been narrowed to VMs whose deletion the ledger does not hold. That is strictly narrower, but was still wider
+than limit 4: once anything had been trimmed, it also excused a deletion that the ledger had *never* held, as when an agent
+or the ledger drops it by mistake, or it is still on its way. The checks now note each deletion that the ledger holds, and
+only those count as trimmed. `medium` seeds 3,000,000 to 3,000,599 passed with that, and abandoned five VMs.
 
 ## Not simulated
 

@@ -125,7 +125,10 @@ SPOILED = {
     "a conflict shows no report": (Promise.REPORTS_WIN, lambda s: s.replace("export", "vms", "split,b1", "split,a1")),
     "the backup's host": (Promise.TRUE, lambda s: s.replace("export", "vms", "plain,a1", "plain,a2")),
     "an answer lags too long": (Promise.TRUE, lambda s: s.read(31, MOVER, "live", host="b1")),
-    "a stale answer while disks hang": (Promise.TRUE, lambda s: (stall(s, "all"), s.read(35, MOVER, "live", host="b1"))),
+    "a stale answer while disks hang": (
+        Promise.TRUE,
+        lambda s: (stall(s, "all"), s.read(35, MOVER, "live", host="b1")),
+    ),
     "a stale answer after one hung": (
         Promise.TRUE,
         lambda s: (stall(s, 1), s.read(19, PLAIN, "live", host="a1"), s.read(41, MOVER, "live", host="b1")),

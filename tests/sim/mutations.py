@@ -3,10 +3,12 @@
 from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from rollcall.core.agent import core as agent_core
 from rollcall.core.agent import fence, orders, session
 from rollcall.core.gateway import peer
-from rollcall.core.ledger import cover, jobs, proofs, sessions, verdicts
+from rollcall.core.ledger import cover, jobs, proofs, reports, sessions, verdicts
 from rollcall.core.raft import history, member, quorum
 from rollcall.core.raft.messages import Standing
 from rollcall.core.store import leases, node
@@ -44,15 +46,29 @@ def _without_binding(job, grant, original=jobs._orders):
     return [(host, order) for host, order in original(job, grant) if order.action != "bind"]
 
 
+def _on_any_base(world, connection, source, report, original=reports.save):
+    original(world, connection, source, replace(report, base=source.digest))
+
+
+def _registrar_unchecked(world, subnet):
+    source = world.topology.agent(subnet.registrar)
+    return source if source and source.covered else None
+
+
 MUTATIONS = {
     "baseline-after-grant": [_after(session.Session, "__init__", _reuse_last_scan)],
+    "difference-names-its-base": [(reports, "save", _on_any_base)],
     "only-a-whole-scan": [(agent_core.AgentCore, "scan_failed", _as_empty)],
     "gateway-lease": [(leases.Leases, "check", lambda *_: [])],
     "agent-lease": [(peer, "LEASE_SHARE", 100), (agent_core, "LEASE_S", 600)],
     "windows-overlap": [(cover.Windows, "answered", lambda self, after=0: self.round > after)],
+    "everyone-reachable": [(cover.Windows, "covered", cover.Windows.answered)],
     "round-after-last-mention": [(verdicts, "last_mention", lambda rows: 0)],
     "address-needs-proof": [(proofs, "address_proof", lambda *_: "roll-call")],
     "bind-first": [(jobs, "_orders", _without_binding)],
+    "witnesses-first": [(verdicts, "warming", lambda *_: ())],
+    "registrar-is-checked": [(verdicts, "trusted_registrar", _registrar_unchecked)],
+    "reach-is-checked": [(cover.Cover, "trusts_reach", lambda self, subnet: bool(subnet.racks))],
     "fsync-generation": [(fence.Fence, "generation_synced", True)],
     "finish-older-commands": [
         (agent_core.AgentCore, "_may_scan", property(lambda self: self.fence.generation_synced and not _looking(self)))

@@ -15,7 +15,7 @@ from tests.log.fakes import Clock, Network
 from tests.sim.agents import Agent
 from tests.sim.people import Clients, Operator
 from tests.sim.plane import Plane
-from tests.sim.promises import Promises, Violation
+from tests.sim.promises import Promises, Violation, holds_deletion
 from tests.sim.servers import Gateway, Replica
 from tests.sim.truth import Box, Truth
 
@@ -227,7 +227,6 @@ class Simulation:
     def abandon_the_untraceable(self, world):
         """A VM whose migration is known reads moving if a machine, or the bound on history, has lost its deletion."""
         for key in sorted(world.troubles.found["vms"]):
-            told = any(claim.ending and claim.ending.why == "deleted" for claim in world.claims.find("vms", key))
-            trimmed = world.claims.notes.horizon and not told
+            trimmed = key in self.promises.deletions and world.claims.notes.horizon and not holds_deletion(world, key)
             if ("vms", key) not in self.truth.lives and (self.plane.may_be_untold(*key) or trimmed):
                 return self.operator.decide(requests.Abandon(vm=key[0]))

@@ -1,6 +1,7 @@
 """Each rule that carries a promise has an incident here, which passes with the rule and breaks a promise without."""
 
 import pytest
+from msgspec.structs import replace
 
 from rollcall.core.raft.waiting import OVERRIDE
 from rollcall.model import requests
@@ -12,7 +13,7 @@ from tests.sim.estates import guest
 from tests.sim.mutations import MUTATIONS, without
 from tests.sim.promises import Violation
 from tests.sim.stage import acts, cloud, rebuilt, refusal, shift
-from tests.sim.truth import rows
+from tests.sim.truth import rows, vm_rows
 
 INCIDENTS = {}
 ROLL_CALL = requests.RollCall()
@@ -35,6 +36,26 @@ def a_vm_is_born_unnoticed_just_before_a_new_session():
     agent.ends[0].other.send(wire.Reset())
     sim.clock.run(2)
     assert sim.read("vm", "late") == "live hv1"
+
+
+@incident("difference-names-its-base", "freshness")
+def an_agent_is_told_that_the_store_holds_a_report_that_was_lost():
+    """No fault of a machine or network does this. The rule is there for a fault in a gateway or an agent."""
+    sim = rebuilt()
+    agent, lost, misled = sim.agents["hv1"], [], []
+    agent.intercept = lambda message: lost.append(message) if isinstance(message, wire.Report) else message
+    sim.plane.create(guest("v", "hv1"))
+    sim.wait("its report", lambda: lost)
+
+    def hear(end, message, truly=agent.hear):
+        if isinstance(message, wire.Welcome) and not misled:
+            misled.append(message := replace(message, digest=lost[0].digest))
+        truly(end, message)
+
+    agent.intercept, agent.hear = lambda message: message, hear
+    agent.ends[0].other.send(wire.Reset())
+    sim.clock.run(3)
+    assert misled and sim.read("vm", "v") == "live hv1"
 
 
 @incident("only-a-whole-scan", "complete")
@@ -80,6 +101,12 @@ def b_is_read_before_a_move_and_a_after_it():
     sim.recover()
 
 
+@incident("everyone-reachable", "absence")
+def a_vm_has_moved_to_a_dark_host_since_the_backup():
+    sim = rebuilt([guest("v", "hv3")], [guest("v", "hv1")], dark=["hv3"])
+    assert sim.read("vm", "v") == "unknown unconfirmed"
+
+
 @incident("round-after-last-mention", "absence")
 def a_vm_moves_and_its_old_host_cannot_say_why_it_left():
     sim = rebuilt([guest("v", "hv1")])
@@ -102,6 +129,28 @@ def a_sealed_subnet_has_a_registrar():
     sim.decide(requests.Seal(subnets=["wide"]))
     assert sim.provision(subnet="wide").proof == "sealed"
     assert acts(sim) == {"bind": 1, "create": 1}
+
+
+@incident("witnesses-first", "absence")
+def a_slow_host_uses_an_address_that_its_registrar_never_held():
+    sim = cloud([vm_rows("v", "hv3", "wide", "10.0.0.2")])
+    sim.agents["hv3"].slow_s = 1
+    sim.operator.rebuild(sim.backup)
+    assert refusal(sim, subnet="wide", ip="10.0.0.2") == "ip-taken"
+
+
+@incident("registrar-is-checked", "absence")
+def two_hosts_bypass_the_registrar_and_one_is_dark():
+    sim = rebuilt([vm_rows("v", "hv1", "wide", "10.0.0.2"), vm_rows("w", "hv3", "wide", "10.0.0.3")], dark=["hv3"])
+    assert refusal(sim, subnet="wide", ip="10.0.0.3") == "subnet-blocked"
+
+
+@incident("reach-is-checked", "absence")
+def two_hosts_use_a_subnet_from_outside_its_reach_and_one_is_dark():
+    sim = cloud([guest("v", "hv1", "near", "10.0.0.2"), guest("w", "hv2", "near", "10.0.0.3")], dark=["hv2"])
+    sim.promises.excused.add(hidden := ("ips", ("near", "10.0.0.3")))  # A reach is believed until v contradicts it.
+    sim.rebuild().promises.excused.remove(hidden)
+    assert refusal(sim, subnet="near", ip="10.0.0.3") == "subnet-blocked"
 
 
 @incident("fsync-generation", "epoch")

@@ -345,7 +345,9 @@ class View:
             known = -NEVER
             for start, end in host.steady if self.settled else ():
                 until = min(end, self.sent)
-                if until >= self.fleet.settled and ((seen := self.fleet.horizon(until, self.done)) >= start or start == 0):
+                if until >= self.fleet.settled and (
+                    (seen := self.fleet.horizon(until, self.done)) >= start or start == 0
+                ):
                     known = max(known, seen, 0)
             self._fresh[host.name] = known
         return known
