@@ -12,6 +12,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from rollcall.backup.text import text_bytes
 from rollcall.export import schema
 from rollcall.export.archive import TABLES, read_manifest
 from rollcall.export.files import lines
@@ -93,7 +94,9 @@ def _copy_rows(table: str, batch: pa.RecordBatch) -> bytes:
     fields = []
     for values in typed(table, batch).values():
         text = values.cast(pa.string())
+        present = text_bytes(text).tobytes()
         for character, escaped in _ESCAPES.items():
-            text = pc.replace_substring(text, character, escaped)
+            if character.encode() in present:
+                text = pc.replace_substring(text, character, escaped)
         fields.append(text.fill_null("\\N"))
     return lines(fields, "\t", "\n")

@@ -20,11 +20,11 @@ RECHECKS = (
     "CREATE UNIQUE INDEX scopes_once ON scopes (scope)",
     "CREATE UNIQUE INDEX ips_live_once ON ips (subnet, ip) WHERE state = 'live' AND NOT shared",
     "CREATE UNIQUE INDEX ips_shared_once_a_port ON ips (subnet, ip, port) WHERE state = 'live' AND shared",
-    "CREATE UNIQUE INDEX attachments_live_once ON attachments (volume, vm) WHERE state = 'live'",
     # An index sees one table only, so each attachment gets a copy of its volume's flag.
     "ALTER TABLE attachments ADD COLUMN multiattach boolean",
     "UPDATE attachments SET multiattach = volume IN (SELECT volume FROM volumes WHERE multiattach)"
     " WHERE volume IN (SELECT volume FROM volumes)",
+    "CREATE UNIQUE INDEX attachments_live_once ON attachments (volume, vm) WHERE state = 'live'",
     "CREATE UNIQUE INDEX attachments_one_a_volume ON attachments (volume) WHERE state = 'live' AND NOT multiattach",
     # No unique index can say that an address is shared by all of its holders or by none.
     "CREATE TEMPORARY TABLE recheck (found bigint CONSTRAINT ips_shared_by_all_or_none CHECK (found = 0))",
@@ -34,18 +34,19 @@ RECHECKS = (
 )
 
 
+def create_table(table: str, special_types: Mapping[str, str]) -> str:
+    types, names = _TYPES | dict(special_types), (*columns_of(table), ATTRIBUTES)
+    required = (*names[: KEY_WIDTH.get(table, 1)], "state", ATTRIBUTES)
+    columns = (f"{name} {types.get(name, 'text')}{' NOT NULL' * (name in required)}" for name in names)
+    return f"CREATE TABLE {table} ({', '.join(columns)})"
+
+
 def create_tables(manifest: Manifest, special_types: Mapping[str, str]) -> list[str]:
-    types = _TYPES | dict(special_types)
-    statements = [
+    return [
         "CREATE TABLE manifest (format bigint, log_index bigint, generation bigint)",
         f"INSERT INTO manifest VALUES ({manifest.format:d}, {manifest.index:d}, {manifest.generation:d})",
+        *(create_table(table, special_types) for table in TABLES),
     ]
-    for table in TABLES:
-        names = (*columns_of(table), ATTRIBUTES)
-        required = (*names[: KEY_WIDTH.get(table, 1)], "state", ATTRIBUTES)
-        columns = (f"{name} {types.get(name, 'text')}{' NOT NULL' * (name in required)}" for name in names)
-        statements.append(f"CREATE TABLE {table} ({', '.join(columns)})")
-    return statements
 
 
 def recheck_failed(cause: object) -> RollcallError:

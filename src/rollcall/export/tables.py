@@ -20,6 +20,7 @@ from rollcall.model.tables import COLUMNS
 FLAGS = ("shared", "multiattach")
 ATTRIBUTES = "attributes"
 BATCH_BYTES = 16 << 20  # No row is longer: that is the limit of a backup's rows.
+BATCH_ROWS = 25_000  # Few enough that a table of VMs keeps every thread busy.
 
 T = TypeVar("T")
 
@@ -45,7 +46,8 @@ def convert(export: Path, table: str, function: Callable[[pa.RecordBatch], T]) -
             pyarrow.csv.ParseOptions(newlines_in_values=True),
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(header_of(export, table), pa.string())),
         ) as batches:
-            yield from map_ahead(function, filter(len, batches))
+            parts = (batch.slice(at, BATCH_ROWS) for batch in batches for at in range(0, len(batch), BATCH_ROWS))
+            yield from map_ahead(function, parts)
     except pa.ArrowInvalid as error:
         raise BadInput(f"the export's {table}.csv is malformed: {error}") from error
 
