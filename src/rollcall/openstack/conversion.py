@@ -1,19 +1,23 @@
 """A dump of OpenStack's databases, written as the tables of a backup."""
 
 import csv
+import io
 import ipaddress
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
 from pathlib import Path
+from typing import NamedTuple
 
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import main_cidr, subnet_id
-from rollcall.model.tables import COLUMNS, RESERVED_CHARACTERS, Row
+from rollcall.model.tables import COLUMNS, RESERVED_CHARACTERS, Key, Row
 from rollcall.openstack import schema
-from rollcall.openstack.databases import Databases
+from rollcall.openstack.databases import Databases, unpack
+from rollcall.openstack.workers import map_in_processes
 
 READ = (
     *(schema.Instance, schema.ComputeNode, schema.BlockDevice, schema.Service),
@@ -39,6 +43,11 @@ class Converted:
     notes: list[str]
 
 
+class _Piece(NamedTuple):
+    text: str  # Lines of CSV.
+    rows: int
+
+
 def convert(
     files: list[Path], out: Path, *, rename: Mapping[str, str] | None = None, skip: Collection[str] = ()
 ) -> Converted:
@@ -53,21 +62,23 @@ def convert(
         raise BadInput(f"no nova, neutron or cinder database is in {', '.join(map(str, files))}")
     cloud = _Cloud(databases, rename or {}, skip)
     tables = {
-        "hosts": cloud.hosts(),
-        "subnets": cloud.subnets(),
-        "vms": cloud.vms(),
-        "ports": cloud.ports(),
+        "hosts": _pieces(cloud.hosts()),
+        "subnets": _pieces(cloud.subnets()),
+        "vms": _pieces(cloud.vms()),
+        "ports": _pieces(cloud.ports()),
         "ips": cloud.ips(),
-        "volumes": cloud.volumes(),
-        "attachments": cloud.attachments(),
+        "volumes": _pieces(cloud.volumes()),
+        "attachments": _pieces(cloud.attachments()),
     }
     out.mkdir(parents=True, exist_ok=True)
     try:
-        rows = {table: _write(out / f"{table}.csv", table, rows) for table, rows in tables.items()}
-    except (BadInput, ValueError) as error:
+        rows = {table: _write(out / f"{table}.csv", table, pieces) for table, pieces in tables.items()}
+    except BaseException as error:  # Some of the tables would pass for a whole backup.
         for table in tables:
             (out / f"{table}.csv").unlink(missing_ok=True)
-        raise BadInput(f"the dump holds a value that its column cannot have: {error}") from error
+        if isinstance(error, BadInput | ValueError):
+            raise BadInput(f"the dump holds a value that its column cannot have: {error}") from error
+        raise
     return Converted(rows, [f"The dumps hold no {service} database." for service in missing] + cloud.notes)
 
 
@@ -76,22 +87,44 @@ def storage_host(backend: str) -> str:
     return backend.partition("#")[0].partition("@")[0]
 
 
-def _write(path: Path, table: str, rows: Iterable[Row]) -> int:
-    count, rest = 0, iter(rows)
+def _write(path: Path, table: str, pieces: Iterable[_Piece]) -> int:
+    count = 0
     with path.open("w", encoding="utf-8", newline="") as file:
-        writer = csv.writer(file)
-        writer.writerow(COLUMNS[table] + ATTRIBUTES.get(table, ()))
-        while batch := list(islice(rest, 500)):
-            if _needs_quotes("".join(map("".join, batch))):
-                writer.writerows(batch)
-            else:  # The same bytes. The csv module is slow on millions of addresses.
-                file.write("\r\n".join(map(",".join, batch)) + "\r\n")
-            count += len(batch)
+        file.write(_piece([COLUMNS[table] + ATTRIBUTES.get(table, ())]).text)
+        for piece in pieces:
+            file.write(piece.text)
+            count += piece.rows
     return count
+
+
+def _pieces(rows: Iterable[Row]) -> Iterator[_Piece]:
+    rest = iter(rows)
+    while batch := list(islice(rest, 500)):
+        yield _piece(batch)
+
+
+def _piece(rows: list[Row]) -> _Piece:
+    if not _needs_quotes("".join(map("".join, rows))):  # The same bytes. The csv module is slow on millions of rows.
+        return _Piece("\r\n".join([*map(",".join, rows), ""]), len(rows))
+    csv.writer(text := io.StringIO()).writerows(rows)
+    return _Piece(text.getvalue(), len(rows))
 
 
 def _needs_quotes(text: str) -> bool:
     return any(character in text for character in ',"\r\n')
+
+
+def _allocations(shared: set[Key], gateways: set[Key], batch: bytes) -> tuple[_Piece, set[Key]]:
+    """One batch's rows of ips, and the gateways among them."""
+    rows: list[Row] = []
+    taken: set[Key] = set()
+    for allocation in unpack(batch, schema.IpAllocation):
+        ip = canonical_ip(allocation.ip_address)
+        key = subnet_id(allocation.network_id, ip), ip
+        if key in gateways:
+            taken.add(key)
+        rows.append((key[0], ip, allocation.port_id, "", "true" if key in shared else "false"))
+    return _piece(rows), taken
 
 
 class _Cloud:
@@ -100,19 +133,20 @@ class _Cloud:
         self.neutron = databases.one("neutron")
         self.cinder = databases.one("cinder")
         self.nodes = {node.host: node for cell in self.cells for node in cell.current(schema.ComputeNode)}
-        self.kinds = self._kinds()
+        placed = [(vm.uuid, vm.host) for vm in self._instances()]
+        self.kinds = self._kinds({host for _, host in placed})
         if strangers := sorted({*rename, *skip} - self.kinds.keys()):
             raise BadInput(f"the dumps name no host {', '.join(strangers)}")
         foreign = sorted(host for host, node in self.nodes.items() if node.hypervisor_type not in LIBVIRT_TYPES)
         self.notes = [f"{host} does not run QEMU: it is left out, with its instances." for host in foreign]
         self.agents = {host: rename.get(host, host) for host in self.kinds.keys() - {*skip, *foreign}}
         # A VM with no host (shelved, or never scheduled) is on no machine, so no agent could vouch for or against it.
-        self.vm_hosts = {vm.uuid: self.agents[vm.host] for vm in self._instances() if vm.host in self.agents}
+        self.vm_hosts = {vm: self.agents[host] for vm, host in placed if host in self.agents}
 
     def _instances(self) -> Iterator[schema.Instance]:
         return (instance for cell in self.cells for instance in cell.current(schema.Instance))
 
-    def _kinds(self) -> dict[str, str]:
+    def _kinds(self, with_vms: set[str]) -> dict[str, str]:
         """A machine with several jobs has one agent, and counts as the last of them here."""
         switches = [agent.host for agent in self.neutron.rows(schema.Agent) if agent.agent_type in NETWORK_NODE_AGENTS]
         backends = {volume.host for volume in self.cinder.current(schema.Volume)}
@@ -121,7 +155,7 @@ class _Cloud:
             row.host for cell in self.cells for row in cell.current(schema.Service) if row.binary == "nova-compute"
         }
         kinds = dict.fromkeys(switches, "switch") | dict.fromkeys(map(storage_host, backends), "storage")
-        kinds |= dict.fromkeys({*computes, *self.nodes, *(vm.host for vm in self._instances())}, "hypervisor")
+        kinds |= dict.fromkeys({*computes, *self.nodes, *with_vms}, "hypervisor")
         kinds.pop("", None)
         return kinds
 
@@ -159,25 +193,22 @@ class _Cloud:
             if host := self.vm_hosts.get(port.device_id):
                 yield port.id, host, port.device_id, port.network_id, port.mac_address.lower()
 
-    def ips(self) -> Iterator[Row]:
-        shared = self._shared_addresses()
-        gateways = {(space, ip) for space, subnets in self._spaces().items() for ip in _gateways(subnets)}
-        for allocation in self.neutron.rows(schema.IpAllocation):
-            ip = canonical_ip(allocation.ip_address)
-            key = subnet_id(allocation.network_id, ip), ip
-            gateways.discard(key)
-            yield key[0], ip, allocation.port_id, "", "true" if key in shared else "false"
+    def ips(self) -> Iterator[_Piece]:
+        gateways: set[Key] = {(space, ip) for space, subnets in self._spaces().items() for ip in _gateways(subnets)}
+        convert = partial(_allocations, self._shared_addresses(), gateways.copy())
+        for piece, taken in map_in_processes(convert, self.neutron.batches.get(schema.IpAllocation.table, ())):
+            gateways -= taken
+            yield piece
         # neutron keeps a gateway out of its pools even when no port has it, as on a provider network.
-        for space, ip in sorted(gateways):
-            yield space, ip, "", "", "false"
+        yield from _pieces((space, ip, "", "", "false") for space, ip in sorted(gateways))
 
-    def _shared_addresses(self) -> set[tuple[str, str]]:
+    def _shared_addresses(self) -> set[Key]:
         """Single addresses that a port may use beside its own. A wider range is a permission, and names no address."""
         allowed = defaultdict(list)
         for pair in self.neutron.rows(schema.AddressPair):
             if (addresses := ipaddress.ip_network(pair.ip_address, strict=False)).num_addresses == 1:
                 allowed[pair.port_id].append(canonical_ip(str(addresses[0])))
-        ports = self.neutron.rows(schema.Port)
+        ports = self.neutron.rows(schema.Port) if allowed else ()
         return {(subnet_id(port.network_id, ip), ip) for port in ports for ip in allowed.get(port.id, ())}
 
     def volumes(self) -> Iterator[Row]:
@@ -191,9 +222,8 @@ class _Cloud:
         attached = (row for row in self.cinder.current(schema.Attachment) if row.attach_status == "attached")
         pairs = {(row.volume_id, row.instance_uuid) for row in attached}
         pairs |= {(row.volume_id, row.instance_uuid) for cell in self.cells for row in cell.current(schema.BlockDevice)}
-        for volume, vm in sorted(pairs):
-            if volume and vm in self.vm_hosts:
-                yield volume, vm, self.vm_hosts[vm]
+        for volume, vm in sorted((volume, vm) for volume, vm in pairs if volume and vm in self.vm_hosts):
+            yield volume, vm, self.vm_hosts[vm]
 
 
 def _gateways(subnets: Sequence[schema.Subnet]) -> list[str]:

@@ -9,8 +9,9 @@ import msgspec
 import zstandard
 
 from rollcall.model.errors import BadInput
-from rollcall.openstack.dump import Wanted, read_dump
+from rollcall.openstack.dump import Statement, Wanted, read_dump
 from rollcall.openstack.schema import Record, SoftDeleted
+from rollcall.openstack.workers import map_in_processes
 
 R = TypeVar("R", bound=Record)
 D = TypeVar("D", bound=SoftDeleted)
@@ -28,6 +29,16 @@ def is_deleted(record: SoftDeleted) -> bool:
     return record.deleted not in ("0", "")
 
 
+def _pack(statement: Statement) -> tuple[str, str, bool, bytes]:
+    packed = zstandard.compress(msgspec.msgpack.encode(statement.rows), 1)
+    # The copy is needed: the result keeps the room that the uncompressed rows took.
+    return statement.database, statement.table, not statement.text, bytes(memoryview(packed))
+
+
+def unpack(batch: bytes, kind: type[R]) -> list[R]:
+    return msgspec.msgpack.decode(zstandard.decompress(batch), type=list[kind])  # type: ignore[valid-type]
+
+
 class Database:
     """Rows rest compressed, and become objects only while they are read: millions of addresses fit in little room."""
 
@@ -36,9 +47,8 @@ class Database:
         self.batches: dict[str, list[bytes]] = {}
 
     def rows(self, kind: type[R]) -> Iterator[R]:
-        decoder = msgspec.msgpack.Decoder(list[kind])  # type: ignore[valid-type]
         for batch in self.batches.get(kind.table, ()):
-            yield from decoder.decode(zstandard.decompress(batch))
+            yield from unpack(batch, kind)
 
     def current(self, kind: type[D]) -> Iterator[D]:
         return (record for record in self.rows(kind) if not is_deleted(record))
@@ -61,19 +71,16 @@ class Databases:
             self._read(path, wanted)
 
     def _read(self, path: Path, wanted: dict[str, Wanted]) -> None:
-        for batch in read_dump(path, wanted):
-            key = batch.database, batch.table
-            # No rows means a definition. A second one would replace the table, if the dumps were loaded in turn.
-            if key in self._origins and (self._origins[key] != path or not batch.rows):
+        for name, table, is_definition, packed in map_in_processes(_pack, read_dump(path, wanted)):
+            key = name, table
+            # A second definition would replace the table, if the dumps were loaded in turn.
+            if key in self._origins and (self._origins[key] != path or is_definition):
                 raise BadInput(
-                    f"table {batch.table} of {batch.database} is both in {self._origins[key]} and again in {path}",
+                    f"table {table} of {name} is both in {self._origins[key]} and again in {path}",
                     next_step="Give one dump of each database.",
                 )
             self._origins[key] = path
-            database = self._by_name.setdefault(batch.database, Database(batch.database))
-            packed = zstandard.compress(msgspec.msgpack.encode(batch.rows), 1)
-            # The copy is needed: the result keeps the room that the uncompressed rows took.
-            database.batches.setdefault(batch.table, []).append(bytes(memoryview(packed)))
+            self._by_name.setdefault(name, Database(name)).batches.setdefault(table, []).append(packed)
 
     def all(self, service: str) -> list[Database]:
         return [database for database in self._by_name.values() if database.serves(service)]

@@ -46,15 +46,53 @@ class Wanted:
 
 
 @dataclass(frozen=True, slots=True)
-class Rows:
-    """Values are text, in the order of `Wanted.columns`. NULL, and a column that the table lacks, are empty."""
+class Statement:
+    """A wanted table's definition, or an INSERT into it. Parsing is left for `rows`, which any process can do."""
 
     database: str
     table: str
-    rows: list[tuple[str, ...]]  # None at all for the table's definition.
+    place: tuple[Path, int]  # The file and line.
+    text: str = ""  # Empty for a definition.
+    values_at: int = 0
+    columns: Sequence[str] = ()
+    wanted: Sequence[str] = ()
+
+    @property
+    def rows(self) -> list[tuple[str, ...]]:
+        """Values are text, in the order of `Wanted.columns`. NULL, and a column that the table lacks, are empty."""
+        text, columns, wanted = self.text, self.columns, self.wanted
+        if not text:
+            return []
+        present = [column for column in columns if column in wanted]
+        has_escapes = "\\" in text or _DOUBLED_QUOTE.search(text)
+        pattern = _row_pattern([column in wanted for column in columns], _ANY_TEXT if has_escapes else _PLAIN_TEXT)
+        found = pattern.findall(text, self.values_at)
+        if not found or found[-1][-1]:
+            end = next((row.start() for row in pattern.finditer(text, self.values_at) if row.groups()[-1]), 0)
+            problem = f"a row of {self.table} is damaged, or does not have its {len(columns)} values"
+            raise _bad(*self.place, problem, text[:end])
+        pick = itemgetter(*(present.index(column) if column in present else -1 for column in wanted))
+        rows = list(map(pick, found)) if len(wanted) > 1 else [(pick(row),) for row in found]
+        if has_escapes:
+            rows = [tuple([_unescape(v) if "\\" in v or "'" in v else v for v in row]) for row in rows]
+        if not text.isascii():
+            self._check_encoding(rows)
+        return rows
+
+    def _check_encoding(self, rows: list[tuple[str, ...]]) -> None:
+        try:
+            "".join(map("".join, rows)).encode()
+        except UnicodeEncodeError:
+            problem = f"text in {self.table} is not UTF-8; dump with --default-character-set=utf8mb4"
+            raise _bad(*self.place, problem) from None
 
 
-def read_dump(path: Path, wanted: Mapping[str, Wanted]) -> Iterator[Rows]:
+def _bad(path: Path, line: int, problem: str, before: str = "") -> BadInput:
+    line += before.count("\n")
+    return BadInput(f"{path}, line {line}: {problem}")
+
+
+def read_dump(path: Path, wanted: Mapping[str, Wanted]) -> Iterator[Statement]:
     """Yield the wanted tables. Nothing counts until the end: only there does a dump show that it is whole."""
     try:
         with path.open("rb") as file:
@@ -86,7 +124,7 @@ class _Reader:
         self.awaits_last_comment = False
         self.in_routine = False
 
-    def read(self, text: io.TextIOWrapper) -> Iterator[Rows]:
+    def read(self, text: io.TextIOWrapper) -> Iterator[Statement]:
         rest = text.read(CHUNK)
         if _OPENING not in rest:
             raise _cut_off(self.path) if _BANNER.search(rest) else self._not_a_dump()
@@ -113,7 +151,7 @@ class _Reader:
             self.database = named[1]
         return len(comments)
 
-    def _statement(self, piece: str) -> Iterator[Rows]:
+    def _statement(self, piece: str) -> Iterator[Statement]:
         start = self._after_comments(piece)
         if piece.endswith(("DELIMITER ;", "DELIMITER ")):
             self.in_routine = piece.endswith(";")
@@ -124,7 +162,7 @@ class _Reader:
         elif create := _CREATE.match(piece, start):
             self.columns[self.database, create[1]] = columns = _COLUMN.findall(piece, create.end())
             if self._is_wanted(create[1], columns):
-                yield Rows(self.database, create[1], [])
+                yield Statement(self.database, create[1], (self.path, self.line))
         elif use := _USE.match(piece, start):
             self.database = use[1].replace("``", "`")
         elif piece.startswith(_OPENING, start):
@@ -139,40 +177,19 @@ class _Reader:
     def _is_wanted(self, table: str, columns: Sequence[str]) -> bool:
         return table in self.wanted and self.wanted[table].required.issubset(columns)
 
-    def _insert(self, insert: re.Match[str]) -> Iterator[Rows]:
+    def _insert(self, insert: re.Match[str]) -> Iterator[Statement]:
         table, piece = insert[1], insert.string
         if table not in self.wanted:
             return
         columns = re.findall(_NAME, insert[2]) if insert[2] else self.columns.get((self.database, table))
         if not columns:
             raise self._bad(f"nothing names the columns of {table}: the dump lacks its CREATE TABLE")
-        if not self._is_wanted(table, columns):
-            return
-        wanted = self.wanted[table].columns
-        present = [column for column in columns if column in wanted]
-        has_escapes = "\\" in piece or _DOUBLED_QUOTE.search(piece)
-        pattern = _row_pattern([column in wanted for column in columns], _ANY_TEXT if has_escapes else _PLAIN_TEXT)
-        found = pattern.findall(piece, insert.end())
-        if not found or found[-1][-1]:
-            where = piece[: next((row.start() for row in pattern.finditer(piece, insert.end()) if row.groups()[-1]), 0)]
-            raise self._bad(f"a row of {table} is damaged, or does not have its {len(columns)} values", where)
-        pick = itemgetter(*(present.index(column) if column in present else -1 for column in wanted))
-        rows = list(map(pick, found)) if len(wanted) > 1 else [(pick(row),) for row in found]
-        if has_escapes:
-            rows = [tuple([_unescape(v) if "\\" in v or "'" in v else v for v in row]) for row in rows]
-        if not piece.isascii():
-            self._check_encoding(table, rows)
-        yield Rows(self.database, table, rows)
-
-    def _check_encoding(self, table: str, rows: list[tuple[str, ...]]) -> None:
-        try:
-            "".join(map("".join, rows)).encode()
-        except UnicodeEncodeError:
-            raise self._bad(f"text in {table} is not UTF-8; dump with --default-character-set=utf8mb4") from None
+        if self._is_wanted(table, columns):
+            place, wanted = (self.path, self.line), self.wanted[table].columns
+            yield Statement(self.database, table, place, piece, insert.end(), columns, wanted)
 
     def _bad(self, problem: str, before: str = "") -> BadInput:
-        line = self.line + before.count("\n")
-        return BadInput(f"{self.path}, line {line}: {problem}")
+        return _bad(self.path, self.line, problem, before)
 
     def _not_a_dump(self) -> BadInput:
         return BadInput(
