@@ -62,7 +62,7 @@ async def call(kind, server, credentials, seconds, rate):
     pools = [Pool(server, context) for context in [tls.context(credentials, server=False)] * CONNECTIONS]
     free, counts, sent = pools[: CONNECTIONS if rate else AT_ONCE[kind]], Counter(), 0
     for pool in free:
-        await pool.send(calls.replica())
+        await pool.send(request("reads", 0))
     start = time.monotonic() + WARM_UP_S
 
     async def send(pool, number):

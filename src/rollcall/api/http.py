@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -29,26 +29,39 @@ class Shed(Unavailable):
     code = "overloaded"
 
 
+class Answer(NamedTuple):
+    status: int
+    body: bytes
+    headers: dict[str, str]
+
+    def response(self) -> web.Response:
+        return web.Response(body=self.body, status=self.status, headers=self.headers)
+
+
+def encode(value: object, status: int = 200) -> Answer:
+    return Answer(status, _encode(value), {"Content-Type": "application/json"})
+
+
 def answer(value: object, status: int = 200) -> web.Response:
-    return web.Response(body=_encode(value), status=status, content_type="application/json")
+    return encode(value, status).response()
 
 
-def problem(error: RollcallError) -> web.Response:
+def failure(error: Exception, path: str) -> Answer:
+    if not isinstance(error, RollcallError):
+        log.error("request failed", path=path, exc_info=error)
+        error = RollcallError("The replica failed on this request. Its log has the cause.", code="internal")
     by_kind = next((status for kind, status in _STATUS_BY_KIND.items() if isinstance(error, kind)), 500)
-    status = _STATUS_BY_CODE.get(error.code, by_kind)
     body = Problem(code=error.code, message=error.message, evidence=error.evidence, next_step=error.next_step)
-    response = answer(body, status)
+    failed = encode(body, _STATUS_BY_CODE.get(error.code, by_kind))
     if isinstance(error, Unavailable):
-        response.headers["Retry-After"] = str(math.ceil(error.retry_after_s))
-    return response
+        failed.headers["Retry-After"] = str(math.ceil(error.retry_after_s))
+    return failed
 
 
 @web.middleware
 async def problems(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
-    except RollcallError as error:
-        return problem(error)
     except web.HTTPClientError as error:
         body = Problem(code=error.reason.lower().replace(" ", "-"), message=f"{error.reason}: see /openapi.json.")
         response = answer(body, error.status)
@@ -57,14 +70,17 @@ async def problems(request: web.Request, handler: Handler) -> web.StreamResponse
         return response
     except web.HTTPException:
         raise
-    except Exception:
-        log.exception("request failed", path=request.path)
-        return problem(RollcallError("The replica failed on this request. Its log has the cause.", code="internal"))
+    except Exception as error:
+        return failure(error, request.path).response()
 
 
 def read_query(request: web.Request, kind: type[T]) -> T:
-    try:  # `request.query` would turn an id that is not UTF-8 into some other id.
-        pairs = parse_qsl(request.rel_url.raw_query_string, keep_blank_values=True, errors="strict")
+    return parse_query(request.rel_url.raw_query_string, kind)
+
+
+def parse_query(raw: str, kind: type[T]) -> T:
+    try:  # aiohttp's own parsing would turn an id that is not UTF-8 into some other id.
+        pairs = parse_qsl(raw, keep_blank_values=True, errors="strict")
         if len(fields := dict(pairs)) != len(pairs):
             raise BadInput("a query parameter is repeated")
         return msgspec.convert(fields, kind, strict=False)

@@ -1,5 +1,6 @@
 """Serves an aiohttp application. Its limits are tight, because it may share its loop with the store."""
 
+import asyncio
 import socket
 import ssl
 from collections.abc import Callable
@@ -18,7 +19,11 @@ MAX_LINE_BYTES = 64 << 10  # Room for the longest ids, percent-encoded.
 
 class Listener:
     def __init__(
-        self, app: web.Application, tls: ssl.SSLContext | None, on_refusal: Callable[[str, str], None] | None = None
+        self,
+        app: web.Application,
+        tls: ssl.SSLContext | None,
+        on_refusal: Callable[[str, str], None] | None = None,
+        front: Callable[[web.RequestHandler], asyncio.Protocol] = lambda handler: handler,
     ) -> None:
         self._runner = web.AppRunner(
             app,
@@ -28,7 +33,7 @@ class Listener:
             keepalive_timeout=120,
             shutdown_timeout=0.1,
         )
-        self._tls, self._on_refusal = tls, on_refusal
+        self._tls, self._on_refusal, self._front = tls, on_refusal, front
 
     async def start(self, address: str) -> "Listener":
         await self._runner.setup()
@@ -41,7 +46,7 @@ class Listener:
             has_room=lambda: len(server.connections) < MAX_CONNECTIONS,
             on_refusal=self._refused,
         )
-        self._listener = listener.Listener(address, self._tls, server, policy)
+        self._listener = listener.Listener(address, self._tls, lambda: self._front(server()), policy)
         self._listener.open()
         return self
 

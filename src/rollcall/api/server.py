@@ -3,29 +3,35 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from functools import cache, partial
+from typing import Any, TypeVar
 
 import structlog
 from aiohttp import web
 
 from rollcall.api import http, machine, openapi
+from rollcall.api.express import Express
 from rollcall.api.listener import Listener
 from rollcall.api.monitoring import Monitoring
 from rollcall.api.routes import LANE_LIMITS, OUTCOME_STATUS, RANK, ROUTES, Call, Lane, Route
 from rollcall.config import ServerConfig
 from rollcall.console import pages
 from rollcall.model.errors import Forbidden, Revoked, RollcallError, Unavailable
+from rollcall.model.requests import Ref
 from rollcall.model.service import Service
 from rollcall.model.views import Provisioned
 from rollcall.net import tls
+
+T = TypeVar("T")
 
 REFUSALS_LOGGED_PER_S = 20
 SHED_PER_S = 250
 LONGEST_SHED_S = {"read": 2.0, "write": 8.0}  # Within what a client allows for one attempt.
 STREAM_STALL_S = 60
 _ROLES = {route.path: route.role for route in ROUTES}
+_READ = next(route for route in ROUTES if route.path == "/v1/read")
 _CALLER = web.RequestKey("caller", tls.Identity)
 log = structlog.get_logger()
 
@@ -35,6 +41,7 @@ class Api:
         self._service = service
         self._machine = partial(machine.look, config)
         self.monitoring = Monitoring(service, self._machine)
+        self._seconds = {route.path: self.monitoring.seconds.labels(route.path) for route in ROUTES}
         self._under_way = Counter[Lane]()
         self._log_second, self._logged = 0, 0
         self._shed_at = dict.fromkeys(LONGEST_SHED_S, 0.0)
@@ -60,15 +67,34 @@ class Api:
         if request.transport is None:
             raise http.Shed("The caller has gone.")
         caller = request[_CALLER] = tls.peer(request.transport)
+        kind = "write" if request.method in ("POST", "PUT") else "read"
+        return await self._admitted(caller, request.remote, request.path, kind, partial(handler, request))
+
+    async def read(self, caller: tls.Identity, remote: str, query: str) -> http.Answer:
+        """A point read that did not come through aiohttp, under the same checks and limits."""
+
+        async def run() -> object:
+            call = Call(self._service, self._machine, caller.name, caller.serial, http.parse_query(query, Ref), None)
+            return await self._result(_READ, call, caller)
+
         try:
-            self._check(caller, request.path)
-            return await handler(request)
+            counted = partial(self._counted, _READ, run)
+            return http.encode(await self._admitted(caller, remote, _READ.path, "read", counted))
+        except Exception as error:
+            return http.failure(error, _READ.path)
+
+    async def _admitted(
+        self, caller: tls.Identity, remote: str | None, path: str, kind: str, work: Callable[[], Awaitable[T]]
+    ) -> T:
+        try:
+            self._check(caller, path)
+            return await work()
         except Forbidden as error:
-            self.turn_away(f"{caller.role}/{caller.name}", f"{error.message} (from {request.remote})")
+            self.turn_away(f"{caller.role}/{caller.name}", f"{error.message} (from {remote})")
             raise
         except Unavailable as error:
             if error.code == http.Shed.code:
-                await self._await_turn_to_shed("write" if request.method in ("POST", "PUT") else "read")
+                await self._await_turn_to_shed(kind)
             raise
 
     async def _await_turn_to_shed(self, kind: str) -> None:
@@ -85,36 +111,42 @@ class Api:
             raise Forbidden(f"{path[:100]} needs the role {needed}, not {caller.role or 'none'}", code="wrong-role")
 
     def _handler(self, route: Route) -> http.Handler:
-        observe, limit = self.monitoring.seconds.labels(route.path).observe, LANE_LIMITS[route.lane]
-
         async def handle(request: web.Request) -> web.StreamResponse:
-            began = time.perf_counter()
-            self._under_way[route.lane] += 1
-            try:
-                if self._under_way[route.lane] > limit:
-                    raise http.Shed(f"This replica has {limit} such requests under way. Nothing was changed.")
-                response = await self._run(route, request)
-            except RollcallError as error:
-                self.monitoring.failures.labels(route.path, error.code).inc()
-                raise
-            finally:
-                self._under_way[route.lane] -= 1
-            observe(time.perf_counter() - began)
-            return response
+            return await self._counted(route, partial(self._run, route, request))
 
         return handle
+
+    async def _counted(self, route: Route, work: Callable[[], Awaitable[T]]) -> T:
+        began, limit = time.perf_counter(), LANE_LIMITS[route.lane]
+        self._under_way[route.lane] += 1
+        try:
+            if self._under_way[route.lane] > limit:
+                raise http.Shed(f"This replica has {limit} such requests under way. Nothing was changed.")
+            result = await work()
+        except RollcallError as error:
+            self.monitoring.failures.labels(route.path, error.code).inc()
+            raise
+        finally:
+            self._under_way[route.lane] -= 1
+        self._seconds[route.path].observe(time.perf_counter() - began)
+        return result
+
+    async def _result(self, route: Route, call: Call, caller: tls.Identity) -> Any:
+        result = await route.run(call)
+        if route.method == "GET":  # A replica that lagged has caught up for this read, and may know of a revocation.
+            self._check(caller, route.path)
+        return result
 
     async def _run(self, route: Route, request: web.Request) -> web.StreamResponse:
         query = route.query and http.read_query(request, route.query)
         body = route.body and await http.read_body(request, route.body, route.max_bytes)
         caller = request[_CALLER]
-        result = await route.run(Call(self._service, self._machine, caller.name, caller.serial, query, body))
+        call = Call(self._service, self._machine, caller.name, caller.serial, query, body)
+        result = await self._result(route, call, caller)
         if route.answer is None:
             return web.Response(status=204)
         if route.answer is bytes:
-            return await _stream(request, result, lambda: self._check(request[_CALLER], route.path))
-        if route.method == "GET":  # A replica that lagged has caught up for this read, and may know of a revocation.
-            self._check(request[_CALLER], route.path)
+            return await _stream(request, result, lambda: self._check(caller, route.path))
         return http.answer(result, OUTCOME_STATUS[result.outcome] if isinstance(result, Provisioned) else 200)
 
 
@@ -156,7 +188,8 @@ class Serving:
 async def serve(service: Service, config: ServerConfig) -> Serving:
     """Listen on `listen_api`, and on `listen_health` if it is set. Returns once listening."""
     api = Api(service, config)
-    secure = Listener(api.application(), tls.context(config.credentials, server=True), api.turn_away)
+    context = tls.context(config.credentials, server=True)
+    secure = Listener(api.application(), context, api.turn_away, partial(Express, api.read))
     listeners = [await secure.start(config.listen_api)]
     if config.listen_health:
         health = web.Application(middlewares=[http.problems])

@@ -19,9 +19,9 @@ class AsyncClient(BaseClient):
 
     @cached_property
     def _pools(self) -> dict[tuple[str, str], Pool]:
-        """By server and method: writes take long, and must not hold reads up."""
-        methods = ("GET", "POST", "PUT")
-        return {(server, method): Pool(server, self._tls) for server in self.config.servers for method in methods}
+        """Writes take long, and must not hold reads up. And a connection with only point reads is served faster."""
+        lanes = ("read", "GET", "POST", "PUT")
+        return {(server, lane): Pool(server, self._tls) for server in self.config.servers for lane in lanes}
 
     async def __aenter__(self) -> Self:
         return self
@@ -35,6 +35,7 @@ class AsyncClient(BaseClient):
 
     async def call(self, call: Call[T]) -> T:
         failover, loop = Failover(self, call, time.monotonic()), asyncio.get_running_loop()
+        lane = "read" if call.target.startswith("/v1/read?") else call.method
         attempts: dict[str, Attempt] = {}
         results: deque[tuple[str, Reply | Failure]] = deque()
         news = asyncio.Event()
@@ -47,7 +48,7 @@ class AsyncClient(BaseClient):
             while not failover.over(now := time.monotonic()):
                 if server := failover.due(now):
                     attempts[server] = Attempt(call, partial(ended, server))
-                    self._pools[server, call.method].submit(attempts[server])
+                    self._pools[server, lane].submit(attempts[server])
                 if not results:
                     news.clear()
                     timer = loop.call_later(max(failover.wake_at - now, 0.001), news.set)
@@ -57,5 +58,5 @@ class AsyncClient(BaseClient):
                     failover.record(*results.popleft(), time.monotonic())
         finally:
             for server, attempt in attempts.items():
-                self._pools[server, call.method].withdraw(attempt)
+                self._pools[server, lane].withdraw(attempt)
         return failover.result()

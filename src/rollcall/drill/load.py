@@ -72,7 +72,9 @@ class _Sender:
     async def warm_up(self, connections: int) -> None:
         for client, server in zip(self._clients, self._servers, strict=True):
             client.preferred = server
-            await asyncio.gather(*(client.replica() for _ in range(connections)), return_exceptions=True)
+            await asyncio.gather(
+                *(client.read(Ref(kind="vm", id="warm-up")) for _ in range(connections)), return_exceptions=True
+            )
             client.preferred = server
 
     async def play(self, requests: Sequence[Request]) -> list[Line]:

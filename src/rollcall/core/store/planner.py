@@ -40,13 +40,12 @@ class Planner:
         self._wanted_since: float | None = None
         self._doubts: dict[tuple[str, str, str], int] = {}
 
-    def plan(self, world: World, now: float, merged: bool = True) -> list[entries.Planned]:
-        """Unless `merged`, it only calls rounds, which needs no rows."""
+    def plan(self, world: World, now: float) -> list[entries.Planned]:
         calls = Calls()
         # If every disk is old, the one agent that ran a later command may be the only one to know.
         doubted = world.state.unvouched and not world.state.rolled_back and now < self._began_at + VOUCH_S
-        planned = self._placement.plan(world, now, calls) if merged and not doubted else []
-        if merged and now >= self._chores_at + CHORES_EVERY_S:
+        planned = [] if doubted else self._placement.plan(world, now, calls)
+        if now >= self._chores_at + CHORES_EVERY_S:
             self._chores_at = now
             self._placement.note_silence(world, now)
             planned += self._withdrawals(world, calls)
