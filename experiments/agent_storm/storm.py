@@ -120,8 +120,7 @@ def choose(variants):
     if "no-fsync" in variants:
         driver.write_memory = lambda directory, memory: None
     if "accept-all" in variants:
-        listener.ACCEPTS_PER_TURN = 100_000
-        listener.Policy = functools.partial(listener.Policy, max_handshakes=100_000)
+        listener.Policy = functools.partial(listener.Policy, accepts_per_turn=100_000, max_handshakes=100_000)
     if "fixed-patience" in variants:
         line.LONGEST_PATIENCE_S = line.FIRST_PATIENCE_S
 

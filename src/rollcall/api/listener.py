@@ -11,6 +11,7 @@ from aiohttp import web
 from rollcall.config import split_address
 from rollcall.net import listener
 
+ACCEPTS_PER_TURN = 2
 MAX_CONNECTIONS = 2048
 MAX_HANDSHAKES = 256
 HANDSHAKE_TIMEOUT_S = 5
@@ -39,6 +40,7 @@ class Listener:
         await self._runner.setup()
         server = cast(web.Server, self._runner.server)
         policy = listener.Policy(
+            accepts_per_turn=ACCEPTS_PER_TURN,
             max_handshakes=MAX_HANDSHAKES,
             handshake_timeout_s=HANDSHAKE_TIMEOUT_S,
             family=socket.AF_INET6 if ":" in split_address(address)[0] else socket.AF_INET,

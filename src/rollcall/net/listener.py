@@ -15,7 +15,6 @@ import structlog
 from rollcall.config import split_address
 
 BACKLOG = 4096
-ACCEPTS_PER_TURN = 8
 RETRY_AFTER_S = 0.2
 _TCP_ESTABLISHED = b"\x01"
 
@@ -28,6 +27,7 @@ def _log_refusal(source: str, error: ssl.SSLError) -> None:
 
 @dataclass(frozen=True, slots=True)
 class Policy:
+    accepts_per_turn: int = 8
     max_handshakes: int = 2048
     handshake_timeout_s: float = 20.0
     family: int = socket.AF_UNSPEC
@@ -80,7 +80,7 @@ class Listener:
         self._loop.remove_reader(listening.fileno())
 
     def _accept(self, listening: socket.socket) -> None:
-        for _ in range(ACCEPTS_PER_TURN):
+        for _ in range(self._policy.accepts_per_turn):
             if len(self._handshakes) >= self._policy.max_handshakes:
                 return self._pause(listening)
             try:
