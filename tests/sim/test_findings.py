@@ -112,6 +112,31 @@ def test_a_restarted_agent_does_not_revive_a_finished_migration():
     assert desk.read("vm", "v") == "absent"
 
 
+def migrated_and_trimmed():
+    desk = pair(vm("v", "a"))
+    desk.report("a", removed=vm("v", "a"), why="migrated")
+    desk.report("b", added=vm("v", "b"))
+    desk.roll_call()
+    desk.commit(entries.Forget(desk.world.state.index))
+    return desk
+
+
+def test_a_migration_that_is_told_again_after_trimming_does_not_revive_a_deleted_vm():
+    desk = migrated_and_trimmed()
+    desk.report("b", removed=vm("v", "b"), why="deleted")
+    desk.roll_call()
+    desk.cut("a")
+    desk.connect("a")
+    desk.report("a", passed=vm("v", "a"), why="migrated")  # As it does when the epoch advances.
+    desk.roll_call()
+    assert desk.read("vm", "v") == "absent"
+
+
+def test_a_migration_is_forgotten_once_its_agent_would_no_longer_tell_it(monkeypatch):
+    monkeypatch.setattr(history, "RETOLD_S", -1)
+    assert [claim.row[1] for claim in migrated_and_trimmed().world.claims.find("vms", ("v",))] == ["b"]
+
+
 def test_forgetting_changes_no_verdict_on_an_address_that_stays_reserved():
     desk = pair()
     desk.report("b", passed={"ips": vm("v", "b", ip="10.0.0.5")["ips"]}, why="deleted")

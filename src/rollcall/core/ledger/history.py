@@ -11,6 +11,7 @@ from rollcall.model.tables import Key, row_key
 KEPT_ROWS = 100_000  # At least this many of the most recently ended rows stay readable.
 _STEP = 5_000  # Rows looked at in one go, to keep each pause short.
 _MOST_BEHIND = 500_000
+RETOLD_S = 120.0  # An agent keeps what it has told for half of this, and tells it again to a new generation.
 
 
 def due(world: World) -> int:
@@ -93,6 +94,8 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
     # A host that has not scanned since may yet report that it migrated away, and then the later ending decides.
     heard = min((claim.source.round for claim in rows if not claim.ending and claim.role == "claim"), default=before)
     old = [claim for claim in old if claim.ending and (claim.ending.log_index < heard or claim.ending.why == "changed")]
+    if table == "vms" and claimed:  # Without its first telling, a migration would pass for later than a deletion.
+        return [claim for claim in old if not _may_be_retold(claim, world.state.at)]
     if table != "ips":
         return old
     ended = sorted((claim for claim in rows if claim.ending), key=lambda claim: verdicts.last_mention([claim]))
@@ -104,3 +107,7 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
         if ended[-1].ending and ended[-1].ending.why == "migrated":  # Alone, that row would read as still moving.
             needed += [claim for claim in ended if claim.ending and claim.ending.why not in ("migrated", "changed")]
     return [claim for claim in old if claim not in needed]
+
+
+def _may_be_retold(claim: Claim, now: float) -> bool:
+    return claim.ending is not None and claim.ending.why == "migrated" and now < claim.ending.at + RETOLD_S
