@@ -6,23 +6,29 @@ More seeds: `python -m tests.faults.test_fuzz_ledger FIRST COUNT`.
 import contextlib
 import io
 import sys
+import tracemalloc
+from copy import deepcopy
 from random import Random
+from unittest.mock import patch
 
 import msgspec
 import pytest
 
 from rollcall.core.gateway.checks import check_message, check_report
-from rollcall.core.ledger import entries
+from rollcall.core.ledger import entries, lots, verdicts
 from rollcall.core.ledger.apply import apply
+from rollcall.core.ledger.claims import JUDGED
 from rollcall.core.ledger.lots import check_shape
 from rollcall.core.ledger.world import World
-from rollcall.core.queries import diff, explain, lists, plans, queue, status
+from rollcall.core.queries import census, diff, explain, lists, plans, queue, status
 from rollcall.model import blocks, requests
 from rollcall.model.errors import RollcallError
 from rollcall.model.signed import Generation, verify
+from rollcall.model.tables import row_key
 from rollcall.protocol import agent, gateway
 from rollcall.store import archive
 from tests.faults import hostile
+from tests.faults.strict import strict_columns
 from tests.ledger.desk import KEY, Desk, host_row, rows
 
 STEPS = 80
@@ -176,19 +182,79 @@ def answers(world):
     return states
 
 
+def census_of(world):
+    """The bulk verdicts, which must be those of judging each resource alone, and leave none out."""
+    world.catch_up()
+    found = {}
+    for table in JUDGED:
+        taken, held = census.take(world, table), world.claims.at(table, range(len(world.claims.status[table])))
+        listed = [(taken.key(world, entry), census.LABELS[label]) for entry, label in enumerate(taken.label)]
+        keys = {row_key(table, row) for row in (*(c.row for c in held), *world.backup.columns.rows(table, slice(None)))}
+        alone = {key: verdicts.judge(world, table, key) for key in keys}
+        assert sorted(listed) == sorted((key, v[:2]) for key, v in alone.items() for _ in v.shown or [None])
+        found[table] = sorted(listed)
+    return found
+
+
+def troubles_of(world):
+    """Merging picks the keys to judge. Judging every key must find nothing more."""
+
+    def troubles():
+        world.catch_up()
+        # Doubt of a retired registrar may linger. No verdict reads it until the subnet has another.
+        doubts = {name: dict(ips) for name, ips in world.troubles.unbound.items() if world.topology.registrars[name]}
+        return deepcopy(world.troubles.found), doubts
+
+    before = troubles()
+    for table in JUDGED:
+        for row in world.claims.columns.rows(table, slice(None)):
+            world.claims.touch(table, row)
+    assert troubles() == before
+    return before
+
+
+def replayed(log, random):
+    """A replica that merges at other moments."""
+    replica, eagerness = World(), random.choice([0, 0.2, 1])
+    with patch.object(lots, "LOT_BYTES", random.choice([1, 500, lots.LOT_BYTES])):
+        for entry in log:
+            apply(replica, entry)
+            if random.random() < eagerness:
+                replica.catch_up()
+    return replica
+
+
+@strict_columns()
 def fuzz(seed):
-    fuzzer, replica = Fuzzer(seed), World()
+    fuzzer = Fuzzer(seed)
     fuzzer.run()
     fuzzer.desk.restart()
-    for entry in fuzzer.desk.log:
-        apply(replica, entry)
-    assert answers(replica) == answers(fuzzer.desk.world)
+    replica = replayed(fuzzer.desk.log, fuzzer.random)
+    for view in (answers, census_of, troubles_of):
+        assert view(replica) == view(fuzzer.desk.world)
     return fuzzer
 
 
 @pytest.mark.parametrize("seed", range(40))
 def test_no_checked_input_breaks_the_ledger_or_sets_replicas_apart(seed):
     assert fuzz(seed).committed
+
+
+def test_a_report_of_many_blocks_and_subnets_costs_memory_by_its_rows():
+    desk, names = Desk(), [f"subnet-{number}" for number in range(4000)]
+    desk.join("hv0")
+    source = desk.source("hv0")
+    added = [blocks.encode({"ips": [(name, "10.0.0.1", "port", "hv0", "false", "")]})[0] for name in names]
+    report = agent.Report(source.session, source.sequence + 1, source.digest, b"digest", added=added)
+    tracemalloc.start()
+    try:
+        desk.send(gateway.Said(source.connection, report))
+        desk.world.catch_up()
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert desk.world.state.map.claimers == {name: {source.id: 1} for name in names}
+    assert peak < 5000 * len(names)  # A cell for each block and subnet would take 32,000 bytes a row.
 
 
 if __name__ == "__main__":

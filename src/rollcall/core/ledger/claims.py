@@ -54,6 +54,14 @@ def is_witness(attributes: str) -> bool:
     return f"witness{VALUE_SEPARATOR}" in attributes and unpack_attributes(attributes).get("witness") == "true"
 
 
+def _counted(numbers: Numbers) -> tuple[Numbers, Numbers]:
+    """The distinct numbers, and how often each occurs. A table beats sorting, unless it would be nearly empty."""
+    if numbers.max(initial=0) > 16 * len(numbers):
+        return np.unique(numbers, return_counts=True)
+    counts = np.bincount(numbers)
+    return (found := np.flatnonzero(counts)), counts[found]
+
+
 class Claims:
     def __init__(self, state: State, topology: Topology, notes: Notes) -> None:
         self._state, self._topology, self.notes = state, topology, notes
@@ -270,20 +278,21 @@ class Claims:
         role = np.full(len(place), UNBOUND, np.uint8)
         ends = new.counts.cumsum()
         registrars = set[int]().union(*(topology.registrars.get(name, ()) for name in names))
-        for block, source in enumerate(sources.tolist()):
-            if source in registrars:
+        senders = sources.tolist()
+        binds = {by: np.array([topology.binds(by, name) for name in names]) for by in registrars.intersection(senders)}
+        for block, source in enumerate(senders):
+            if source in binds:
                 rows = slice(ends[block] - new.counts[block], ends[block])
-                role[rows][np.array([topology.binds(source, name) for name in names])[place[rows]]] = BINDING
+                role[rows][binds[source][place[rows]]] = BINDING
         attributes, attribute = self.columns.values("ips", 5, new.rows)
         if any(witnesses := list(map(is_witness, attributes))):
             role[np.array(witnesses)[attribute]] = WITNESS
         self.role.extend(role)
         claimed = (role == UNBOUND) & (view(self.status["ips"])[new.rows] == CURRENT)
         place += np.arange(0, len(sources) * len(names), len(names)).repeat(new.counts)
-        counts = np.bincount(place[claimed])
-        pairs = np.flatnonzero(counts)
+        pairs, counts = _counted(place[claimed])
         for name, source, count in zip(
-            (pairs % len(names)).tolist(), sources[pairs // len(names)].tolist(), counts[pairs].tolist(), strict=True
+            (pairs % len(names)).tolist(), sources[pairs // len(names)].tolist(), counts.tolist(), strict=True
         ):
             topology.count_claims(names[name], source, count)
 
