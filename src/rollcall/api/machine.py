@@ -13,5 +13,8 @@ def look(config: ServerConfig) -> MachineView:
     disk = os.statvfs(config.data)
     expires_at = certificate_expiry(config.credentials)
     return MachineView(
-        time=time.time(), disk_free_bytes=disk.f_bavail * disk.f_frsize, certificate_expires_at=expires_at
+        time=time.time(),
+        disk_free_bytes=disk.f_bavail * disk.f_frsize,
+        certificate_expires_at=expires_at,
+        side_by_side=True,
     )

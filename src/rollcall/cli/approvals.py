@@ -4,6 +4,7 @@ import contextlib
 import shlex
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated
 
@@ -25,7 +26,7 @@ from rollcall.client import Client
 from rollcall.client.plans import PlanFile
 from rollcall.config import ClientConfig, load
 from rollcall.display import clock
-from rollcall.model.errors import BadInput, Refused, Unavailable
+from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 from rollcall.model.requests import Apply
 from rollcall.model.tables import row_fields
 from rollcall.model.views import Plan, Progress
@@ -85,11 +86,13 @@ def approve(
 
 def _follow(client: Client, plan: str, stall_s: float) -> Progress:
     done, changed_at, shown_at = 0, time.monotonic(), time.monotonic()
+    failures: list[str] = []
     while (now := time.monotonic()) < changed_at + stall_s:
         with contextlib.suppress(Unavailable):
             progress = client.progress(plan)
             if progress.state != "running":
                 return progress
+            failures = [progress.problem.message] if progress.problem else []
             if progress.done != done:
                 done, changed_at = progress.done, now
             if now > shown_at + 2:
@@ -97,13 +100,27 @@ def _follow(client: Client, plan: str, stall_s: float) -> Progress:
                 shown_at = now
         time.sleep(POLL_S)
     message = f"no step has finished for {stall_s:g} s, after {done:,} did. The store keeps trying."
-    raise Unavailable(message, code="uncertain", next_step="Run the same command again to go on watching.")
+    next_step = "Run the same command again to go on watching."
+    raise Unavailable(message, code="uncertain", evidence=failures, next_step=next_step)
+
+
+def _all_can_overlap(client: Client) -> bool:
+    """Halfway through an upgrade, an older replica could not read such an order. A silent one may be older."""
+
+    def can(server: str) -> bool:
+        with contextlib.suppress(RollcallError), client.only(server, timeout_s=2) as replica:
+            return replica.machine().side_by_side
+        return False
+
+    with ThreadPoolExecutor() as pool:
+        return all(pool.map(can, client.config.servers))
 
 
 def apply(
     file: File,
     why: WhyOption = "",
     timeout: Annotated[float, typer.Option(min=0.1, help="Stop watching after this many seconds with no step.")] = 120,
+    in_order: Annotated[bool, typer.Option("--in-order", help="Never run independent steps side by side.")] = False,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
@@ -113,8 +130,9 @@ def apply(
     progress = Progress(plan=planned.id, state="done", done=0, steps=0)
     if planned.approvals:
         client = connect(config)
+        side_by_side = not in_order and len(planned.approvals) > LARGE_PLAN_STEPS and _all_can_overlap(client)
         try:
-            client.decide(Apply(approvals=planned.approvals), why)
+            client.decide(Apply(approvals=planned.approvals, side_by_side=side_by_side), why)
         except Refused as error:
             if error.code != "plan-used":
                 raise

@@ -121,8 +121,9 @@ class RollCall(Act, frozen=True, kw_only=True):
     """Every agent rescans now. It is over when `Status.answered` reaches `Decided.index`."""
 
 
-class Apply(Act, frozen=True, kw_only=True):
+class Apply(Act, frozen=True, kw_only=True, omit_defaults=True):
     approvals: list[Signed]  # One for each step of one plan, in order.
+    side_by_side: bool = False  # Let independent steps overlap. Only if `/v1/machine` of every replica offers it.
 
 
 class Decision(Request, frozen=True, kw_only=True):

@@ -22,6 +22,7 @@ class MachineView(View, kw_only=True):
     time: float  # Unix time.
     disk_free_bytes: int
     certificate_expires_at: float
+    side_by_side: bool = False  # Its version can apply a plan with `Apply.side_by_side`.
 
 
 class Problem(View, kw_only=True):
@@ -173,7 +174,7 @@ class Plan(View, kw_only=True):
 
 
 class Progress(View, kw_only=True):
-    """Of an applied plan. Steps run in order, and the first failure ends it."""
+    """Of an applied plan. After the first failure no step is sent, and it ends when none is under way."""
 
     plan: str
     state: Literal["running", "done", "failed"]

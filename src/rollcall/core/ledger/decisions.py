@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from rollcall.core.ledger import jobs, proofs, sessions, verdicts
+from rollcall.core.ledger import jobs, proofs, runs, sessions, verdicts
 from rollcall.core.ledger.state import Ending, Run, Source, remember
 from rollcall.core.ledger.world import World
 from rollcall.model import requests
@@ -113,7 +113,7 @@ def act(world: World, what: requests.Act) -> Result:
         case requests.Abandon():
             return _abandon(world, what.vm)
         case requests.Apply():
-            return _apply(world, what.approvals)
+            return _apply(world, what)
         case _:
             sessions.call(world, None)
             return "Called the roll", 0
@@ -316,10 +316,10 @@ def _abandon(world: World, vm: str) -> Result:
     return f"Gave up waiting for VM {vm} to arrive", 1
 
 
-def _apply(world: World, approvals: list[Signed]) -> Result:
+def _apply(world: World, what: requests.Apply) -> Result:
     _need_rebuild(world)
     state = world.state
-    steps = [contents(signed, Approval) for signed in approvals]
+    steps = [contents(signed, Approval) for signed in what.approvals]
     numbers = [step.step for step in steps]
     if len({step.plan for step in steps}) != 1 or numbers != list(range(numbers[0], numbers[0] + len(steps))):
         raise Refused("The approvals are not the steps of one plan, in order.", code="bad-plan")
@@ -330,7 +330,8 @@ def _apply(world: World, approvals: list[Signed]) -> Result:
         raise Refused("This plan has been applied already.", code="plan-used", next_step="Draft it again.")
     for old in [name for name, run in state.runs.items() if run.progress.state != "running"][:-MAX_RUNS]:
         del state.runs[old]
-    run = state.runs[plan] = Run(Progress(plan=plan, state="running", done=0, steps=len(steps)), approvals)
-    jobs.next_step(world, run)
+    progress = Progress(plan=plan, state="running", done=0, steps=len(steps))
+    run = state.runs[plan] = Run(progress, what.approvals, what.side_by_side)
+    runs.advance(world, run)
     actions = [f"{step.action} {step.resource} on {step.host}" for step in steps]
     return f"Applied plan {plan[:16]}: {_names(actions)}", len(steps)

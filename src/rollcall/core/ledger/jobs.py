@@ -1,4 +1,4 @@
-"""Carrying out provisions and approved plans, one order at a time.
+"""Carrying out provisions, one order at a time.
 
 An order belongs to one session. It ends with its outcome, or with the baseline of a later session, which shows
 whether it took effect and after which it never can. Until then the job's reservation stands.
@@ -7,11 +7,11 @@ whether it took effect and after which it never can. Until then the job's reserv
 import msgspec
 from xxhash import xxh3_128_digest
 
-from rollcall.core.ledger import entries, proofs
-from rollcall.core.ledger.state import Created, Job, Run, Source, State, Task, remember
+from rollcall.core.ledger import entries, proofs, runs
+from rollcall.core.ledger.state import Created, Job, Source, State, Task, remember
 from rollcall.core.ledger.world import World
 from rollcall.model.requests import Provision
-from rollcall.model.signed import Approval, Creating, contents
+from rollcall.model.signed import Creating
 from rollcall.model.tables import COLUMNS, Tables, make_row
 from rollcall.model.views import Problem, Provisioned
 from rollcall.protocol.agent import Order, Outcome
@@ -147,7 +147,7 @@ def settle(world: World, source: Source, outcomes: list[Outcome]) -> None:
             continue
         source.tasks.remove(task)
         if task.plan:
-            _settle_step(world, world.state.runs[task.plan], source, outcome)
+            runs.settle(world, source, task, outcome)
         else:
             # An outcome of another session says nothing of what this order did in its own.
             same = task.session == source.session or (outcome and outcome.done)
@@ -192,35 +192,7 @@ def abandon_tasks(world: World, source: Source) -> None:
     problem = Problem(code="host-retired", message=f"{source.host} was retired before it said what it had done.")
     for task in source.tasks:
         if task.plan:
-            _end_run(world.state.runs[task.plan], problem)
+            runs.abandon(world, source, task, problem)
         else:
             _fail(world, world.state.jobs[task.vm], problem)
     source.tasks = []
-
-
-def next_step(world: World, run: Run) -> None:
-    progress = run.progress
-    if progress.done == progress.steps:
-        return _end_run(run, None)
-    signed = run.approvals[progress.done]
-    step = contents(signed, Approval)
-    sources = world.topology.sources.get(step.host, ())
-    source = next((source for source in sources if source.boot == step.boot and source.reachable), None)
-    if not source or not source.obeys:
-        message = f"Step {progress.done + 1} was not sent: the agent on {step.host} restarted, or does not answer."
-        return _end_run(run, Problem(code="plan-lapsed", message=message, next_step="Draft the plan again."))
-    order = Order(f"{step.plan}.{step.step}", step.action, step.resource, step.rows, signed)
-    source.tasks.append(Task(order, source.session, plan=progress.plan))
-    return world.changed(source)
-
-
-def _settle_step(world: World, run: Run, source: Source, outcome: Outcome | None) -> None:
-    if outcome and not outcome.done:
-        message = f"{source.host} refused step {run.progress.done + 1}: {outcome.reason[:300]}."
-        return _end_run(run, Problem(code="plan-lapsed", message=message, next_step="Draft the plan again."))
-    run.progress.done += bool(outcome)
-    return next_step(world, run)  # Without an outcome the step is sent again: an approval works only once.
-
-
-def _end_run(run: Run, problem: Problem | None) -> None:
-    run.progress.state, run.progress.problem, run.approvals = "failed" if problem else "done", problem, []

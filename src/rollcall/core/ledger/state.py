@@ -135,6 +135,11 @@ class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Run(msgspec.Struct):
     progress: views.Progress
     approvals: list[Signed]
+    side_by_side: bool = False
+    # Of the stretch that is being run. Steps are places in `approvals`.
+    waiting: dict[str, list[int]] = {}  # By host, the last first.
+    busy: set[str] = set()  # Hosts that have a step.
+    carried_out: list[int] = []
 
 
 class Map(msgspec.Struct):

@@ -1,0 +1,105 @@
+"""Plans' steps: which are sent when, and what a failure leaves."""
+
+from random import Random
+
+import pytest
+
+from rollcall.core.ledger import entries, runs
+from rollcall.model import requests
+from rollcall.model.signed import Approval, sign
+from rollcall.protocol import agent
+from tests.ledger.desk import KEY, Desk, host_row, rows
+
+HOSTS = ["a", "b", "c", "d"]
+
+
+def applied(*steps, side_by_side=True, first=0):
+    """Each step is `ACTION HOST N`, where N names its address."""
+    desk = Desk(rows(hosts=map(host_row, HOSTS)))
+    for host in HOSTS:
+        desk.join(host)
+    desk.settle()
+    approvals = []
+    for number, (action, host, n) in enumerate(map(str.split, steps), first):
+        seen = rows(ips=[{"subnet": "s", "ip": f"10.0.0.{n}", "port": "p", "host": host}])
+        approvals.append(sign(Approval("p", number, host, f"boot-{host}", action, n, seen, 100, 3600), KEY))
+    assert desk.decide(requests.Apply(approvals=approvals, side_by_side=side_by_side)).count == len(steps)
+    return desk
+
+
+def sent(desk):
+    return {int(task.order.id[2:]): s.host for s in desk.world.state.sources.values() for task in s.tasks}
+
+
+def finish(desk, step, done=True):
+    desk.report(sent(desk)[step], outcomes=[agent.Outcome(f"p.{step}", done, "" if done else "no")])
+
+
+def progress(desk):
+    return desk.world.state.runs["p"].progress
+
+
+def test_steps_go_one_at_a_time_unless_asked_and_the_entry_is_then_as_it_always_was():
+    desk = applied("unbind a 1", "unbind b 2", side_by_side=False)
+    assert sent(desk) == {0: "a"}
+    assert b"side_by_side" not in desk.log[-1].data and entries.decode(desk.log[-1].data)
+
+
+def test_a_failure_sends_nothing_more_and_the_plan_ends_once_the_rest_are_in():
+    desk = applied("delete a 9", "unbind a 1", "unbind a 2", "unbind b 3", "unbind b 4", "unbind c 5", "unexport d 6")
+    finish(desk, 0)
+    assert sent(desk) == {1: "a", 3: "b", 5: "c"}
+    finish(desk, 1)
+    finish(desk, 2, done=False)
+    finish(desk, 3)
+    assert (sent(desk), progress(desk).state) == ({5: "c"}, "running")
+    finish(desk, 5, done=False)
+    assert (sent(desk), progress(desk).state, progress(desk).done) == ({}, "failed", 3)
+    assert progress(desk).problem.message == "a refused step 3: no."
+    assert progress(desk).problem.evidence == ["Steps carried out: 1-2, 4."]
+
+
+def test_retiring_a_silent_host_ends_the_plan_only_after_the_others_steps():
+    desk = applied("unbind a 1", "unbind b 2", "unbind b 3")
+    desk.cut("a")
+    desk.decide(requests.Retire(hosts=["a"]))
+    assert (sent(desk), progress(desk).state) == ({1: "b"}, "running")
+    finish(desk, 1)
+    assert (sent(desk), progress(desk).state, progress(desk).problem.code) == ({}, "failed", "host-retired")
+
+
+def test_a_step_that_a_new_session_knows_nothing_of_is_sent_again_before_its_hosts_next():
+    desk = applied("unbind a 1", "unbind a 2", "unbind b 3", first=5)
+    desk.cut("a")
+    desk.join("a")
+    assert sent(desk) == {5: "a", 7: "b"}
+    assert desk.source("a").tasks[0].session == desk.source("a").session
+
+
+def test_a_plan_that_was_under_way_in_a_snapshot_of_the_first_release_goes_on():
+    desk = applied("unbind a 1", "unbind b 2", side_by_side=False)
+    run = desk.world.state.runs["p"]
+    desk.world.state.runs["p"] = type(run)(run.progress, run.approvals)  # All that it saved.
+    finish(desk, 0)
+    finish(desk, 1)
+    assert (progress(desk).state, progress(desk).done) == ("done", 2)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_step_overtakes_one_that_it_could_depend_on(monkeypatch, seed):
+    monkeypatch.setattr(runs, "MAX_BUSY_HOSTS", 3)
+    random = Random(seed)
+    actions = [action for action in random.choices(["unbind", "unexport", "delete"], k=5) for _ in range(6)]
+    steps = [(action, random.choice(HOSTS), str(random.randrange(20))) for action in actions]
+    desk, done = applied(*map(" ".join, steps)), set()
+    while flying := sent(desk):
+        assert len(flying) <= 3 and not done & flying.keys()
+        for step in flying:
+            action, host, address = steps[step]
+            for earlier in (steps[n] for n in range(step) if n not in done):
+                assert earlier[0] == action != "delete" and earlier[1] != host and earlier[2] != address
+        finish(desk, step := random.choice(sorted(flying)))
+        done.add(step)
+        if random.random() < 0.2:
+            desk.restart()
+    assert (progress(desk).state, progress(desk).done, len(done)) == ("done", 30, 30)
