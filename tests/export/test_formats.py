@@ -1,5 +1,6 @@
 import csv
 import json
+import resource
 import sqlite3
 import subprocess
 import uuid
@@ -184,3 +185,21 @@ def run_command(monkeypatch, *arguments):
     monkeypatch.setattr(command, "connect", lambda config: SimpleNamespace(export=lambda: [sample.archive()]))
     (app := typer.Typer()).command()(command.export)
     return CliRunner().invoke(app, arguments)
+
+
+@pytest.mark.parametrize("room", [100_000, 400_000, 1_000_000, 2_000_000])
+def test_sqlite_with_too_little_room_says_so_and_writes_nothing(tmp_path, room):
+    content = sample.tables()
+    content["vms"] += [live(vm=f"{number:0100}", host="hv1") for number in range(10_000)]
+    unpack([sample.archive(content)], tmp_path / "e")
+    before = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (room, before[1]))
+    try:
+        with pytest.raises(BadInput, match="cannot write"):
+            write_sqlite(tmp_path / "e", tmp_path / "odd ?name#%41.db")
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, before)
+    assert [path.name for path in tmp_path.iterdir()] == ["e"]
+    write_sqlite(tmp_path / "e", tmp_path / "odd ?name#%41.db")
+    with closing(sqlite3.connect(tmp_path / "odd ?name#%41.db")) as database:
+        assert database.execute("SELECT count(*) FROM vms").fetchall() == [(len(content["vms"]),)]

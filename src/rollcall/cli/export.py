@@ -74,14 +74,16 @@ def _check(form: Format, out: Path | None, url: str, dumps: list[Path]) -> None:
 
 
 def _convert(source: Path, form: Format, out: Path | None, url: str, schema: str) -> None:
-    from rollcall.export import files, postgres, sqlite
+    from rollcall.export import files, postgres
 
     if out is None:
         postgres.load(source, url, schema)
     elif form is Format.POSTGRES:
         postgres.write_script(source, out, schema)
     elif form is Format.SQLITE:
-        sqlite.write_sqlite(source, out)
+        from rollcall.export.sqlite import write_sqlite
+
+        write_sqlite(source, out)
     elif form is Format.JSONL:
         files.write_jsonl(source, out)
     else:

@@ -1,9 +1,18 @@
-"""The export as one SQLite file."""
+"""The export as one SQLite file.
 
+A database takes one writer. So threads write each batch to a small one of its own, and the rows are copied from there,
+which SQLite does without decoding them. Arrow's driver writes those, since it makes no Python object of a value.
+"""
+
+import os
 import sqlite3
+import uuid
 from contextlib import closing
 from functools import partial
 from pathlib import Path
+
+import pyarrow as pa
+from adbc_driver_sqlite import dbapi as adbc
 
 from rollcall.export import schema
 from rollcall.export.archive import TABLES, read_manifest
@@ -12,29 +21,42 @@ from rollcall.export.tables import convert, typed
 from rollcall.model.errors import BadInput
 
 _APPLICATION_ID = b"RCAL"  # At offset 68 of the file, it tells our export from somebody's own database.
+# No journal: the staged file is synced, or thrown away, as a whole.
+_SETTINGS = ("PRAGMA page_size = 16384", "PRAGMA journal_mode = OFF", "PRAGMA synchronous = OFF")
+# An index is sorted in runs of the cache's size, a thread to each. A large cache would leave the threads idle.
+_SORTING = ("PRAGMA threads = 8", "PRAGMA cache_size = -16000")
 
 
 def write_sqlite(export: Path, out: Path) -> None:
-    with staged_file(out, _APPLICATION_ID, offset=68) as staged, closing(sqlite3.connect(staged)) as database:
+    with staged_file(out, _APPLICATION_ID, offset=68) as staged:
         try:
-            # The staged file is synced, or thrown away, as a whole.
-            database.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA threads = 4")
-            database.execute("PRAGMA cache_size = -262144")
-            database.execute(f"PRAGMA application_id = {int.from_bytes(_APPLICATION_ID)}")
-            _load(export, database)
-            database.commit()
+            with closing(sqlite3.connect(staged, isolation_level=None)) as database:
+                _load(export, database, staged.parent)
         except sqlite3.IntegrityError as error:
             raise schema.recheck_failed(error) from error
-        except sqlite3.Error as error:
+        except (sqlite3.Error, adbc.Error) as error:
             raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
 
 
-def _load(export: Path, database: sqlite3.Connection) -> None:
-    for statement in schema.create_tables(read_manifest(export), {}):
+def _load(export: Path, database: sqlite3.Connection, scratch: Path) -> None:
+    mark = f"PRAGMA application_id = {int.from_bytes(_APPLICATION_ID)}"
+    for statement in (*_SETTINGS, *_SORTING, mark, *schema.create_tables(read_manifest(export), {})):
         database.execute(statement)
     for table in TABLES:
-        for columns in convert(export, table, partial(typed, table)):
-            rows = zip(*(values.to_pylist() for values in columns.values()), strict=True)
-            database.executemany(f"INSERT INTO {table} VALUES ({', '.join('?' * len(columns))})", rows)
+        for part in convert(export, table, partial(_write_part, table, scratch)):
+            database.execute("ATTACH ? AS part", [os.fsencode(part)])
+            database.execute(f"INSERT INTO main.{table} SELECT * FROM part.{table}")
+            database.execute("DETACH part")
+            part.unlink()
     for statement in schema.RECHECKS:
         database.execute(statement)
+
+
+def _write_part(table: str, scratch: Path, batch: pa.RecordBatch) -> Path:
+    part = scratch / f"{uuid.uuid4()}.part"
+    with adbc.connect(part.as_uri(), autocommit=True) as database, database.cursor() as cursor:
+        for statement in (*_SETTINGS, schema.create_table(table, {})):
+            cursor.execute(statement)
+            cursor.fetchall()
+        cursor.adbc_ingest(table, pa.table(typed(table, batch)), mode="append")
+    return part
