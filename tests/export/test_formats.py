@@ -15,6 +15,7 @@ from rollcall.backup import read_backup
 from rollcall.cli import export as command
 from rollcall.export import files, postgres, unpack
 from rollcall.export.sqlite import write_sqlite
+from rollcall.export.tables import convert
 from rollcall.model.errors import BadInput, Refused, RollcallError
 from tests.export import sample
 from tests.export.sample import NASTY, ODD_ATTRIBUTE, live
@@ -203,3 +204,14 @@ def test_sqlite_with_too_little_room_says_so_and_writes_nothing(tmp_path, room):
     write_sqlite(tmp_path / "e", tmp_path / "odd ?name#%41.db")
     with closing(sqlite3.connect(tmp_path / "odd ?name#%41.db")) as database:
         assert database.execute("SELECT count(*) FROM vms").fetchall() == [(len(content["vms"]),)]
+
+
+@pytest.mark.parametrize("size", [1, 2, 3, 50, 333])
+def test_a_table_is_cut_only_between_rows(tmp_path, monkeypatch, size):
+    content = sample.tables()
+    content["vms"] += [live(vm=f"\ufeff{name}", name=f'"\n{name}\r\n"') | {'a\n"b': name} for name in NASTY]
+    unpack([sample.archive(content)], tmp_path / "e")
+    monkeypatch.setattr("rollcall.export.tables.BATCH_BYTES", size)
+    found = [row for rows in convert(tmp_path / "e", "vms", lambda batch: batch.to_pylist()) for row in rows]
+    with (tmp_path / "e/vms.csv").open(encoding="utf-8", newline="") as file:
+        assert found == list(csv.DictReader(file))

@@ -2,8 +2,9 @@
 
 import csv
 from collections.abc import Callable, Iterator
+from itertools import chain
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 import msgspec
 import pyarrow as pa
@@ -12,15 +13,14 @@ import pyarrow.csv
 
 from rollcall.backup.leftovers import PROVENANCE
 from rollcall.backup.sheet import COUNTS
-from rollcall.backup.text import EMPTY, join
+from rollcall.backup.text import EMPTY, join, text_bytes
 from rollcall.export.threads import map_ahead
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS
 
 FLAGS = ("shared", "multiattach")
 ATTRIBUTES = "attributes"
-BATCH_BYTES = 16 << 20  # No row is longer: that is the limit of a backup's rows.
-BATCH_ROWS = 25_000  # Few enough that a table of VMs keeps every thread busy.
+BATCH_BYTES = 4 << 20
 
 T = TypeVar("T")
 
@@ -39,17 +39,37 @@ def header_of(export: Path, table: str) -> list[str]:
 
 def convert(export: Path, table: str, function: Callable[[pa.RecordBatch], T]) -> Iterator[T]:
     """Apply `function` to the table's batches of text, a few at a time, and yield the results in order."""
+    as_text = pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(header_of(export, table), pa.string()))
+
+    def parse_and_apply(text: bytes) -> list[T]:
+        whole = pyarrow.csv.ReadOptions(use_threads=False, block_size=len(text) + 1)
+        rows = pyarrow.csv.read_csv(
+            pa.py_buffer(text), whole, pyarrow.csv.ParseOptions(newlines_in_values=True), as_text
+        )
+        return [function(batch) for batch in rows.to_batches() if len(batch)]
+
     try:
-        with pyarrow.csv.open_csv(
-            export / f"{table}.csv",
-            pyarrow.csv.ReadOptions(block_size=BATCH_BYTES),
-            pyarrow.csv.ParseOptions(newlines_in_values=True),
-            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(header_of(export, table), pa.string())),
-        ) as batches:
-            parts = (batch.slice(at, BATCH_ROWS) for batch in batches for at in range(0, len(batch), BATCH_ROWS))
-            yield from map_ahead(function, parts)
+        yield from chain.from_iterable(map_ahead(parse_and_apply, _pieces(export / f"{table}.csv")))
     except pa.ArrowInvalid as error:
         raise BadInput(f"the export's {table}.csv is malformed: {error}") from error
+
+
+def _pieces(path: Path) -> Iterator[bytes]:
+    """Whole rows, each lot under the header. Arrow's own streaming reader parses on one thread."""
+    with path.open("rb") as file:
+        header = b"".join(_rest_of_row(file, b""))
+        yield header  # So that an empty file is refused.
+        while start := file.read(BATCH_BYTES):
+            yield b"".join([header, start, *_rest_of_row(file, start)])
+
+
+def _rest_of_row(file: BinaryIO, start: bytes) -> Iterator[bytes]:
+    """A line break is inside a value exactly if an odd number of quotes come before it."""
+    quotes = start.count(b'"') if b'"' in start else 0
+    for line in file:
+        yield line
+        if not (quotes := quotes + line.count(b'"')) % 2:
+            return
 
 
 def typed(table: str, batch: pa.RecordBatch) -> dict[str, pa.Array]:
@@ -68,17 +88,20 @@ def typed(table: str, batch: pa.RecordBatch) -> dict[str, pa.Array]:
 
 
 def _or_null(text: pa.StringArray) -> pa.StringArray:
-    return pc.if_else(pc.equal(text, EMPTY), pa.scalar(None, pa.string()), text)
+    empty = pc.equal(text, EMPTY)
+    return pc.if_else(empty, pa.scalar(None, pa.string()), text) if empty.true_count else text
 
 
 def json_text(values: pa.Array) -> pa.StringArray:
     """Each value as JSON. Nulls stay null."""
     if values.type != pa.string():
         return values.cast(pa.string())
+    quoted, data = join('"', values, '"'), text_bytes(values)
+    if not ((data < 0x20) | (data == ord('"')) | (data == ord("\\"))).any():  # Far quicker than a match for each value.
+        return quoted
     special = pc.match_substring_regex(values, r'["\\\x00-\x1f]').fill_null(False)
     escaped = [msgspec.json.encode(value).decode() for value in values.filter(special).to_pylist()]
-    quoted = join('"', values, '"')
-    return pc.replace_with_mask(quoted, special, pa.array(escaped, pa.string())) if escaped else quoted
+    return pc.replace_with_mask(quoted, special, pa.array(escaped, pa.string()))
 
 
 def json_objects(members: list[tuple[str, pa.StringArray]], rows: int) -> pa.StringArray:
