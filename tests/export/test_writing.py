@@ -68,3 +68,9 @@ def test_only_the_values_that_need_quotes_have_them():
     reported = [{"vm": "a", "host": "hv1", "name": 'x,"y'}, {"vm": "b", "host": "hv1", "name": "plain"}]
     lines = sorted(exported(cloud(reported, []))["vms.csv"].splitlines())
     assert [line.partition("live")[0] for line in lines[:2]] == ['a,hv1,"x,""y",,,,,', "b,hv1,plain,,,,,"]
+
+
+def test_the_backups_attributes_are_named_as_its_own_whether_or_not_the_vm_is_reported():
+    listed = [{"vm": name, "host": "hv1", "labels": name} for name in ("here", "gone")]
+    found = records(exported(cloud([{"vm": "here", "host": "hv1"}], listed))["vms.csv"])
+    assert {(row["labels"], row["from_backup"]) for row in found} == {("here", "labels"), ("gone", "labels")}

@@ -81,7 +81,8 @@ def _extras(world: World, part: census.Census) -> _Extras:
     unseen: dict[str, list[int]] = {}
     for kind, entry in enumerate(first.tolist()):
         old = world.backup.columns.row(table, int(backup[entry])) if backup[entry] >= 0 else None
-        row = world.claims.columns.row(table, int(claim[entry])) if claim[entry] >= 0 else old or ()
+        bare = (*old[:-1], "") if old else ()  # So that a row of the backup's own names its attributes as filled in.
+        row = world.claims.columns.row(table, int(claim[entry])) if claim[entry] >= 0 else bare
         fields, names = readings.filled(table, row, old)
         for name in set(names) & set(COLUMNS[table]):
             unseen.setdefault(name, []).append(kind)
