@@ -44,7 +44,7 @@ def main() -> None:
     parser.add_argument("--merge-only", action="store_true")
     options = parser.parse_args()
     reports, parts = encoded(options.estate)
-    gc.set_threshold(50_000, 20, 100)
+    gc.set_threshold(2_000, 5, 10_000)
     desk = Desk(order=False)
     world = desk.world
     generation = sign(Generation(1, world.state.store, 0), KEY)

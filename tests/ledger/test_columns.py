@@ -18,7 +18,8 @@ def add(columns, packed):
     intake = Intake()
     for block in packed:
         intake.add(block, None)
-    return columns.append(intake.take()[0])
+    for new in columns.append(intake.take()[0]):
+        columns.indexing(new.table).perform()
 
 
 def filled(seed, count=90_000):

@@ -2,31 +2,74 @@
 
 import ctypes
 from array import array
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import cache
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-ROWS_PER_GRAIN = 8192  # A thread takes some 30 microseconds to start, so less than two grains of work gets none.
+ROWS_PER_GRAIN = 8192  # Worth starting a thread for.
+Field = int | NDArray[Any]  # An array stands for its address.
 
 _library = np.ctypeslib.load_library("libkernel", __file__)
-_spread = _library.spread
-_spread.argtypes, _spread.restype = [ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_size_t], None
-hash_bytes = _library.hash_bytes
+_perform, _begin, _finish, hash_bytes = _library.perform, _library.begin, _library.finish, _library.hash_bytes
+_perform.argtypes, _perform.restype = [ctypes.c_void_p], None
+_begin.argtypes, _begin.restype = [ctypes.c_void_p], ctypes.c_ulong
+_finish.argtypes, _finish.restype = [ctypes.c_ulong], None
 hash_bytes.argtypes, hash_bytes.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
 
 
 @cache
-def _kernel(name: str) -> int | None:
-    return ctypes.cast(_library[name], ctypes.c_void_p).value
+def _kernel(name: str) -> int:
+    return ctypes.cast(_library[name], ctypes.c_void_p).value or 0
 
 
-def run(kernel: str, count: int, *fields: int | NDArray[Any], grain: int = ROWS_PER_GRAIN) -> None:
-    """Do `count` items of the job with these fields. An array stands for its address."""
-    if count:
-        job = array("Q", [field if isinstance(field, int) else field.ctypes.data for field in fields])
-        _spread(_kernel(kernel), job.buffer_info()[0], count, max(grain, 1))
+class Errand:
+    """Kernels to run in order. Until they have, no column whose address they were given may grow."""
+
+    def __init__(self) -> None:
+        self.items = 0
+        self._steps = array("Q", [0])
+        self._alive: list[tuple[Field, ...]] = []
+
+    def add(self, kernel: str, count: int, *fields: Field, grain: int = ROWS_PER_GRAIN) -> "Errand":
+        """`count` items of the job with these fields."""
+        if count:
+            job = [field if isinstance(field, int) else field.ctypes.data for field in fields]
+            self._steps[-1:] = array("Q", [_kernel(kernel), count, max(grain, 1), len(job), *job, 0])
+            self._alive.append(fields)
+            self.items += count
+        return self
+
+    def perform(self) -> None:
+        _perform(self._steps.buffer_info()[0])
+
+    def begin(self) -> int:
+        thread: int = _begin(self._steps.buffer_info()[0])
+        return thread
+
+
+def run(kernel: str, count: int, *fields: Field, grain: int = ROWS_PER_GRAIN) -> None:
+    Errand().add(kernel, count, *fields, grain=grain).perform()
+
+
+@contextmanager
+def meanwhile(errands: list[Errand]) -> Iterator[None]:
+    """The errands are done by the end of the block, which must use nothing that they write. They run on threads that
+    never need the interpreter's lock, so they take no time from the block."""
+    threads = []
+    try:
+        for errand in errands:
+            if errand.items < ROWS_PER_GRAIN:
+                errand.perform()
+            else:
+                threads.append(errand.begin())
+        yield
+    finally:
+        for thread in threads:
+            _finish(thread)
 
 
 def address(buffer: memoryview) -> int:

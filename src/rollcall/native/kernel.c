@@ -31,7 +31,7 @@ static void *labour(void *argument) {
 }
 
 /* Runs a kernel, `grain` items at a time. Its threads end with the call, so the caller is free to fork. */
-void spread(Kernel *kernel, const void *job, size_t count, size_t grain) {
+static void spread(Kernel *kernel, const void *job, size_t count, size_t grain) {
     Crew crew = {kernel, job, count, grain, 0};
     pthread_t threads[MOST_THREADS - 1];
     size_t wanted = count / grain / 2, started = 0;
@@ -42,6 +42,29 @@ void spread(Kernel *kernel, const void *job, size_t count, size_t grain) {
     while (started + 1 < wanted && !pthread_create(&threads[started], NULL, labour, &crew)) started++;
     labour(&crew);
     while (started) pthread_join(threads[--started], NULL);
+}
+
+typedef struct {
+    Kernel *kernel; /* NULL after the last step. */
+    uint64_t count, grain, fields, job[];
+} Step;
+
+void *perform(void *steps) {
+    for (const Step *step = steps; step->kernel; step = (const Step *)(step->job + step->fields))
+        spread(step->kernel, step->job, step->count, step->grain);
+    return NULL;
+}
+
+/* Performs the steps on another thread, or before returning if there is none to be had. */
+pthread_t begin(void *steps) {
+    pthread_t thread;
+    if (!pthread_create(&thread, NULL, perform, steps)) return thread;
+    perform(steps);
+    return 0;
+}
+
+void finish(pthread_t thread) {
+    if (thread) pthread_join(thread, NULL);
 }
 
 /* Strings */
@@ -147,7 +170,7 @@ typedef struct {
 typedef struct {
     Cells cells;
     uint64_t *hashes;
-    uint64_t first; /* The hashes are new, and are not read: reading a page before writing it costs two faults. */
+    uint64_t first; /* The hashes are new, and are only written. */
 } Mix;
 
 void mix_hashes(const void *argument, size_t from, size_t to) {
@@ -159,6 +182,25 @@ void mix_hashes(const void *argument, size_t from, size_t to) {
         if (job.first) job.hashes[at] = hashes[slot];
         else job.hashes[at] = job.hashes[at] * ODD + hashes[slot];
     }
+}
+
+typedef struct {
+    Cells cells;
+    uint8_t *text; /* Out: the cells' strings, each with its NUL. Without it, they are only measured. */
+    uint64_t *size;
+} Spell;
+
+/* Its items are not independent. */
+void spell_cells(const void *argument, size_t from, size_t to) {
+    const Spell job = *(const Spell *)argument;
+    const Strings strings = job.cells.strings;
+    size_t done = 0;
+    for (size_t at = from; at < to; at++) {
+        uint32_t code = job.cells.codes[at * job.cells.stride];
+        if (job.text) memcpy(job.text + done, strings.pool + strings.offsets[code], size_of(strings, code) + 1);
+        done += size_of(strings, code) + 1;
+    }
+    *job.size = done;
 }
 
 typedef struct {
@@ -235,6 +277,11 @@ typedef struct {
     uint32_t *heads, *links;
     uint64_t shift; /* From a key to its bucket. */
 } Chains;
+
+/* An item is a bucket. They are zeros already, but reading a new page before writing it would cost two faults. */
+void clear_heads(const void *argument, size_t from, size_t to) {
+    memset(((const Chains *)argument)->heads + from, 0, (to - from) * sizeof(uint32_t));
+}
 
 typedef struct {
     Chains chains;

@@ -51,7 +51,7 @@ class Driver:
         self._gateways: dict[int, Link[gateway.FromGateway]] = {}
         self._inbox: deque[log.ToStore] = deque()
         self._scheduled = False
-        self._chores_at = self._busy_at = time.monotonic()
+        self._chores_at = self._busy_at = self._applied_at = time.monotonic()
         self._bytes_seen = self._revoked_told = 0
         self._snapshot: asyncio.Task[None] | None = None
 
@@ -113,6 +113,7 @@ class Driver:
                         self.node.restore(snapshot.read(file))
                 else:
                     self.node.on_log(message)
+                self._applied_at = time.monotonic()
                 if self._inbox and time.monotonic() > until:
                     return self.soon()
         except Exception:
@@ -154,7 +155,7 @@ class Driver:
         now, node = time.monotonic(), self.node
         if self.stopped.done():
             return
-        if not self._inbox:
+        if now > self._applied_at + TICK_S or now >= self._chores_at + CHORES_EVERY_S:  # Large lots merge faster.
             node.world.catch_up()
         if now < self._chores_at + CHORES_EVERY_S:
             return

@@ -20,7 +20,7 @@ async def _main(config: ServerConfig) -> str:
     await serve(StoreService(driver, config), config)
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(2))  # More would only each keep a heap.
     gc.freeze()
-    gc.set_threshold(50_000, 20, 100)  # The ledger makes few cycles, and a full collection would pause it.
+    gc.set_threshold(2_000, 5, 10_000)  # The ledger makes few cycles, and a full collection would pause it.
     return await driver.stopped
 
 

@@ -17,6 +17,8 @@ def apply(world: World, entry: log.Entry) -> None:
     if entry.kind == "data":
         state.at, content = entries.decode(entry.data)
         _apply(world, content)
+        if world.claims.intake.full or world.backup.intake.full:
+            world.catch_up()
     elif entry.kind != "member":
         state.store = state.store or entry.data.hex()
         state.terms.append((entry.index, entry.term, entry.data))

@@ -1,6 +1,10 @@
 """The backup's rows. They never meet agents' rows in one table, so they cannot overwrite one."""
 
-from rollcall.core.ledger.columns import PARENT_COLUMN, Columns
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from rollcall import native
+from rollcall.core.ledger.columns import PARENT_COLUMN, Added, Columns
 from rollcall.core.ledger.hashing import hash_text
 from rollcall.core.ledger.index import Index
 from rollcall.core.ledger.lots import Intake
@@ -17,8 +21,6 @@ class Backup:
 
     def add(self, block: bytes) -> None:
         self.intake.add(block, None)
-        if self.intake.full:
-            self.merge()
 
     def find(self, table: str, key: Key) -> list[Row]:
         """Sorted, because the backup's parts may arrive in any order."""
@@ -32,12 +34,18 @@ class Backup:
         rows = (self.columns.row(table, number) for number in self._children[table].find(hash_text(parent)))
         return sorted(row for row in rows if row[column] == parent)
 
-    def merge(self) -> None:
-        if not self.intake.waiting_bytes:
-            return
-        topology, columns = self._topology, self.columns
+    @contextmanager
+    def merging(self) -> Iterator[None]:
+        """Its rows are indexed during the block, which must not read them."""
         self._children.clear()
-        for new in columns.append(self.intake.take()[0]):
+        added = self.columns.append(self.intake.take()[0])
+        with native.meanwhile([self.columns.indexing(new.table) for new in added]):
+            self._map(added)
+            yield
+
+    def _map(self, added: list[Added]) -> None:
+        topology, columns = self._topology, self.columns
+        for new in added:
             if new.table == "hosts":
                 for row in columns.rows(new.table, new.rows):
                     topology.map.backup_hosts[row[0]] = row
@@ -53,9 +61,8 @@ class Backup:
                     topology.forget_subnet(row[0])
 
     def clear(self) -> None:
-        self.merge()
         self._children.clear()
-        known = self._topology.map
+        self.intake, known = Intake(), self._topology.map
         hosts, subnets = [*known.backup_hosts, *known.backup_holders], known.backup_subnets
         self.columns, known.backup_hosts, known.backup_holders, known.backup_subnets = Columns(), {}, {}, {}
         for host in hosts:

@@ -11,8 +11,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from rollcall import native
 from rollcall.core.ledger.column import Column, Numbers, view
-from rollcall.core.ledger.columns import INDEXED, PARENT_COLUMN, Added, Columns, hash_key
+from rollcall.core.ledger.columns import INDEXED, PARENT_COLUMN, Added, Columns, Values, hash_key
 from rollcall.core.ledger.hashing import BLANK, among, hash_text
 from rollcall.core.ledger.index import Index
 from rollcall.core.ledger.lots import Intake
@@ -139,8 +140,6 @@ class Claims:
             notes.reports[notes.last_report] = report
         self.intake.add(block, (notes.last_report, ending))
         self._queued_sources.add(report.source)
-        if self.intake.full:
-            self.merge()
 
     def own(self, source: Source, table: str, rows: Iterable[Row]) -> list[Claim]:
         """The source's current and ended rows with the same first column as any of these, or the same address."""
@@ -197,21 +196,28 @@ class Claims:
         reports = np.array([report for report, _ in tags], np.uint32)
         sources = np.array([self.notes.reports[report].source for report, _ in tags], np.uint32)
         endings = [(block, ending) for block, (_, ending) in enumerate(tags) if ending]
-        for new in self.columns.append(lot):
-            self.source[new.table].extend(sources.repeat(new.counts))
-            self.report[new.table].extend(reports.repeat(new.counts))
-            self.status[new.table].grow(len(self.source[new.table]) - new.first)
-            if endings:
-                self._note_endings(new, endings)
-            if new.table in PARENT_COLUMN:
-                self.columns.hash_new(new.table, (PARENT_COLUMN[new.table],), self.parent[new.table])
-                self.children[new.table].update()
-            if new.table == "ips":
-                self._cast(new, sources)
-            else:
-                self._map(new)
+        added = self.columns.append(lot)
+        indexing = [self.columns.indexing(new.table) for new in added]
+        indexing += [self._linking(new.table) for new in added if new.table in PARENT_COLUMN]
+        addresses = next((new for new in added if new.table == "ips"), None)
+        groupings = [self.columns.grouping("ips", column, addresses.rows) for column in (0, 5)] if addresses else []
+        with native.meanwhile(indexing):
+            with native.meanwhile([errand for errand, _ in groupings]):
+                for new in added:
+                    self.source[new.table].extend(sources.repeat(new.counts))
+                    self.report[new.table].extend(reports.repeat(new.counts))
+                    self.status[new.table].grow(len(self.source[new.table]) - new.first)
+                    if endings:
+                        self._note_endings(new, endings)
+                    self._map(new)
+            if addresses:
+                self._cast(addresses, sources, *(result() for _, result in groupings))
+        for new in added:
             if new.table in JUDGED:
                 self._screen(new)
+
+    def _linking(self, table: str) -> native.Errand:
+        return self.columns.indexing(table, (PARENT_COLUMN[table],), self.children[table])
 
     def _note_endings(self, new: Added, endings: list[tuple[int, Ending]]) -> None:
         ends = new.first + new.counts.cumsum()
@@ -270,10 +276,9 @@ class Claims:
         used = self._topology.map.usage.get(source, (0, 0, 0))
         self._topology.map.usage[source] = [have + more for have, more in zip(used, change, strict=True)]
 
-    def _cast(self, new: Added, sources: NDArray[np.uint32]) -> None:
+    def _cast(self, new: Added, sources: NDArray[np.uint32], subnets: Values, attributes: Values) -> None:
         """Give each row of ips its subnet's number and its role, and count who claims addresses where."""
-        topology = self._topology
-        names, place = self.columns.values("ips", 0, new.rows)
+        topology, (names, place) = self._topology, subnets
         self.subnet.extend(np.array(list(map(self._number, names)), np.uint32)[place])
         role = np.full(len(place), UNBOUND, np.uint8)
         ends = new.counts.cumsum()
@@ -284,9 +289,8 @@ class Claims:
             if source in binds:
                 rows = slice(ends[block] - new.counts[block], ends[block])
                 role[rows][binds[source][place[rows]]] = BINDING
-        attributes, attribute = self.columns.values("ips", 5, new.rows)
-        if any(witnesses := list(map(is_witness, attributes))):
-            role[np.array(witnesses)[attribute]] = WITNESS
+        if any(witnesses := list(map(is_witness, attributes[0]))):
+            role[np.array(witnesses)[attributes[1]]] = WITNESS
         self.role.extend(role)
         claimed = (role == UNBOUND) & (view(self.status["ips"])[new.rows] == CURRENT)
         place += np.arange(0, len(sources) * len(names), len(names)).repeat(new.counts)
@@ -331,22 +335,15 @@ class Claims:
 
     def _touch_rows(self, table: str, rows: Numbers) -> None:
         if table in JUDGED and len(rows):
-            width = len(INDEXED[table])
-            texts = self.columns.texts(self.columns.matrix(table)[rows, :width].ravel().tolist())
-            self.touched[table].update(zip(*[iter(texts)] * width, strict=True))
+            self.touched[table].update(self.columns.rows(table, rows, len(INDEXED[table])))
 
     def reindex(self) -> None:
-        """After the stored columns were loaded."""
-        self.columns.reindex()
-        self._link_children()
-        self._registered = Column("B", len(self.notes.subnet_numbers))
-        self._newly_registered = {name for name, sources in self._topology.registrars.items() if sources}
-
-    def _link_children(self) -> None:
-        for table, parents in self.parent.items():
-            parents.replace(np.zeros(0))
-            self.columns.hash_new(table, (PARENT_COLUMN[table],), parents)
-            self.children[table].rebuild()
+        """After the stored columns were loaded or renumbered."""
+        for index in self.children.values():
+            index.clear()
+        with native.meanwhile([*self.columns.reindexing(), *map(self._linking, self.children)]):
+            self._registered, self._unbound_from = Column("B", len(self.notes.subnet_numbers)), 0
+            self._newly_registered = {name for name, sources in self._topology.registrars.items() if sources}
 
     def compact(self) -> None:
         """Free forgotten rows. It changes no answer, so each replica does it when it likes."""
@@ -361,9 +358,9 @@ class Claims:
                 column.replace(view(column)[rows])
             used.update(np.unique(view(self.report[table])).tolist())
         self.notes.reports = {number: report for number, report in self.notes.reports.items() if number in used}
-        self.notes.forgotten = self._unbound_from = 0
+        self.notes.forgotten = 0
         self.columns.keep(kept)
-        self._link_children()
+        self.reindex()
 
 
 _ROLE_NAMES: tuple[Literal["claim", "binding", "witness"], ...] = ("claim", "claim", "binding", "witness")

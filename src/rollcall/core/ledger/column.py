@@ -26,7 +26,7 @@ class Column:
 
     def _start(self, zeros: int) -> None:
         size = max(zeros * self.dtype.itemsize, mmap.PAGESIZE)
-        self._map = mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
+        self._map = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
         self.address = np.frombuffer(self._map, np.uint8).ctypes.data
         self.cells = memoryview(self._map).cast(self.typecode)[:zeros]
 

@@ -1,6 +1,6 @@
 """Rows as dictionary-coded columns over one growing pool of strings. There is never an object per row."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -18,8 +18,10 @@ PARENT_COLUMN = {"ports": 2, "ips": 2, "attachments": 1}
 # Addresses are indexed by subnet and address, everything else by its first column.
 INDEXED = {table: (0, 1) if table == "ips" else (0,) for table in COLUMNS}
 Rows = Numbers | slice
+Values = tuple[list[str], Numbers]  # The distinct texts of a column, and for each row the place of its text.
 
 _WIDTHS = {table: width(table) for table in COLUMNS}
+_FEW_CELLS = 48  # Python spells out this many in the time that it takes to call the kernel.
 _ALL = slice(None)
 _FIRST_OFFSET = 8  # As snapshots have it.
 _BYTES_PER_GRAIN = 256 << 10
@@ -61,22 +63,30 @@ class Columns:
         self.index = {table: Index(self.keys[table]) for table in COLUMNS}
 
     def stored(self) -> dict[str, Column]:
-        """`reindex` derives the rest."""
+        """`reindexing` derives the rest."""
         return {"pool": self.pool, "offsets": self.offsets} | {f"{t}.codes": self.codes[t] for t in COLUMNS}
 
     def row(self, table: str, number: int) -> Row:
         size = _WIDTHS[table]
-        return tuple(self.texts(self.codes[table].cells[number * size : (number + 1) * size]))
+        return tuple(self._texts(self.codes[table].cells[number * size : (number + 1) * size]))
 
-    def rows(self, table: str, rows: Rows) -> list[Row]:
-        return list(zip(*[iter(self.texts(self.matrix(table)[rows].ravel().tolist()))] * _WIDTHS[table], strict=True))
+    def rows(self, table: str, rows: Rows, columns: int | None = None) -> list[Row]:
+        """Whole, or only so many of their first columns."""
+        cells = self.matrix(table)[rows, :columns]
+        return list(zip(*[iter(self._spell(cells.ravel()))] * cells.shape[1], strict=True))
 
-    def texts(self, codes: Sequence[int]) -> list[str]:
+    def _spell(self, codes: NDArray[np.uint32]) -> list[str]:
+        if len(codes) < _FEW_CELLS:
+            return self._texts(codes.tolist())
+        size = np.zeros(1, np.uint64)
+        native.run("spell_cells", len(codes), *self._cells(codes), 0, size, grain=len(codes))
+        text = np.empty(size[0], np.uint8)
+        native.run("spell_cells", len(codes), *self._cells(codes), text, size, grain=len(codes))
+        return str(text.data, "utf-8").split("\0")[:-1]
+
+    def _texts(self, codes: Sequence[int]) -> list[str]:
         pool, offsets = self.pool.cells, self.offsets.cells
         return b"".join([pool[offsets[code] : offsets[code + 1]] for code in codes]).decode().split("\0")[:-1]
-
-    def text(self, code: int) -> str:
-        return self.texts((code,))[0]
 
     def matrix(self, table: str) -> NDArray[np.uint32]:
         return view(self.codes[table]).reshape(-1, _WIDTHS[table])
@@ -86,34 +96,39 @@ class Columns:
         rows = (self.row(table, number) for number in self.index[table].find(hash_key(table, key)))
         return [row for row in rows if row[: len(key)] == key]
 
-    def distinct(self, table: str, column: int, rows: Rows = _ALL) -> tuple[list[int], Numbers]:
-        """A code for each text in a column, and for each row the place of its text."""
+    def values(self, table: str, column: int, rows: Rows = _ALL) -> Values:
+        errand, result = self.grouping(table, column, rows)
+        errand.perform()
+        return result()
+
+    def grouping(self, table: str, column: int, rows: Rows) -> tuple[native.Errand, Callable[[], Values]]:
+        """`values` as an errand, and what to call once that is done."""
         codes = self.matrix(table)[rows, column]
         count, bits = len(codes), (2 * len(codes) + 1).bit_length()
         slots, found, places = np.zeros(1 << bits, np.uint32), np.empty(count + 1, np.uint32), np.empty(count, np.int64)
-        found[0] = 0
-        native.run("find_distinct", count, *self._cells(codes), slots, 64 - bits, found, places, grain=count)
-        return found[1 : found[0] + 1].tolist(), places
-
-    def values(self, table: str, column: int, rows: Rows = _ALL) -> tuple[list[str], Numbers]:
-        codes, places = self.distinct(table, column, rows)
-        return self.texts(codes), places
+        found[0], errand = 0, native.Errand()
+        errand.add("find_distinct", count, *self._cells(codes), slots, 64 - bits, found, places, grain=count)
+        return errand, lambda: (self._spell(found[1 : found[0] + 1]), places)
 
     def hashes(self, table: str, columns: int | Sequence[int], rows: Rows = _ALL) -> Hashes:
         """Equal where the text of these columns is, also between two `Columns`."""
         cells = [self.matrix(table)[rows, column] for column in ([columns] if isinstance(columns, int) else columns)]
         hashes = np.empty(len(cells[0]), np.uint64)
-        self._mix(cells, hashes)
+        self._mix(cells, hashes).perform()
         return hashes
 
-    def hash_new(self, table: str, columns: Sequence[int], hashes: Column) -> None:
-        """Extend `hashes` to the rows that it lacks."""
-        matrix = self.matrix(table)[len(hashes) :]
-        self._mix([matrix[:, column] for column in columns], hashes.address_of(hashes.grow(len(matrix))))
+    def indexing(self, table: str, columns: Sequence[int] = (), index: Index | None = None) -> native.Errand:
+        """What adds the rows that an index lacks, by these columns. The default is the table's own."""
+        index = index or self.index[table]
+        matrix = self.matrix(table)[len(index.keys) :]
+        keys = index.keys.address_of(index.keys.grow(len(matrix)))
+        return index.update(self._mix([matrix[:, column] for column in columns or INDEXED[table]], keys))
 
-    def _mix(self, cells: list[NDArray[np.uint32]], hashes: Hashes | int) -> None:
+    def _mix(self, cells: list[NDArray[np.uint32]], hashes: Hashes | int) -> native.Errand:
+        errand = native.Errand()
         for place, codes in enumerate(cells):
-            native.run("mix_hashes", len(codes), *self._cells(codes), hashes, not place)
+            errand.add("mix_hashes", len(codes), *self._cells(codes), hashes, not place)
+        return errand
 
     def same(self, table: str, columns: list[int], rows: Numbers, other: "Columns", its: Numbers) -> NDArray[np.bool_]:
         """Whether each of `rows` has the same text in these columns as that row of `other`. -1 is no row."""
@@ -136,6 +151,7 @@ class Columns:
         return self.pool.address, self.offsets.address, codes, codes.strides[0] // 4
 
     def append(self, lot: list[Opened]) -> list[Added]:
+        """Each table then needs `indexing`."""
         pools = _pieces([block.pool for block in lot])
         size = int(pools[:, _SIZE].sum())
         grain = len(lot) * _BYTES_PER_GRAIN // (size + 1)
@@ -163,18 +179,15 @@ class Columns:
         native.run("copy_codes", len(pieces), pieces, grain=len(pieces) * _BYTES_PER_GRAIN // size)
         if not pieces[:, _STRINGS].all():
             raise ValueError(f"a row of {table} refers to a string that its block lacks")
-        self.hash_new(table, INDEXED[table], self.keys[table])
-        self.index[table].update()
         return Added(table, first // _WIDTHS[table], counts)
 
-    def reindex(self) -> None:
-        for table, keys in self.keys.items():
-            keys.replace(np.zeros(0))
-            self.hash_new(table, INDEXED[table], keys)
-            self.index[table].rebuild()
+    def reindexing(self) -> list[native.Errand]:
+        for index in self.index.values():
+            index.clear()
+        return list(map(self.indexing, COLUMNS))
 
     def keep(self, rows: dict[str, NDArray[np.bool_]]) -> None:
-        """Drop every other row, and the strings that only they used. Rows are renumbered in order."""
+        """Drop every other row, and the strings that only they used. Rows are renumbered, and need `reindexing`."""
         chosen = {table: self.matrix(table)[kept] for table, kept in rows.items()}
         used = np.zeros(len(self.offsets) - 1, np.bool_)
         for codes in chosen.values():
@@ -185,4 +198,3 @@ class Columns:
         self.offsets.replace(np.cumsum(np.append(_FIRST_OFFSET, sizes[used])))
         for table, codes in chosen.items():
             self.codes[table].replace(renumber[codes])
-        self.reindex()

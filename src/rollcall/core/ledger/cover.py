@@ -192,8 +192,10 @@ class Cover:
             by_kind: dict[str, list[str]] = {}
             for host in topology.racks.get(rack, ()):
                 by_kind.setdefault(topology.hosts[host].row[1], []).append(host)
-            self._groups[rack] = {kind: self.hosts(hosts) for kind, hosts in by_kind.items()}
-            silent = (host for each in self._groups[rack].values() for host in each.missing + each.attested)
-            self._moved[rack] = [(other, host) for host in silent for other in topology.moved_to(host)]
+            group = {kind: self.hosts(hosts) for kind, hosts in by_kind.items()}
+            silent = (host for each in group.values() for host in each.missing + each.attested)
+            moved = [(other, host) for host in silent for other in topology.moved_to(host)]
+            if moved or self._moved.get(rack) or group != self._groups.get(rack):
+                self._joined.clear()
+            self._groups[rack], self._moved[rack] = group, moved
         topology.dirty_racks.clear()
-        self._joined.clear()

@@ -17,26 +17,31 @@ class Index:
     def __init__(self, keys: Column, skip: int = _KEEP_ALL) -> None:
         """Rows whose key is `skip` are left out."""
         self.keys, self._skip = keys, skip
-        self.rebuild()
+        self._unlink()
 
     @staticmethod
     def of(hashes: Hashes) -> "Index":
-        keys = Column("Q")
-        keys.extend(hashes)
-        return Index(keys)
+        index = Index(Column("Q"))
+        index.keys.extend(hashes)
+        index.update(native.Errand()).perform()
+        return index
 
-    def rebuild(self) -> None:
+    def clear(self) -> None:
+        self.keys.replace(np.zeros(0))
+        self._unlink()
+
+    def _unlink(self) -> None:
         bits = max(2 * len(self.keys), 2).bit_length()
         self._heads, self._links, self._shift = Column("I", 1 << bits), Column("I"), 64 - bits
-        self.update()
 
-    def update(self) -> None:
-        """Take in the keys that were appended."""
-        if len(self.keys) > len(self._heads):
-            return self.rebuild()
+    def update(self, errand: native.Errand) -> native.Errand:
+        """The errand goes on to take in the keys that were appended."""
+        if outgrown := len(self.keys) > len(self._heads):
+            self._unlink()
         count = len(self.keys) - len(self._links)
         first = self._links.grow(count)
-        return native.run("link_rows", count, *self._chains(), first, self._skip, grain=count)
+        errand.add("clear_heads", outgrown * len(self._heads), *self._chains(), grain=16 * native.ROWS_PER_GRAIN)
+        return errand.add("link_rows", count, *self._chains(), first, self._skip, grain=count)
 
     def find(self, hashed: int) -> list[int]:
         """Oldest first."""

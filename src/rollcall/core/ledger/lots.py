@@ -11,7 +11,7 @@ from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS
 
 LOT_BYTES = 32 << 20  # Uncompressed. It bounds a merge's pause and its scratch space.
-_BYTES_PER_THREAD = 1 << 20
+_BYTES_PER_THREAD = 1 << 19
 _MOST_THREADS = 8
 
 Tag = TypeVar("Tag")

@@ -13,6 +13,7 @@ import numpy as np
 import zstandard
 from xxhash import xxh3_64
 
+from rollcall import native
 from rollcall.core.ledger.claims import Notes
 from rollcall.core.ledger.column import Column
 from rollcall.core.ledger.state import State
@@ -58,8 +59,8 @@ def read(file: BinaryIO) -> World:
             header, world = _load(stream)
     except (zstandard.ZstdError, msgspec.DecodeError, LookupError) as error:
         raise ValueError(f"the snapshot is damaged: {error!r}") from error
-    world.claims.reindex()
-    world.backup.columns.reindex()
+    with native.meanwhile(world.backup.columns.reindexing()):
+        world.claims.reindex()
     for table, keys in header.troubled.items():
         world.claims.touched[table].update(keys)
     return world

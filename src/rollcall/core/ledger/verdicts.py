@@ -141,8 +141,10 @@ def trusted_registrar(world: World, subnet: Subnet) -> Source | None:
 
 def warming(world: World, subnet: Subnet) -> tuple[str, ...]:
     """Agents that could still show the subnet's reach or registrar to be wrong, and are about to answer."""
+    if world.state.warm:
+        return ()
     reach = world.cover.racks(("", *subnet.racks)) if subnet.racks else world.cover.kinds("", *KINDS)
-    return () if world.state.warm else reach.fresh + world.cover.kinds("switch", "storage").fresh
+    return reach.fresh + world.cover.kinds("switch", "storage").fresh
 
 
 def is_held(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> bool:

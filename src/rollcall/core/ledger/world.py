@@ -44,7 +44,9 @@ class World:
 
     def catch_up(self) -> None:
         """Rows merge lazily, in bulk. Call this before asking anything; when it is called changes no answer."""
-        self.backup.merge()
+        if self.backup.intake.waiting_bytes:
+            with self.backup.merging():
+                self.claims.merge()
         self.claims.merge()
         self.troubles.refresh()
 

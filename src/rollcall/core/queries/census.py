@@ -143,7 +143,7 @@ def _listed_classes(world: World, table: str, rows: Numbers) -> Numbers:
     by what is reported of their volume."""
     columns = world.backup.columns
     if table == "ips":
-        return columns.distinct(table, 0, rows)[1]
+        return columns.values(table, 0, rows)[1]
     hosts, places = columns.values(table, verdicts.HOST_COLUMN[table], rows)
     attested = np.array([at + 1 if host in world.state.attested else 0 for at, host in enumerate(hosts)], np.int64)
     classes = attested[places]

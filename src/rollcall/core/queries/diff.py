@@ -1,5 +1,6 @@
 """What has changed since the backup, by project."""
 
+from concurrent.futures import ThreadPoolExecutor
 from typing import Literal
 
 import numpy as np
@@ -104,8 +105,11 @@ def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: N
 
 def diff(world: World, project: str, limit: int) -> Diff:
     result, projects = Diff(index=world.state.index, totals={}, projects={}, differences=[]), _Projects(world)
-    for table in JUDGED:
-        kind, found = readings.KIND[table], census.joined([_suspects(world, c) for c in census.survey(world, table)])
+    world.cover.everyone()  # Brings its summaries up to date, which only one thread may do.
+    with ThreadPoolExecutor(len(JUDGED)) as pool:
+        surveyed = list(pool.map(lambda table: [_suspects(world, c) for c in census.survey(world, table)], JUDGED))
+    for found in map(census.joined, surveyed):
+        table, kind = found.table, readings.KIND[found.table]
         claim, listed, label = found.claim, found.backup, found.label
         if table == "ips":  # Of some reserved addresses, only the history is left.
             reserved = np.flatnonzero((label == census.RESERVED) & (claim >= 0))
