@@ -290,3 +290,13 @@ def test_compaction_keeps_disk_and_memory_flat():
         log = machine.node.member.log
         assert log.last - log.base < 20
         assert sum(map(machine.folder.size, machine.folder.names())) < 12_000
+
+
+def test_a_leader_whose_disk_hangs_gives_way_before_its_backlog_refuses_every_write():
+    cluster, (hung, *others) = started(3, tuning=replace(TUNING, backlog_bytes=20_000))
+    hung.disk_seconds = 10**6
+    for _ in range(400):
+        others[0].from_store(Propose(b"%d" % cluster.random.getrandbits(200)))
+        cluster.clock.run(0.05)
+    assert cluster.leader() in others
+    assert cluster.commit(others[0], 5)

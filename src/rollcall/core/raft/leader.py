@@ -31,6 +31,7 @@ class Leader:
         self._round = 0
         self._reads: deque[_Read] = deque()
         self._beat_due = True
+        self._synced, self._kept_up_at = member.log.synced, member.now
         self._add("cold" if cold else "lead", member.random.randbytes(16))
         self._rejoin_at = 0 if member.current else self._add_rejoin(member.id, member.boot)
         for number, peer in member.peers.items():
@@ -78,6 +79,14 @@ class Leader:
         standings = self._standings(list(heard))
         able = [n for n, at in heard.items() if standings[n] is Standing.CURRENT or 0 < at <= member.commit]
         return len(able) >= quorum.majority(member.size)
+
+    def watch_disk(self) -> None:
+        """Followers can commit without this disk, but only until the backlog is full or one needs an older entry."""
+        member, synced = self.member, self.member.log.synced
+        if synced >= member.commit or synced != self._synced:
+            self._synced, self._kept_up_at = synced, member.now
+        elif member.now > self._kept_up_at + member.tuning.hung:
+            member.disk_trouble = "a sync does not return"
 
     def needs(self) -> list[int]:
         """For each follower in touch, the index after which it still needs entries."""

@@ -61,6 +61,7 @@ class Raft:
             self._broadcast(member.hello())
             if self.leading:
                 self.leading.heartbeat()
+                self.leading.watch_disk()
         if self.leading and (not self.leading.has_quorum() or (member.disk_trouble and member.size > 1)):
             self._stop_leading()
         if self.leader is None and member.now >= self._campaign_at:
