@@ -1,6 +1,7 @@
 """The leader's choices for each waiting job: whom to call, where to place it, which address, and when to give up."""
 
 import ipaddress
+import math
 from dataclasses import dataclass, field
 from itertools import chain
 from random import Random
@@ -17,6 +18,7 @@ CALL_PATIENCE_S = 18.0  # The same for hosts that are slow to answer its call. A
 PROBE_S = 0.7  # How long a chosen host has to answer before another is called as well.
 RETRY_S = 0.5  # A proposal that has not been applied by then is made again.
 LOOK_AGAIN_S = 0.1  # The longest that a waiting job goes unchecked.
+NOTE_IN_STORM_S = 2.0  # Between looks at who is silent. In a storm each look goes over every host.
 STALE_S = 30.0  # An interrupted job older than this is refused, since its caller has gone.
 _RANDOM_TRIES = 200
 _SWEEP_STEP = 1000
@@ -63,10 +65,13 @@ class Placement:
         self._random = random
         self._drafts: dict[str, Draft] = {}
         self._silent_since: dict[str, float] = {}
+        self._noted_at = -math.inf
 
     def note_silence(self, world: World, now: float) -> None:
         """Hosts that were covered in this generation and are not reachable now may be only reconnecting."""
-        missing = world.cover.everyone().missing
+        if not world.state.warm and now < self._noted_at + NOTE_IN_STORM_S:
+            return
+        self._noted_at, missing = now, world.cover.everyone().missing
         lost = (host for host in missing if (source := world.topology.agent(host)) and source.last_report)
         self._silent_since = {host: self._silent_since.get(host, now) for host in lost}
 
