@@ -86,3 +86,28 @@ host stop the cloud.
 The test of the lost write paused C and wrote through an ordinary client. That client could ask C first, and the
 request then waited in C's socket and was carried out after the override, so the "lost" write was there. It now goes to
 A alone, once both of A's links to C are gone.
+
+## Fuzzing the native merge
+
+The merge, the index and the census moved into C, and were then reviewed by a model that had not written them.
+
+**A sanitizer sees nothing in a mapping.** Columns are anonymous mappings of whole pages. AddressSanitizer puts no guard
+around those, and a fuzzer's small ledger never outgrows its first page, so a column never moves. `tests/faults/strict.py`
+gives columns exactly their size from `malloc`, moves them at every growth, spoils the old copy, and fails if a view of it is
+still held. The ledger's fuzzer always runs that way. For the sanitizers, in a copy of the tree:
+
+    cc -std=c11 -O1 -g -fsanitize=address,undefined -fno-sanitize-recover=all -shared -fPIC -pthread \
+        -o src/rollcall/native/libkernel.so src/rollcall/native/kernel.c
+    LD_PRELOAD=$(cc -print-file-name=libasan.so):$(cc -print-file-name=libstdc++.so) ASAN_OPTIONS=detect_leaks=0 \
+        PYTHONMALLOC=malloc python -m tests.faults.test_fuzz_ledger 11000 250
+
+**Not raising is too little to ask.** The old merge judged every row of a small report; the new one screens all of them, so
+a key that it fails to pick is a wrong verdict. The fuzzer now also demands that the census equals judging each resource
+alone, that judging every key finds no further trouble, and that a replica which merges at other moments agrees.
+
+| Check | Result |
+| --- | --- |
+| 600 seeds with the new demands | Two differed, both in one harmless way: doubt of a registrar lingers after it is retired, until the keys are judged again. No verdict reads it meanwhile, so the check leaves it out |
+| 500 seeds under both sanitizers | Nothing |
+| 500 hostile logs written by the released ledger, replayed by the new one | The same census, diff, usage and claimers, halfway and at the end |
+| Reading `_cast` | It counted claims in a table of blocks by subnets. A valid report of 20,000 one-row blocks (1.4 MB) took 11 s and 3.1 GiB, on every replica and at every replay. It sorts when the table would be sparse: 0.3 s and 79 MiB. No fuzzer of small inputs could have found that |

@@ -32,4 +32,6 @@ No wrong answer, with the disk of the leader, of two followers of five, or of al
 
 Reading the leader for those tests showed an outage that they are too short to reach. Followers commit without the
 leader's disk, so it never gave way. But its unsynced entries count as backlog, and at 256 MiB it refuses every write, for
-as long as that one disk hangs. A scripted test with a backlog of 20 kB showed that it stays leader.
+as long as that one disk hangs. A scripted test with a backlog of 20 kB showed that it stays leader. It now gives way once its
+disk has finished nothing for 5 s while entries commit without it. A plain timeout on the sync was not used: where every disk
+is slow, it would only add elections.

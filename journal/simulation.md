@@ -92,6 +92,7 @@ so the tests are the few entries that matter, not the seeds.
 | short 10146, 22370 | Caused by the fix for attachments: no roll call followed a change of clients, so one stayed unconfirmed | It asks for one |
 | short 70661 | **A rack read complete** with no backup or roster, before its switch and one hypervisor had connected | With no list of hosts, only a switch's cables cover a rack. The test is in `tests/ledger/test_rules.py`. The drill's checker had demanded `complete` of a rack with no cables, and no longer does |
 | Reading that trace | Caused by the fix for trimming: with no roll call, nothing was ever trimmed | Trimming asks for one |
+| medium 3100010, 3101146 | A deleted VM read `moving` for good. Trimming had dropped an earlier migration, its agent told that again to a new generation, and it passed for later than the deletion. The first, wide excuse for stuck moves would have hidden this | A live VM's migrations are kept for 120 s, twice as long as a running agent keeps them. Treating every migration in a baseline as old was rejected: it could call a VM absent that is between two hosts |
 | Two hash seeds | A refusal listed silent hosts in a set's order, so a seed did not replay | Sorted |
 
 It found nothing in the log, the gateway or the agent's guards.
@@ -110,7 +111,8 @@ The simulation stays inside these, or excuses what they touch. Each is a real li
 3. After a whole store is rolled back: what was created since the copy, and requests made before it.
 4. A deleted VM can read `moving` until `rollcall abandon`, if its migration is known and its deletion is not: a machine
    lost it, trimming dropped it before a restarted agent repeated the migration, or an agent restarted with a gap in its
-   journal and found the store's digest at a later point.
+   journal and found the store's digest at a later point. The same if a restarted agent repeats a migration that trimming
+   has dropped, which takes one over 120 s old.
 5. A cold start with nobody left up and too few disks needs the override. The simulated operator gives it only then.
 
 For the last case of 4 a fix was built: send every remembered departure in a baseline. It broke the agent's tests that a
