@@ -45,7 +45,8 @@ def test_steps_go_one_at_a_time_unless_asked_and_the_entry_is_then_as_it_always_
     assert b"side_by_side" not in desk.log[-1].data and entries.decode(desk.log[-1].data)
 
 
-def test_a_failure_sends_nothing_more_and_the_plan_ends_once_the_rest_are_in():
+def test_a_failure_sends_nothing_more_and_the_plan_ends_once_the_rest_are_in(monkeypatch):
+    monkeypatch.setattr(runs, "MAX_ON_A_HOST", 1)
     desk = applied("delete a 9", "unbind a 1", "unbind a 2", "unbind b 3", "unbind b 4", "unbind c 5", "unexport d 6")
     finish(desk, 0)
     assert sent(desk) == {1: "a", 3: "b", 5: "c"}
@@ -60,7 +61,7 @@ def test_a_failure_sends_nothing_more_and_the_plan_ends_once_the_rest_are_in():
 
 
 def test_retiring_a_silent_host_ends_the_plan_only_after_the_others_steps():
-    desk = applied("unbind a 1", "unbind b 2", "unbind b 3")
+    desk = applied("unbind a 1", "unbind b 2", "unbind a 3", "unbind b 2")
     desk.cut("a")
     desk.decide(requests.Retire(hosts=["a"]))
     assert (sent(desk), progress(desk).state) == ({1: "b"}, "running")
@@ -68,12 +69,19 @@ def test_retiring_a_silent_host_ends_the_plan_only_after_the_others_steps():
     assert (sent(desk), progress(desk).state, progress(desk).problem.code) == ({}, "failed", "host-retired")
 
 
-def test_a_step_that_a_new_session_knows_nothing_of_is_sent_again_before_its_hosts_next():
+def test_a_step_that_a_new_session_knows_nothing_of_is_sent_again():
     desk = applied("unbind a 1", "unbind a 2", "unbind b 3", first=5)
     desk.cut("a")
     desk.join("a")
-    assert sent(desk) == {5: "a", 7: "b"}
-    assert desk.source("a").tasks[0].session == desk.source("a").session
+    assert sent(desk) == {5: "a", 6: "a", 7: "b"}
+    assert [task.session for task in desk.source("a").tasks] == [desk.source("a").session] * 2
+
+
+def test_a_host_is_held_and_released_in_order_and_has_a_few_steps_at_most():
+    assert sent(applied("hold a 1", "unhold a 1")) == {0: "a"}
+    assert sent(applied(*(f"unbind a {n}" for n in range(20)), "unbind b 99")) == dict.fromkeys(range(8), "a") | {
+        20: "b"
+    }
 
 
 def test_a_plan_that_was_under_way_in_a_snapshot_of_the_first_release_goes_on():
@@ -87,7 +95,7 @@ def test_a_plan_that_was_under_way_in_a_snapshot_of_the_first_release_goes_on():
 
 @pytest.mark.parametrize("seed", range(30))
 def test_no_step_overtakes_one_that_it_could_depend_on(monkeypatch, seed):
-    monkeypatch.setattr(runs, "MAX_BUSY_HOSTS", 3)
+    monkeypatch.setattr(runs, "MAX_UNDER_WAY", 3)
     random = Random(seed)
     actions = [action for action in random.choices(["unbind", "unexport", "delete"], k=5) for _ in range(6)]
     steps = [(action, random.choice(HOSTS), str(random.randrange(20))) for action in actions]
@@ -95,9 +103,9 @@ def test_no_step_overtakes_one_that_it_could_depend_on(monkeypatch, seed):
     while flying := sent(desk):
         assert len(flying) <= 3 and not done & flying.keys()
         for step in flying:
-            action, host, address = steps[step]
+            action, _, address = steps[step]
             for earlier in (steps[n] for n in range(step) if n not in done):
-                assert earlier[0] == action != "delete" and earlier[1] != host and earlier[2] != address
+                assert earlier[0] == action != "delete" and earlier[2] != address
         finish(desk, step := random.choice(sorted(flying)))
         done.add(step)
         if random.random() < 0.2:

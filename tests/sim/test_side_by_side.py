@@ -48,7 +48,9 @@ def test_every_promise_holds_and_every_plan_ends(monkeypatch, batch):
     overlapping = vars(requests) | {"Apply": partial(requests.Apply, side_by_side=True)}
     monkeypatch.setattr(people, "requests", SimpleNamespace(**overlapping))
     monkeypatch.setattr(estates, "drawn", with_leftovers)
-    monkeypatch.setattr(runs, "advance", lambda world, run: (advance(world, run), busy.append(len(run.busy))))
+    monkeypatch.setattr(
+        runs, "advance", lambda world, run: (advance(world, run), busy.append(len({*run.under_way.values()})))
+    )
     for seed in range(batch * 12, (batch + 1) * 12):
         check_plans(Tidying(seed, chaos.PROFILES["medium"]).run())
     assert max(busy) > 1

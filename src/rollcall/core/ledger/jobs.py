@@ -192,7 +192,7 @@ def abandon_tasks(world: World, source: Source) -> None:
     problem = Problem(code="host-retired", message=f"{source.host} was retired before it said what it had done.")
     for task in source.tasks:
         if task.plan:
-            runs.abandon(world, source, task, problem)
+            runs.abandon(world, task, problem)
         else:
             _fail(world, world.state.jobs[task.vm], problem)
     source.tasks = []

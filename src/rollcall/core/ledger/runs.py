@@ -1,9 +1,10 @@
 """Carrying out approved plans, a stretch at a time.
 
-A stretch is one step, or with `side_by_side` as many like steps as cannot affect one another. It begins when every
-earlier step is done. Within it each host gets its own steps one at a time, in order.
+A stretch is one step, or with `side_by_side` as many like steps as all touch different things. It begins when every
+earlier step is done.
 """
 
+from collections import Counter
 from itertools import groupby, islice
 
 from msgspec.structs import replace
@@ -11,23 +12,25 @@ from msgspec.structs import replace
 from rollcall.core.ledger.state import Run, Source, Task
 from rollcall.core.ledger.world import World
 from rollcall.model.signed import Approval, contents
-from rollcall.model.tables import row_key
+from rollcall.model.tables import Key, row_key
 from rollcall.model.views import Problem
 from rollcall.protocol.agent import Order, Outcome
 
-MAX_BUSY_HOSTS = 64  # So also the most steps that can still take effect after one has failed.
+MAX_UNDER_WAY = 64  # So fewer than this can still take effect after one has failed.
+MAX_ON_A_HOST = 8  # An agent acts on one at a time. More in hand spare it the wait for a commit between them.
 _OVERLAPPING = ("unbind", "unexport", "hold", "unhold")  # These take nothing from a guest's own host.
 
 
 def advance(world: World, run: Run) -> None:
     progress = run.progress
-    if not (progress.problem or run.busy or run.waiting) and progress.done < progress.steps:
+    if not (progress.problem or run.under_way or run.waiting) and progress.done < progress.steps:
         run.waiting, run.carried_out = _next_stretch(run), []
-    idle = (host for host in run.waiting if host not in run.busy)
-    for host in list(islice(idle, MAX_BUSY_HOSTS - len(run.busy))):
-        if not progress.problem:
-            _send(world, run, _pop(run, host))
-    if not run.busy:
+    sent = Counter(run.under_way.values())
+    for host in list(islice(run.waiting, MAX_UNDER_WAY)):
+        for _ in range(min(MAX_ON_A_HOST - sent[host], MAX_UNDER_WAY - len(run.under_way), len(run.waiting[host]))):
+            if not progress.problem:
+                _send(world, run, _pop(run, host))
+    if not run.under_way:
         _end(run)
 
 
@@ -40,12 +43,14 @@ def _next_stretch(run: Run) -> dict[str, list[int]]:
     first = _step(run, start)
     end = run.progress.steps if run.side_by_side and first.action in _OVERLAPPING else start + 1
     lanes: dict[str, list[int]] = {}
-    hosts: dict[tuple[str, ...], str] = {}  # By resource.
+    touched: set[Key] = set()
     for place in range(start, end):
         step = _step(run, place)
-        keys = [row_key(table, row) for table in ("ips", "exports") for row in step.rows.get(table, ())]
-        if step.action != first.action or any(hosts.setdefault(key, step.host) != step.host for key in keys):
+        keys = {row_key(table, row) for table in ("ips", "exports") for row in step.rows.get(table, ())}
+        keys = keys or {(step.host,)}
+        if step.action != first.action or keys & touched:
             break
+        touched |= keys
         lanes.setdefault(step.host, []).append(place)
     return {host: places[::-1] for host, places in lanes.items()}
 
@@ -65,14 +70,19 @@ def _send(world: World, run: Run, place: int) -> None:
         return _lapse(run, f"Step {place + 1} was not sent: the agent on {step.host} restarted, or does not answer.")
     order = Order(f"{step.plan}.{step.step}", step.action, step.resource, step.rows, run.approvals[place])
     source.tasks.append(Task(order, source.session, plan=run.progress.plan))
-    run.busy.add(step.host)
+    run.under_way[place] = step.host
     return world.changed(source)
 
 
-def settle(world: World, source: Source, task: Task, outcome: Outcome | None) -> None:
+def _take_back(world: World, task: Task) -> tuple[Run, int]:
     run = world.state.runs[task.plan]
-    run.busy.discard(source.host)
     place = int(task.order.id.rpartition(".")[2]) - _step(run, 0).step
+    run.under_way.pop(place, None)  # Version 0.1.0 did not note it.
+    return run, place
+
+
+def settle(world: World, source: Source, task: Task, outcome: Outcome | None) -> None:
+    run, place = _take_back(world, task)
     if not outcome:  # It is sent again: an approval works only once.
         run.waiting.setdefault(source.host, []).append(place)
     elif outcome.done:
@@ -83,9 +93,8 @@ def settle(world: World, source: Source, task: Task, outcome: Outcome | None) ->
     advance(world, run)
 
 
-def abandon(world: World, source: Source, task: Task, problem: Problem) -> None:
-    run = world.state.runs[task.plan]
-    run.busy.discard(source.host)
+def abandon(world: World, task: Task, problem: Problem) -> None:
+    run, _ = _take_back(world, task)
     run.progress.problem = run.progress.problem or problem
     advance(world, run)
 

@@ -138,7 +138,7 @@ class Run(msgspec.Struct):
     side_by_side: bool = False
     # Of the stretch that is being run. Steps are places in `approvals`.
     waiting: dict[str, list[int]] = {}  # By host, the last first.
-    busy: set[str] = set()  # Hosts that have a step.
+    under_way: dict[int, str] = {}  # With its host.
     carried_out: list[int] = []
 
 
