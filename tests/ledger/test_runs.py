@@ -60,6 +60,12 @@ def test_a_failure_sends_nothing_more_and_the_plan_ends_once_the_rest_are_in(mon
     assert progress(desk).problem.evidence == ["Steps carried out: 1-2, 4."]
 
 
+def test_a_success_in_the_same_report_as_a_failure_sends_nothing_more():
+    desk = applied(*(f"unbind a {n}" for n in range(20)))
+    desk.report("a", outcomes=[agent.Outcome("p.0", True), agent.Outcome("p.1", False, "no")])
+    assert set(sent(desk)) == set(range(2, 8))
+
+
 def test_retiring_a_silent_host_ends_the_plan_only_after_the_others_steps():
     desk = applied("unbind a 1", "unbind b 2", "unbind a 3", "unbind b 2")
     desk.cut("a")

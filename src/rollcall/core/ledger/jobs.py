@@ -141,7 +141,9 @@ def _refuse(world: World, ids: list[str], problem: Problem) -> None:
 def settle(world: World, source: Source, outcomes: list[Outcome]) -> None:
     """After a report of the source was saved."""
     said = {outcome.command: outcome for outcome in outcomes}
-    for task in list(source.tasks):
+    failed = {outcome.command for outcome in said.values() if not outcome.done}
+    # A failed step first, so that one which succeeded beside it sends no more.
+    for task in sorted(source.tasks, key=lambda task: not (task.plan and task.order.id in failed)):
         outcome = said.get(task.order.id)
         if not outcome and task.session == source.session:
             continue

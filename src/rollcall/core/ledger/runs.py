@@ -16,7 +16,7 @@ from rollcall.model.tables import Key, row_key
 from rollcall.model.views import Problem
 from rollcall.protocol.agent import Order, Outcome
 
-MAX_UNDER_WAY = 64  # So fewer than this can still take effect after one has failed.
+MAX_UNDER_WAY = 64  # So fewer than this can still take effect once a failure is known.
 MAX_ON_A_HOST = 8  # An agent acts on one at a time. More in hand spare it the wait for a commit between them.
 _OVERLAPPING = ("unbind", "unexport", "hold", "unhold")  # These take nothing from a guest's own host.
 
