@@ -4,7 +4,8 @@ Reports queue up and are merged together. Merging judges nothing: it only notes,
 are not plainly in agreement, and `Troubles` looks at those one by one.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
+from itertools import chain
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -74,6 +75,8 @@ class Claims:
         self.subnet, self.role = Column("I"), Column("B")
         self.children = {table: Index(self.parent[table], skip=BLANK) for table in PARENT_COLUMN}
         self.touched: dict[str, set[Key]] = {table: set() for table in JUDGED}
+        # Keys of rows that have ended for good. That can clear a trouble, but never start one.
+        self.calmed: dict[str, set[Key]] = {table: set() for table in ("vms", "ports", "ips")}
         # Hashes that `Troubles` cares about: of a row's parent, or for volumes of the row's own key.
         self.watched: dict[str, set[int]] = {table: set() for table in (*PARENT_COLUMN, "volumes")}
         self.intake: Intake[tuple[int, Ending | None]] = Intake()
@@ -104,13 +107,22 @@ class Claims:
         column = PARENT_COLUMN[table]
         return [claim for claim in self.at(table, numbers) if claim.row[column] == parent and claim.role == "claim"]
 
-    def at(self, table: str, numbers: Iterable[int]) -> Iterator[Claim]:
-        status, endings = self.status[table], self.notes.endings[table]
-        for number in numbers:
-            if status[number] != FORGOTTEN:
-                role = _ROLE_NAMES[self.role[number]] if table == "ips" else "claim"
-                source = self._state.sources[self.source[table][number]]
-                yield Claim(number, self.columns.row(table, number), source, role, endings.get(number))
+    def at(self, table: str, numbers: Iterable[int]) -> list[Claim]:
+        """Forgotten rows are left out."""
+        status, endings, sources = self.status[table].cells, self.notes.endings[table], self._state.sources
+        source, role, cast = self.source[table].cells, self.role.cells, table == "ips"
+        kept = [number for number in numbers if status[number] != FORGOTTEN]
+        return [
+            Claim(n, row, sources[source[n]], _ROLE_NAMES[role[n]] if cast else "claim", endings.get(n))
+            for n, row in zip(kept, self.columns.listed(table, kept), strict=True)
+        ]
+
+    def alike(self, table: str, numbers: Iterable[int]) -> list[Claim]:
+        """These rows and all others with the same first column or address, and perhaps more. Oldest first for each."""
+        index = self.columns.index[table]
+        return self.at(
+            table, chain.from_iterable(map(index.find, dict.fromkeys(map(index.keys.cells.__getitem__, numbers))))
+        )
 
     def provenance(self, table: str, claim: Claim) -> Provenance:
         return self.notes.reports[self.report[table][claim.number]]
@@ -121,9 +133,7 @@ class Claims:
         return list(numbers[view(self.status[table])[numbers] == CURRENT].tolist())
 
     def rows_of(self, source: Source) -> Tables:
-        return {
-            table: self.columns.rows(table, np.array(self.numbers_of(table, source), np.int64)) for table in COLUMNS
-        }
+        return {table: self.columns.listed(table, self.numbers_of(table, source)) for table in COLUMNS}
 
     @property
     def rows(self) -> int:
@@ -145,17 +155,18 @@ class Claims:
         """The source's current and ended rows with the same first column as any of these, or the same address."""
         if source.id in self._queued_sources:
             self.merge()
-        sources = self.source[table]
+        sources = self.source[table].cells
         width, find = len(INDEXED[table]), self.columns.index[table].find
         keys = dict.fromkeys(row[:width] for row in rows)  # Each is looked up once, however many rows share it.
         numbers = dict.fromkeys(n for key in keys for n in find(hash_key(table, key)) if sources[n] == source.id)
         return [claim for claim in self.at(table, numbers) if claim.row[:width] in keys]
 
     def end(self, table: str, claim: Claim, ending: Ending) -> None:
-        self.status[table][claim.number] = ENDED
+        self.status[table].cells[claim.number] = ENDED
         self.notes.endings[table][claim.number] = ending
         row, source = claim.row, claim.source
-        self.touch(table, row)
+        if table in JUDGED:
+            self._after(table, ending).add(row[: len(INDEXED[table])])
         if table == "subnets":
             self.merge()  # So that what is remembered of the subnet does not depend on when a replica merges.
             self._topology.unreport_subnet(source, row)
@@ -163,6 +174,11 @@ class Claims:
             self._use(source.id, -1, -int(row[4] or 0), -int(row[5] or 0))
         elif table == "ips" and claim.role == "claim":
             self._topology.count_claims(row[0], source.id, -1)
+
+    def _after(self, table: str, ending: Ending) -> set[Key]:
+        """Where to note the key of a row that has ended."""
+        calms = table in self.calmed and ending.why not in ("migrated", "changed")
+        return self.calmed[table] if calms else self.touched[table]
 
     def forget(self, table: str, claim: Claim) -> None:
         self.status[table][claim.number] = FORGOTTEN
@@ -182,7 +198,7 @@ class Claims:
         """The source has become, or stopped being, the subnet's registrar: its rows there change their role."""
         registrar = self._topology.binds(source.id, subnet)
         rows = np.flatnonzero(view(self.subnet) == self.notes.subnet_numbers.get(subnet, -1))
-        for claim in list(self.at("ips", rows.tolist())):
+        for claim in self.at("ips", rows.tolist()):
             self.touch("ips", claim.row)
             if claim.source is source and not claim.ending and claim.role == ("claim" if registrar else "binding"):
                 self.role[claim.number] = BINDING if registrar else CLAIM
@@ -225,7 +241,8 @@ class Claims:
             rows = np.arange(ends[block] - new.counts[block], ends[block])
             view(self.status[new.table])[rows] = ENDED
             self.notes.endings[new.table].update(dict.fromkeys(rows.tolist(), ending))
-            self._touch_rows(new.table, rows)
+            if new.table in JUDGED:
+                self._after(new.table, ending).update(self.columns.rows(new.table, rows, len(INDEXED[new.table])))
 
     def touch_unbound(self) -> None:
         """Hand over the claims that lack a binding although their subnet's registrar has reported."""

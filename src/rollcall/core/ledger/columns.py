@@ -75,6 +75,11 @@ class Columns:
         cells = self.matrix(table)[rows, :columns]
         return list(zip(*[iter(self._spell(cells.ravel()))] * cells.shape[1], strict=True))
 
+    def listed(self, table: str, numbers: list[int]) -> list[Row]:
+        if len(numbers) * _WIDTHS[table] < _FEW_CELLS:
+            return [self.row(table, number) for number in numbers]
+        return self.rows(table, np.array(numbers, np.int64))
+
     def _spell(self, codes: NDArray[np.uint32]) -> list[str]:
         if len(codes) < _FEW_CELLS:
             return self._texts(codes.tolist())

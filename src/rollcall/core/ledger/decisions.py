@@ -208,7 +208,7 @@ def _retire_source(world: World, source: Source) -> None:
     source.retired = True
     jobs.abandon_tasks(world, source)
     for table in COLUMNS:
-        for claim in list(claims.at(table, claims.numbers_of(table, source))):
+        for claim in claims.at(table, claims.numbers_of(table, source)):
             claims.end(table, claim, Ending(state.index, "retired", 0, state.at))
 
 

@@ -67,7 +67,7 @@ def forget(world: World, before: int) -> None:
         for key, rows in _resources(claims, table, old) if table in JUDGED else ():
             for claim in _expendable(world, table, key, rows, before):
                 claims.forget(table, claim)
-        for claim in list(claims.at(table, old)) if table not in JUDGED else ():
+        for claim in claims.at(table, old) if table not in JUDGED else ():
             claims.forget(table, claim)
     notes.kept = sum(ending.log_index < before for table in notes.endings.values() for ending in table.values())
     notes.horizon = before
@@ -76,12 +76,11 @@ def forget(world: World, before: int) -> None:
 
 def _resources(claims: Claims, table: str, numbers: list[int]) -> Iterator[tuple[Key, list[Claim]]]:
     """All rows of each resource that these rows belong to. A volume's attachments are looked up once."""
-    keys = {row_key(table, claim.row) for claim in claims.at(table, numbers)}
-    for lookup in {key[:1] for key in keys} if table == "attachments" else keys:
-        found: dict[Key, list[Claim]] = {}
-        for claim in claims.find(table, lookup):
-            found.setdefault(row_key(table, claim.row), []).append(claim)
-        yield from ((key, rows) for key, rows in found.items() if key in keys)
+    found: dict[Key, list[Claim]] = {}
+    for claim in claims.alike(table, numbers):
+        found.setdefault(row_key(table, claim.row), []).append(claim)
+    wanted = set(numbers)
+    return ((key, rows) for key, rows in found.items() if not wanted.isdisjoint(claim.number for claim in rows))
 
 
 def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: int) -> list[Claim]:

@@ -1,6 +1,7 @@
 """Saving an agent's report: a difference against exactly the rows that the ledger holds for it."""
 
 from collections.abc import Collection
+from functools import cache
 
 from rollcall.core.ledger import jobs, sessions
 from rollcall.core.ledger.claims import Claim
@@ -55,6 +56,7 @@ def _change_rows(world: World, source: Source, report: Report, origin: Provenanc
         claims.merge()
     was_registrar = {subnet: world.topology.binds(source.id, subnet) for subnet in subnets}
 
+    ending = cache(lambda why: Ending(state.index, why, source.round, state.at))
     causes = {(table, row): why for why, tables in departures for table, rows in tables.items() for row in rows}
     for table, rows in removed.items():
         stays = {row_key(table, row) for row in arrivals.get(table, ())}
@@ -65,7 +67,7 @@ def _change_rows(world: World, source: Source, report: Report, origin: Provenanc
         for row in rows:
             why = "changed" if row_key(table, row) in stays else causes.get((table, row), "")
             for claim in held.pop(row, ()):
-                claims.end(table, claim, Ending(state.index, why, source.round, state.at))
+                claims.end(table, claim, ending(why))
             if why != "changed" or table == "exports":  # A volume that changes clients has left one.
                 state.removed_index = state.index
     for block in report.added:
@@ -82,7 +84,7 @@ def _change_rows(world: World, source: Source, report: Report, origin: Provenanc
             for table, rows in tables.items()
         }
         if any(passed.values()):
-            claims.add(blocks.pack(blocks.build(passed)), origin, Ending(state.index, cause, source.round, state.at))
+            claims.add(blocks.pack(blocks.build(passed)), origin, ending(cause))
             state.removed_index = state.index
 
     if subnets:

@@ -70,6 +70,11 @@ class Troubles:
     def refresh(self) -> None:
         self._claims.touch_unbound()
         touched = self._claims.touched
+        for table, keys in self._claims.calmed.items():
+            if keys:
+                found, unbound = self.found[table], self.unbound if table == "ips" else {}
+                touched[table].update(key for key in keys if key in found or key[-1] in unbound.get(key[0], ()))
+                keys.clear()
         if not any(touched.values()):
             return
         for key in touched["vms"]:
