@@ -171,3 +171,14 @@ def test_no_call_waits_for_a_handshake_while_a_connection_is_free(replicas, monk
 
     assert len(asyncio.run(burst())) == 200
     assert len(handshakes) == pool.MOST_HANDSHAKES
+
+
+def test_connections_opened_ahead_serve_reads_and_writes(replicas, monkeypatch):
+    async def use():
+        async with AsyncClient.from_file(replicas.site.client_config()) as client:
+            await client.connect(2)
+            monkeypatch.setattr(pool.Pool, "_connect", hang)
+            return await client.call(READ), await client.call(PROVISION)
+
+    reading, provisioned = asyncio.run(use())
+    assert (reading.state, provisioned.outcome) == ("live", "created")

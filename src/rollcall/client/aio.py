@@ -29,6 +29,10 @@ class AsyncClient(BaseClient):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
+    async def connect(self, count: int) -> None:
+        """Opens connections to the preferred replica ahead of need: this many for point reads, and for writes."""
+        await asyncio.gather(*(self._pools[self.preferred, lane].fill(count) for lane in ("read", "POST")))
+
     async def close(self) -> None:
         for pool in self._pools.values():
             await pool.close()

@@ -107,6 +107,12 @@ class Pool:
         self.submit(Attempt(call, ended.put_nowait))
         return await ended.get()
 
+    async def fill(self, count: int) -> None:
+        """Stops at the first failure."""
+        for size in range(len(self._open), count):
+            if len(self._open) >= size:
+                await self._add_connection()
+
     async def close(self) -> None:
         self._waiting.clear()
         for task in self._opening:

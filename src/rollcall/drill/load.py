@@ -72,10 +72,7 @@ class _Sender:
     async def warm_up(self, connections: int) -> None:
         for client, server in zip(self._clients, self._servers, strict=True):
             client.preferred = server
-            await asyncio.gather(
-                *(client.read(Ref(kind="vm", id="warm-up")) for _ in range(connections)), return_exceptions=True
-            )
-            client.preferred = server
+            await client.connect(connections)
 
     async def play(self, requests: Sequence[Request]) -> list[Line]:
         tasks = []
