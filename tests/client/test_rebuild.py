@@ -1,14 +1,15 @@
+import asyncio
 import time
 
 import pytest
 
-from rollcall.backup import read_backup
-from rollcall.client.rebuild import operator_key, rebuild
+from rollcall.backup import Backup, read_backup
+from rollcall.client.rebuild import operator_key, order, rebuild
 from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.signed import Generation, verify
 from rollcall.model.views import Decided
 from rollcall.net import pki
-from tests.api.scripted import status
+from tests.api.scripted import hang, status
 
 FAR = 2**40
 
@@ -34,6 +35,34 @@ def test_the_generation_is_above_the_agents_the_backup_and_the_clock(replicas, b
     order = replicas.got("rebuild")[0][0]
     assert generation(replicas, order).number > max(agents, epoch, began)
     assert {block for _, _, block in replicas.got("backup_part")} == set(read_backup([backup]).blocks)
+
+
+def upload(replicas, parts=60):
+    blocks = [b"%d" % number for number in range(parts)]
+    order(replicas.client(), Backup("id", 0, blocks, {}, []))
+    assert sorted(replicas.got("backup_part")) == [("id", *part) for part in enumerate(blocks)]
+    return [len(service.got("backup_part")) for service in replicas.services]
+
+
+def test_parts_go_through_every_replica_that_serves(replicas):
+    async def once_all_have_one(*_):
+        while not all(service.got("backup_part") for service in replicas.services):
+            await asyncio.sleep(0.01)
+
+    replicas.script(backup_part=once_all_have_one)
+    assert all(upload(replicas))
+
+
+def test_no_part_waits_for_a_replica_that_is_down_or_not_serving(replicas):
+    replicas.stop(1)
+    replicas.services[2].serving, replicas.services[2].script["backup_part"] = False, hang
+    assert upload(replicas) == [60, 0, 0]
+
+
+def test_a_refused_part_ends_the_upload(replicas):
+    replicas.script(backup_part=Refused("no", code="other-backup"))
+    with pytest.raises(Refused):
+        upload(replicas)
 
 
 def test_a_rerun_repeats_the_same_order_and_sends_no_saved_part(replicas, backup):

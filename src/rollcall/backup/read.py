@@ -55,8 +55,9 @@ def read_backup(paths: list[Path]) -> Backup:
             strip_verdicts(sheet)
             notes += drop_unfinished(sheet) + _missing_columns(sheet)
             rows[sheet.table] += len(sheet.cells)
+        padded = pool.map(_padded_ids, sheets)
         encoded = [pool.submit(encode_part, sheet, part) for sheet in sheets for part in _parts(sheet)]
-        notes += [note for found in pool.map(_padded_ids, sheets) for note in found]
+        notes += [note for found in padded for note in found]
         blocks = [block for part in encoded for block in part.result()]
         epoch = max(contents.epochs, default=0)
         digests = b"".join(pool.map(lambda block: hashlib.sha256(block).digest(), blocks))
@@ -91,7 +92,7 @@ def _columns(path: Path, table: str) -> list[list[pa.DictionaryArray]]:
 
 
 def _threads() -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(min(os.cpu_count() or 1, 12), thread_name_prefix="backup")
+    return ThreadPoolExecutor(min(os.cpu_count() or 1, 16), thread_name_prefix="backup")
 
 
 def _read_sheets(files: list[tuple[str, Path]], pool: Executor) -> list[Sheet]:

@@ -5,7 +5,6 @@ import hashlib
 import math
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -13,6 +12,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.client import Client
+from rollcall.client.upload import Upload
 from rollcall.config import ClientConfig
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused, Unavailable
@@ -24,7 +24,7 @@ from rollcall.net import pki, tls
 if TYPE_CHECKING:
     from rollcall.backup import Backup
 
-UPLOADS_AT_ONCE = 12  # Each waits behind the agents' reports, and the gateways' renewals wait behind them all.
+UPLOADS_AT_ONCE = 24  # The gateways' renewals may wait behind them all.
 ORDER_TRIES = 5
 EPOCH_MARGIN = 1_000_000
 POLL_S = 0.1
@@ -76,19 +76,26 @@ def order(
     if roster:  # First: after the order, the store could call a scope complete without waiting for these hosts.
         client.decide(roster, "rebuild --roster", id=hashlib.sha256(msgspec.json.encode(roster)).hexdigest())
     name, blocks, epoch = (backup.id, backup.blocks, backup.epoch) if backup else ("", [], 0)
+    with Upload(client, min(len(blocks), UPLOADS_AT_ONCE)) as upload:
+        unsigned = requests.Rebuild(generation=None, backup=name, parts=len(blocks), backup_epoch=epoch)
+        status = _begin(client, status, key, unsigned)
+        if blocks:
+            missing = client.status(allow_stale=False).backup_missing if status.backup == name else range(len(blocks))
+            upload.send(name, blocks, missing)
+
+
+def _begin(client: Client, status: Status, key: Ed25519PrivateKey | None, unsigned: requests.Rebuild) -> Status:
+    """Returns the last status from before the order."""
     for tries_left in reversed(range(ORDER_TRIES)):
-        generation = _generation(status, key, epoch) if key else None
+        generation = _generation(status, key, unsigned.backup_epoch) if key else None
         try:
-            client.rebuild(requests.Rebuild(generation=generation, backup=name, parts=len(blocks), backup_epoch=epoch))
+            client.rebuild(msgspec.structs.replace(unsigned, generation=generation))
             break
         except Refused as error:  # An agent that remembers a higher generation may have connected meanwhile.
             if error.code != "older-generation" or not tries_left:
                 raise
             status = client.status(allow_stale=False)
-    if blocks:
-        missing = client.status(allow_stale=False).backup_missing if status.backup == name else range(len(blocks))
-        with ThreadPoolExecutor(UPLOADS_AT_ONCE) as pool:
-            list(pool.map(lambda number: client.backup_part(name, number, blocks[number]), missing))
+    return status
 
 
 def wait_settled(
