@@ -17,7 +17,6 @@ from rollcall.core.ledger.world import World
 from rollcall.core.queries import diff, explain, lists, plans, queue, readings, status
 from rollcall.core.queries.scopes import Scopes
 from rollcall.core.store.node import Done
-from rollcall.core.store.planner import is_settled
 from rollcall.model import blocks, requests, views
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput, Refused, Revoked, RollcallError, Unavailable
@@ -26,6 +25,7 @@ from rollcall.net import tls
 from rollcall.protocol.gateway import Turned
 from rollcall.store import child
 from rollcall.store.driver import Driver
+from rollcall.store.scope_counter import ScopeCounter
 
 T = TypeVar("T")
 
@@ -44,7 +44,7 @@ class StoreService:
         self._key = tls.operator_public_key(config.credentials)
         self._children = asyncio.Semaphore(MAX_CHILDREN)
         self._turned_at = 0.0
-        self._scope_counts: tuple[object, float, dict[str, int]] = (None, 0.0, {})
+        self._scope_counter = ScopeCounter()
 
     def replica(self) -> views.ReplicaView:
         return views.ReplicaView(**msgspec.structs.asdict(self._node.status))
@@ -97,16 +97,8 @@ class StoreService:
         stale = not await self._confirmed()
         world = self._node.world
         world.catch_up()
-        return status.status(world, self.replica(), stale, self._count_scopes(world))
-
-    def _count_scopes(self, world: World) -> dict[str, int]:
-        """Counting is the costly part of `status`, and only shows progress: it gets a twentieth of the time at most."""
-        phase = (world.state.counting, is_settled(world))
-        last_phase, fresh_until, counts = self._scope_counts
-        if (start := time.monotonic()) > fresh_until or phase != last_phase:
-            counts = status.scope_counts(world)
-            self._scope_counts = (phase, start + 20 * (time.monotonic() - start), counts)
-        return counts
+        answer = status.status(world, self.replica(), stale, {})
+        return msgspec.structs.replace(answer, scopes=await self._scope_counter.count(world))
 
     async def hosts(self) -> list[views.HostView]:
         if len(self._node.world.topology.hosts) > MAX_HOSTS_LISTED_HERE:

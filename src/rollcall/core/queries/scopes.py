@@ -40,11 +40,14 @@ class Scopes:
         self._open_racks: dict[str, bool] = {}
 
     def all(self) -> list[ScopeView]:
+        return [self.get(name) for name in self.names()]
+
+    def names(self) -> list[str]:
         topology = self._world.topology
         names = [f"rack:{rack}" for rack in sorted({*topology.racks, *topology.empty_racks()}) if rack]
         names += [f"subnet:{name}" for name in topology.subnet_names()]
         names += sorted(f"storage:{name}" for name, host in topology.hosts.items() if host.kind == "storage")
-        return [self.get(name) for name in ("cloud", *names)]
+        return ["cloud", *names]
 
     def get(self, scope: str) -> ScopeView:
         kind, _, name = scope.partition(":")

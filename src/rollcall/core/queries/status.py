@@ -1,6 +1,7 @@
 """The state of the rebuild, and of each host."""
 
 from collections import Counter
+from collections.abc import Iterable
 
 from rollcall.core.ledger import proofs, verdicts
 from rollcall.core.ledger.cover import NEVER, host_status, is_fenced
@@ -43,7 +44,11 @@ def hosts(world: World) -> list[HostView]:
 
 
 def scope_counts(world: World) -> dict[str, int]:
-    return {"blocked": 0, "open": 0, "complete": 0} | Counter(view.state for view in Scopes(world).all())
+    return count_states(view.state for view in Scopes(world).all())
+
+
+def count_states(states: Iterable[str]) -> dict[str, int]:
+    return {"blocked": 0, "open": 0, "complete": 0} | Counter(states)
 
 
 def _phase(world: World) -> Phase:

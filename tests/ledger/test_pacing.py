@@ -1,0 +1,51 @@
+"""Work that is put off or done in steps, so that the store stays free to answer."""
+
+import asyncio
+from random import Random
+
+from rollcall.core.ledger import entries, proofs
+from rollcall.core.queries import status
+from rollcall.core.store.planner import Planner
+from rollcall.model.requests import Provision
+from rollcall.protocol import gateway
+from rollcall.store import scope_counter
+from tests.ledger.desk import Desk, host_row, rows
+
+HOSTS = {"a": "r1", "b": "r1", "c": "r2", "d": "r3"}
+
+
+def settled():
+    subnet = rows(subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24", "racks": "r1"}])
+    desk = Desk(rows(hosts=[host_row(*pair) for pair in HOSTS.items()]) | subnet)
+    for host, rack in HOSTS.items():
+        desk.join(host, rack=rack)
+    desk.settle()
+    desk.world.catch_up()
+    return desk
+
+
+def test_a_waiting_provision_is_left_alone_until_its_last_host_answers(monkeypatch):
+    desk, planner, looks, check = settled(), Planner(Random(1), 0), [], proofs.check_request
+    monkeypatch.setattr(proofs, "check_request", lambda *arguments: looks.append(1) or check(*arguments))
+    desk.commit(entries.Ask(Provision(request="r", vm="v", vcpus=1, ram_mb=1, subnet="s")))
+    [call] = planner.plan(desk.world, 0)
+    desk.commit(call)
+    called = desk.world.state.index
+    desk.send(gateway.Answered(called, [desk.connections["a"]]))
+    assert not planner.plan(desk.world, 0.001) and len(looks) == 1
+    desk.send(gateway.Answered(called, [desk.connections["b"]]))
+    assert [type(entry) for entry in planner.plan(desk.world, 0.002)] == [entries.Reserve]
+
+
+def test_scopes_counted_in_steps_follow_the_ledger_and_let_others_run(monkeypatch):
+    monkeypatch.setattr(scope_counter, "SHARE", float("inf"))
+    desk, counter, turns = settled(), scope_counter.ScopeCounter(), []
+
+    async def count_twice():
+        before = await counter.count(desk.world)
+        desk.cut("d")
+        asyncio.get_running_loop().call_soon(turns.append, 1)
+        return before, await counter.count(desk.world), len(turns)
+
+    before, after, others_ran = asyncio.run(count_twice())
+    assert before != after == status.scope_counts(desk.world) and others_ran
