@@ -11,13 +11,13 @@ import secrets
 import sys
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import uvloop
 
 from benchmarks.peers.workload import COMPARED, Answers, Result, Workload, compare
 from rollcall.client import Client, rebuild
+from rollcall.client.upload import Upload
 from rollcall.config import split_address
 from rollcall.core.gateway.outbox import Outbox
 from rollcall.drill.janitor import Janitor
@@ -126,6 +126,7 @@ class Store:
             with client.only(addresses.api) as one:
                 one.status(allow_stale=False)
         self._order(client)
+        upload = Upload(client, rebuild.UPLOADS_AT_ONCE)
         gateways = list(map(Gateway, self._shares))
         credentials = site.server_config(0).with_name("credentials")
         stages: dict[str, float] = {}
@@ -141,7 +142,7 @@ class Store:
             ]
             await asyncio.gather(*(gateway.has_sessions.wait() for gateway in gateways))
             start = time.perf_counter()
-            uploading = tasks.create_task(stage("backup saved", asyncio.to_thread(self._upload, client)))
+            uploading = tasks.create_task(stage("backup saved", asyncio.to_thread(self._upload, upload)))
             for gateway in gateways:
                 gateway.report()
             await stage("reports saved", asyncio.gather(*(gateway.all_saved.wait() for gateway in gateways)))
@@ -164,10 +165,10 @@ class Store:
             requests.Rebuild(generation=generation, backup=backup.id, parts=parts, backup_epoch=backup.epoch)
         )
 
-    def _upload(self, client: Client) -> None:
+    def _upload(self, upload: Upload) -> None:
         backup = self._workload.backup
-        with ThreadPoolExecutor(rebuild.UPLOADS_AT_ONCE) as pool:
-            list(pool.map(lambda part: client.backup_part(backup.id, *part), enumerate(backup.blocks)))
+        with upload:
+            upload.send(backup.id, backup.blocks, range(len(backup.blocks)))
 
 
 def _expected(workload: Workload) -> Answers:

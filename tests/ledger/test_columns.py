@@ -69,8 +69,10 @@ def test_the_index_finds_what_a_dict_does(sample):
     assert index.newest(wanted).tolist() == [numbers[-1] if numbers else -1 for numbers in by_key.values()]
     assert index.before(slice(None)).tolist() == before
     counts = [[sum(n % 3 == mark for n in numbers) for mark in (1, 2)] for numbers in by_key.values()]
-    tallies = [(a > 0) | (b > 0) << 1 | (a > 1) << 4 | (b > 1) << 5 for a, b in counts]
-    assert index.tally(wanted, (np.arange(len(listed)) % 3).astype(np.uint8)).tolist() == tallies
+    tallies = {
+        key: (a > 0) | (b > 0) << 1 | (a > 1) << 4 | (b > 1) << 5 for key, (a, b) in zip(by_key, counts, strict=True)
+    }
+    assert index.tally((np.arange(len(listed)) % 3).astype(np.uint8)).tolist() == [tallies[row[:2]] for row in listed]
     few = set(wanted[:500].tolist())
     assert among(view(index.keys), few).tolist() == [n for n, key in enumerate(index.keys.cells) if key in few]
 

@@ -62,13 +62,12 @@ class Index:
         """For each row the one before it with the same key, or -1."""
         return self._find(view(self.keys)[rows], view(self._links)[rows])
 
-    def tally(self, wanted: Hashes, marks: NDArray[np.uint8]) -> NDArray[np.uint8]:
-        """For each key the marks of its rows, and four bits higher those that two have. A crowd has every bit."""
+    def tally(self, marks: NDArray[np.uint8]) -> NDArray[np.uint8]:
+        """For each row the marks of all with its key, and four bits higher those that two have. A crowd gets 255."""
         if marks.shape != (len(self.keys),):
             raise ValueError(f"{marks.shape} marks for {len(self.keys)} rows")
-        wanted, marks = np.ascontiguousarray(wanted, np.uint64), np.ascontiguousarray(marks, np.uint8)
-        tallies = np.empty(len(wanted), np.uint8)
-        native.run("tally_marks", len(wanted), *self._chains(), wanted, 0, marks, tallies)
+        marks, tallies = np.ascontiguousarray(marks, np.uint8), np.empty(len(marks), np.uint8)
+        native.run("tally_marks", len(marks), *self._chains(), self.keys.address, 0, marks, tallies)
         return tallies
 
     def _find(self, wanted: Hashes, starts: NDArray[np.uint32] | int) -> Numbers:

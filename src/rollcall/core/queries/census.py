@@ -66,30 +66,26 @@ def survey(world: World, table: str) -> list[Census]:
     """The census in parts: what one claim holds, what one record holds, what only the backup has, and the rest."""
     ours, listed = (_by_resource(side.columns, table) for side in (world.claims, world.backup))
     marks = _marks(world, table)
-    beside, against = (ours.tally(view(side.keys), marks) for side in (ours, listed))
-    unclaimed = beside & _CLAIM == 0
+    tallies, backup = ours.tally(marks), listed.newest(view(ours.keys))
+    unclaimed = tallies & _CLAIM == 0
+    lone = np.ones(len(listed.keys) + 1, np.bool_)  # Backup rows that no agent's row matches, and a place for -1.
+    lone[backup if marks.all() else backup[marks != 0]] = lone[-1] = False
+
     # Special resources are judged one by one.
-    special = (beside & _SEVERAL != 0) | (unclaimed & (beside & _HISTORY != 0))
-    lone = against == 0
+    special = (tallies & _SEVERAL != 0) | (unclaimed & (tallies & _HISTORY != 0))
     noted = {*map(hash_texts, world.troubles.found[table])}
     noted.update(map(hash_texts, world.state.released if table == "ips" else ()))
     noted.update(view(listed.keys)[listed.before(slice(None)) >= 0].tolist())
-    named: set[Key] = set()
-    for hashed in noted:
-        special[ours.find(hashed)] = True
-        if twins := [number for number in listed.find(hashed) if lone[number]]:
-            lone[twins] = False
-            named.update(row_key(table, world.backup.columns.row(table, number)) for number in twins)
-    crowded = np.flatnonzero(against == 255)  # Their agents' rows may all be forgotten.
-    for side, rows in ((world.claims, np.flatnonzero(special & (marks != 0))), (world.backup, crowded)):
-        named.update(row_key(table, row) for row in side.columns.rows(table, rows))
+    special[[number for hashed in noted for number in ours.find(hashed)]] = True
+    lone[twins := [number for hashed in noted for number in listed.find(hashed)]] = False
+    rows = world.claims.columns.rows(table, np.flatnonzero(special & (marks != 0)))
+    named = {row_key(table, row) for row in rows + world.backup.columns.listed(table, twins)}
 
     claimed, recorded = (np.flatnonzero(rows & ~special) for rows in (marks == _CLAIM, (marks == _RECORD) & unclaimed))
-    backups = [listed.newest(view(ours.keys)[rows]) for rows in (claimed, recorded)]
     old = np.flatnonzero(lone)
     return [
-        _judge_classes(world, table, claimed, backups[0], _claimed_classes(world, table, claimed)),
-        _judge_classes(world, table, recorded, backups[1], _recorded_classes(world, recorded)),
+        _judge_classes(world, table, claimed, backup[claimed], _claimed_classes(world, table, claimed)),
+        _judge_classes(world, table, recorded, backup[recorded], _recorded_classes(world, recorded)),
         _judge_classes(world, table, np.full(len(old), -1), old, _listed_classes(world, table, old)),
         _judge_each(world, table, sorted(named), listed),
     ]
