@@ -1,6 +1,8 @@
 """One process of a site: production agents, each with a simulated machine below it and a faulty network above."""
 
 import asyncio
+import contextlib
+import math
 import os
 import signal
 import ssl
@@ -9,6 +11,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
 from rollcall.agent.driver import Agent, Route, Threads
 from rollcall.config import AgentConfig
@@ -146,7 +149,16 @@ class Resident:
         self.wake()
 
 
+def _weigh_as_one(parents: int) -> None:
+    """Linux may share the cores out by session, and then niceness counts only within one. Each parent leads a session,
+    so several of them would outweigh the replicas. A step of niceness is a factor of 1.25."""
+    if parents > 1:
+        with contextlib.suppress(OSError):
+            Path("/proc/self/autogroup").write_text(str(min(round(math.log(parents, 1.25)), 19)))
+
+
 async def live(shared: Shared, numbers: list[int]) -> None:
+    _weigh_as_one(shared.plan.parents)
     residents, threads = [], Threads()
     for number in numbers:
         residents.append(Resident(shared, number, threads))
