@@ -21,6 +21,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [agent-storm](agent-storm.md) | What happens when thousands of agents dial at once? |
 | [certificates](certificates.md) | Which keys and authorities, and what does a handshake cost? |
 | [client-failover](client-failover.md) | How does a client get past a replica that hangs? |
+| [request-latency](request-latency.md) | Where does a read or a provision wait, under load and across a leader kill? |
 | [supervisor](supervisor.md) | How are a replica's processes started and cleaned up? |
 | **The operator** | |
 | [queue-and-operator](queue-and-operator.md) | What should the queue show a person? |

@@ -28,6 +28,8 @@ connection narrows the window. The same test then completed all 10,000 reads, tw
 They were late (median 7 s), since the machine gave the client too little CPU for that rate; but overload became a
 queue and not an outage. The server helps too: it accepts one connection for each turn of its loop.
 
+The window had a fault of its own, and [was replaced](request-latency.md) by a queue for the first free connection.
+
 ## Busy is not hung
 
 That run showed a second fault. Once the client was behind, every call outlasted its patience and went to all three

@@ -22,6 +22,17 @@ turn of the loop outlasted the timeout. The separate connection did not help, as
 connection encrypts 256 KiB at a time and 2 MiB a turn, and encodes a message only when its turn comes. The same entry
 commits in 3.4 s, in one term.
 
+It came back as a test that timed out once, with eight workers on two cores. Slicing had paced the encryption, but the
+leader still copied the whole entry three times in one turn: to decode it, and to encode it for each follower. The disk
+thread's copies held the interpreter too. With two clusters and 14 busy loops on two cores, the leader's loop stalled for
+2.0 s and the followers' for 1.3 to 1.8 s. A link is dropped after 1.6 s of silence, and a forwarded proposal with it.
+Those two runs still committed, so the stall was reproduced and the timeout was not.
+
+Now a large frame arrives in a mapping of its own, entries are views of it, and they are sent, checksummed and written in
+slices. The longest stall in the same setting was 0.26 to 0.37 s, though the entry took 29 s to commit instead of 23 s.
+Splitting large entries into several messages would have been simpler, but the bytes on the wire had to stay the same
+for replicas that are upgraded one at a time.
+
 ## Guesses that gained nothing
 
 | Guess | Result |
