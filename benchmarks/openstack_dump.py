@@ -1,4 +1,4 @@
-"""Times `rollcall backup convert` on a dump of Larkspur's size, and reports its peak memory.
+"""Times `rollcall backup convert` on a dump of Larkspur's size, and reports its largest process's memory.
 
     python benchmarks/openstack_dump.py [--scale 1.0] [--mysql] [--gzip]
 
@@ -125,7 +125,7 @@ def main():
             if status:
                 sys.exit("the conversion failed")
             wall_s, cpu_s = time.monotonic() - started, usage.ru_utime + usage.ru_stime
-            print(f"convert: {wall_s:.1f} s, {cpu_s:.1f} s of CPU, peak {usage.ru_maxrss / 1024:.0f} MiB")
+            print(f"convert: {wall_s:.1f} s, {cpu_s:.1f} s of CPU, largest process {usage.ru_maxrss / 1024:.0f} MiB")
 
 
 if __name__ == "__main__":

@@ -25,9 +25,10 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [supervisor](supervisor.md) | How are a replica's processes started and cleaned up? |
 | **The operator** | |
 | [queue-and-operator](queue-and-operator.md) | What should the queue show a person? |
+| [plans-side-by-side](plans-side-by-side.md) | Which steps of a plan may overlap, and what does a failure then mean? |
 | [console-access](console-access.md) | How does a browser get through mutual TLS? |
 | [reading-backups](reading-backups.md) | How are CSV backups read quickly and exactly? |
-| [export-formats](export-formats.md) | How does one archive become every export? |
+| [export-formats](export-formats.md) | How is one archive streamed, and how does it become every export? |
 | **Real systems** | |
 | [naming-addresses](naming-addresses.md) | How do sources that see different things agree on an address's key? |
 | [creating-domains](creating-domains.md) | How is a VM created so that its outcome is never wrong? |

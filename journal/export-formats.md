@@ -17,6 +17,60 @@ unchanged in SQLite and PostgreSQL.
 `--out backup` is an easy slip. A folder needs the manifest and the same set of files, SQLite our application id, and a
 script our first line. PostgreSQL tables are never dropped.
 
-**SQLite is slow, and Python was the wrong suspect.** 2.58 million rows took 21.5 s of CPU on a busy machine, where
-JSON Lines took 10.3 s over several threads. Binding only text, fifty rows to a statement, gave 20.2 and 21.9 s: the
-profile had 8 s inside the inserts and 6 s in the indexes. The simpler code stayed.
+## Writing the archive in bounded memory
+
+At ten times Larkspur a replica's machine used 17 GiB during an export. The writer built each table in Arrow, then all
+of its CSV, because a tar member begins with its size and a CSV header names every attribute.
+
+| Option | Verdict |
+| --- | --- |
+| A member for each slice, or no tar | Breaks programs that read the documented stream |
+| Spool to a file | Not built. It would use the log's disk, and a full disk stops acknowledgements |
+| Spool compressed frames in memory | Not built. It still grows with the table, and some readers stop after one frame |
+| Go through the table twice: measure, then write | Chosen |
+
+The first two-pass version was slower than the old writer: 13 CPU seconds against 9 to 11. Most of that was `take`,
+because the census came in hash order and every cell was a cache miss, now paid twice. Sorting it by row number gave 5.
+It also put a host's rows together, so the stream fell from 105 MB to 32 MB.
+
+| On a busy 32-core machine | Before | After |
+| --- | --- | --- |
+| Larkspur: CPU seconds; memory added | 6.9 to 11; 1.5 GiB | 4.3 to 6; 0.4 GiB |
+| Ten times: seconds; CPU seconds; memory added | 36; 119; 9.1 GiB | 17 to 18; 42 to 46; 1.1 GiB |
+
+These are of the writer alone, forked from a restored snapshot. The last cell has the native census; with the old one
+it was 30 s and 2.0 GiB. What still grows with the table is the census, 17 bytes a row and its working copies, and the
+text of each slice's distinct attributes, which is kept between the passes so that Python sees it only once.
+
+**Comparing with the old output found a wrong answer in it.** Rows were grouped by a sum of the hashes of their own
+attributes and the backup's. No attributes hash to 0, and so did no row. A volume or VM that the backup lacked, and whose
+agent could not see its project, could thus be given the project of the backup's last row. The same slip made
+`from_backup` of a backup's own row depend on its neighbours. Now it always names the attributes, which is what it had
+done throughout the Larkspur estate: there the old and new files hold the same lines.
+
+## SQLite
+
+An earlier profile put the time inside SQLite, and binding only text, fifty rows to a statement, gained nothing. It was
+the binding after all. For 2.1 million addresses ([the code](../experiments/sqlite-loaders)):
+
+| Inserting with | Seconds | CPU seconds |
+| --- | --- | --- |
+| `sqlite3`, one thread | 10.2 | 10.2 |
+| `sqlite3`, eight processes | 3.7 | 27.9 |
+| `sqlite3`, a batch as one JSON text, eight threads | 31.7 | 154 |
+| Arrow's driver (ADBC), eight threads | 0.9 | 3.1 |
+
+The driver is a further dependency, of about 20 MB. The whole conversion took 16.6 s before. Then:
+
+- **7.2 s** with the driver writing the final file, and a *smaller* cache. SQLite sorts an index in runs of the cache's
+  size, so with 256 MB its threads had nothing to do. With 16 MB the index of addresses took 1.4 s, not 2.5.
+- **6.3 s** with a file for each batch, copied in by `INSERT ... SELECT *`.
+- **4.5 s** once the CSV was cut into pieces by counting quotes, and parsed on every thread. Arrow's streaming reader
+  parses on one. JSON Lines went from 5 to 7 s to 3.4 s with it, and the PostgreSQL script from 3 to 4 s to 1.6 s.
+
+## PostgreSQL
+
+Loading PostgreSQL 15 with default settings took 13.7 to 17.6 s before, and 10.5 to 13.9 s after: too noisy to claim a gain,
+and over the target. The server's one backend is the limit, with 5.6 s for the COPY of addresses and 2.8 s for their
+index. Several connections would be quicker, but would give up the single transaction. An UPDATE of 75,000 attachments
+took 1.3 s; JIT was the first guess, and turning it off changed nothing. An index that it had to maintain now comes after it.

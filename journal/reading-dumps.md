@@ -34,6 +34,24 @@ million addresses as tuples would have come close to the memory limit alone (an 
 statement's rows are instead packed with MessagePack and zstd, and decoded again for each pass. The peak is under 200 MiB,
 and the repair uses the same store for the 33 tables that it reads.
 
+## Several processes
+
+`re` holds the interpreter's lock, so threads cannot help. The reader now only cuts statements apart, 1.7 CPU seconds
+for the whole dump, and six children match and pack the 728 MiB that is wanted. They also rewrite the addresses.
+The tables are the same, byte for byte.
+
+| Run alternately, at a load average of 190 to 390 | Seconds | CPU seconds | Memory, all processes |
+| --- | --- | --- | --- |
+| One process | 26.7, 19.2, 15.1 | 26, 19, 15 | 160 MiB |
+| With children | 12.9, 10.9, 12.3 | 30, 24, 25 | 276 MiB |
+
+The parent still spends about 8 CPU seconds, on reading, filling pipes and the smaller tables, and that is the limit now.
+Turning the garbage collector off did not lower it. A first version drove each child from a thread and took 15 s, as
+did handing out work in turn from one thread, which is simpler.
+
+`multiprocessing` was not tried. A dump is also converted inside `rebuild`, which other programs call: forking them is
+unsafe once they have threads, and spawning runs their script again.
+
 ## Mistakes
 
 - Databases are recognised by their tables. `resource_providers` seemed to mean placement, but nova_api **and every nova

@@ -1,7 +1,4 @@
-"""Ways to turn an export's ips.csv into SQLite files, one for each batch: `python compare.py EXPORT`.
-
-`adbc` needs `pip install adbc-driver-sqlite`.
-"""
+"""Ways to turn an export's ips.csv into SQLite files, one for each batch: `python compare.py EXPORT`."""
 
 import os
 import sqlite3
