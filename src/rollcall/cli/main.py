@@ -1,5 +1,6 @@
 """The entry point. It imports only the module of the command being run, which keeps start-up quick."""
 
+import os
 import sys
 from collections.abc import Iterable
 from importlib import import_module
@@ -85,6 +86,7 @@ def build(names: Iterable[str] = _PLACES) -> typer.Typer:
 
 def main(arguments: list[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else arguments
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # numpy would start a thread for each core, and we use none.
     try:
         build(arguments[:1] if arguments and arguments[0] in _PLACES else _PLACES)(arguments, prog_name="rollcall")
     except RollcallError as error:

@@ -1,7 +1,6 @@
 """The processes behind `rollcall server` and `rollcall gateway`."""
 
 import fcntl
-import os
 import socket
 import time
 from collections.abc import Iterator
@@ -23,7 +22,6 @@ def run_server(config: ServerConfig) -> None:
     logs.setup("server")
     if not 0 <= config.replica < len(config.peers):
         raise BadInput(f"replica = {config.replica} is not a place among the {len(config.peers)} peers")
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # numpy would start a thread for each core, and we use none.
     children = [_child("log", "rollcall.log.process", config), _child("store", "rollcall.store.process", config)]
     children += _gateways(own_gateway(config))
     if config.listen_enroll:

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import mmap
 import os
 import signal
 from collections.abc import AsyncGenerator, Callable
@@ -16,8 +17,7 @@ log = structlog.get_logger()
 _PIPE = 3
 
 
-def _become_child(pipe: int, work: Callable[[BinaryIO], None]) -> NoReturn:
-    code = 1
+def _become_child(pipe: int, work: Callable[[BinaryIO], None], whole: mmap.mmap) -> NoReturn:
     try:
         gc.freeze()  # Inherited objects must not close descriptors whose numbers are reused here.
         signal.set_wakeup_fd(-1)
@@ -28,21 +28,23 @@ def _become_child(pipe: int, work: Callable[[BinaryIO], None]) -> NoReturn:
         os.nice(5)
         with open(_PIPE, "wb") as out:
             work(out)
-        code = 0
+            out.flush()
+            whole[0] = True
     except BrokenPipeError:
         pass
     except Exception:
         log.exception("a background reader failed")
     finally:
-        os._exit(code)
+        os._exit(0)
 
 
 async def stream(work: Callable[[BinaryIO], None]) -> AsyncGenerator[bytes]:
     """Fork, and yield what `work` writes. The child ends when the caller stops reading."""
     loop = asyncio.get_running_loop()
+    whole = mmap.mmap(-1, 1)  # Shared. An exit code would come only once the child's copy of the ledger is torn down.
     reading, writing = os.pipe()
     if not (pid := os.fork()):
-        _become_child(writing, work)
+        _become_child(writing, work, whole)
     os.close(writing)
     reader, finished = asyncio.StreamReader(1 << 20), False
     try:
@@ -58,8 +60,8 @@ async def stream(work: Callable[[BinaryIO], None]) -> AsyncGenerator[bytes]:
         if not finished:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        _, status = await loop.run_in_executor(None, os.waitpid, pid, 0)
-    if status:
+        loop.run_in_executor(None, os.waitpid, pid, 0)
+    if not whole[0]:
         raise Unavailable("This replica failed while it prepared the answer; its log says why.")
 
 

@@ -2,13 +2,14 @@
 
 import asyncio
 import ctypes
+import io
 import os
 import random
 import secrets
 import shutil
 import time
 from collections import deque
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import structlog
 
@@ -31,6 +32,7 @@ TURN_S = 0.02
 CHORES_EVERY_S = 0.25
 SNAPSHOT_BYTES = 32 << 20  # Of log since the last snapshot.
 SNAPSHOT_CALM_S = 3.0  # A snapshot waits this long after the last bulk of reports, so it stays out of a storm.
+SYNC_BYTES = 4 << 20
 MAX_BACKLOG_BYTES = 256 << 20  # Unsent to one gateway, or to the log.
 
 
@@ -38,6 +40,15 @@ def _return_freed_memory() -> None:
     """glibc would keep a compaction's scratch space, and more of it after each one."""
     if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
         trim(0)
+
+
+class _SyncedAsWritten(io.FileIO):
+    """The log's syncs wait behind any other on the same disk, so a snapshot must not be left for one long sync."""
+
+    def write(self, data: Any, /) -> int:
+        written = super().write(memoryview(data)[:SYNC_BYTES])
+        os.fdatasync(self.fileno())
+        return written
 
 
 class Driver:
@@ -170,7 +181,8 @@ class Driver:
             claims.compact()
             _return_freed_memory()
         size = len(claims.columns.pool)
-        calm = now > self._busy_at + SNAPSHOT_CALM_S or node.applied_bytes > 4 * max(size, SNAPSHOT_BYTES)
+        calm_s = SNAPSHOT_CALM_S * (1 + self._config.replica)  # In turn, so that a quorum of disks stays free.
+        calm = now > self._busy_at + calm_s or node.applied_bytes > 4 * max(size, SNAPSHOT_BYTES)
         if not self._snapshot and calm and node.applied_bytes > max(SNAPSHOT_BYTES, size // 4):
             self._snapshot = self.loop.create_task(self._take_snapshot())
 
@@ -188,7 +200,7 @@ class Driver:
 
         def write(_: BinaryIO) -> None:
             path.parent.mkdir(parents=True, exist_ok=True)
-            with path.open("wb") as file:
+            with io.BufferedWriter(_SyncedAsWritten(path, "wb"), SYNC_BYTES) as file:
                 snapshot.write(world, file)
                 file.flush()
                 os.fsync(file.fileno())
