@@ -27,6 +27,7 @@ JUDGED = ("vms", "ports", "ips", "volumes", "attachments")
 
 # Each row of ips has a role. UNBOUND is a claim that no binding is known to match yet.
 CLAIM, UNBOUND, BINDING, WITNESS = 0, 1, 2, 3
+_SCANNED_ROWS = 1 << 20  # At a time, so that the scratch space is reused.
 
 
 class Claim(NamedTuple):
@@ -253,13 +254,14 @@ class Claims:
         if known := [numbers[name] for name in self._newly_registered if name in numbers]:
             view(self._registered)[known], first = True, 0
         self._newly_registered.clear()
-        registered = self.subnet.look_up(view(self._registered), first).view(np.bool_)
-        rows = first + np.flatnonzero(registered & (view(self.role)[first:] == UNBOUND))
-        if len(rows):
-            names, places = self.columns.values("ips", 0, rows)
-            rows = rows[np.array([bool(registrars.get(name)) for name in names])[places]]
-            view(self.role)[rows] = CLAIM
-            self._touch_rows("ips", rows)
+        for start in range(first, len(self.role), _SCANNED_ROWS):
+            stretch = slice(start, start + _SCANNED_ROWS)
+            registered = self.subnet.look_up(view(self._registered), stretch).view(np.bool_)
+            if len(rows := start + np.flatnonzero(registered & (view(self.role)[stretch] == UNBOUND))):
+                names, places = self.columns.values("ips", 0, rows)
+                rows = rows[np.array([bool(registrars.get(name)) for name in names])[places]]
+                view(self.role)[rows] = CLAIM
+                self._touch_rows("ips", rows)
 
     def _map(self, new: Added) -> None:
         """Pass on what the rows say of hosts, subnets and capacity."""

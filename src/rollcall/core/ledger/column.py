@@ -61,9 +61,9 @@ class Column:
         """Valid until it next grows."""
         return self.address + at * self.dtype.itemsize
 
-    def look_up(self, values: NDArray[np.uint8], first: int = 0) -> NDArray[np.uint8]:
-        """`values[cell]` for each cell from `first` on. numpy would widen every cell first."""
-        places = np.ascontiguousarray(view(self)[first:], np.uint32)
+    def look_up(self, values: NDArray[np.uint8], cells: slice = slice(None)) -> NDArray[np.uint8]:
+        """`values[cell]` for each of these cells. numpy would widen every cell first."""
+        places = np.ascontiguousarray(view(self)[cells], np.uint32)
         values, found = np.ascontiguousarray(values, np.uint8), np.empty(len(places), np.uint8)
         native.run("look_up", len(places), values, len(values), places, found, grain=16 * native.ROWS_PER_GRAIN)
         return found

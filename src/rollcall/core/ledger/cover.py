@@ -71,6 +71,7 @@ class Cover:
         self._joined: dict[tuple[str, ...], Windows] = {}
         self._statuses: dict[str, dict[str, int]] = {}
         self._moved: dict[str, list[tuple[str, str]]] = {}  # By the rack on record: (another rack, host).
+        self._awaited: Source | None = None
         topology.dirty_racks.update(topology.racks)
 
     def host(self, name: str) -> Windows:
@@ -137,6 +138,15 @@ class Cover:
 
     def everyone(self) -> Windows:
         return self.kinds("", *KINDS)
+
+    def awaits_reports(self) -> bool:
+        """Whether anyone is pending. In a storm, one agent that still is spares a recount of every rack."""
+        if not (self._awaited and self._awaited.awaited):
+            sources = reversed(self._state.sources.values())
+            self._awaited = (
+                next((source for source in sources if source.awaited), None) if self.everyone().pending else None
+            )
+        return self._awaited is not None
 
     def anywhere(self, *kinds: str) -> Windows:
         """Whoever could hold a thing that lives on these kinds of host, including hosts that we cannot name."""

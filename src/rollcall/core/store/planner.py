@@ -24,7 +24,7 @@ def is_settled(world: World) -> bool:
     state = world.state
     unplaced = any(not newcomer.quiet for newcomers in world.newcomers.values() for newcomer in newcomers)
     ready = state.ordered and not state.backup_missing and not state.rolled_back and not unplaced
-    return ready and not world.cover.everyone().pending and world.cover.everyone().answered()
+    return ready and not world.cover.awaits_reports() and world.cover.everyone().answered()
 
 
 class Planner:
@@ -107,7 +107,7 @@ class Planner:
                 self._wanted = (state.round_wanted, now)
             if self._wanted_since is None:
                 self._wanted_since = now
-            calm = now >= self._wanted[1] + CALM_S and waited >= ROUND_GAP_S and not world.cover.everyone().pending
+            calm = now >= self._wanted[1] + CALM_S and waited >= ROUND_GAP_S and not world.cover.awaits_reports()
             return calm or now >= self._wanted_since + STRAGGLER_S * slower
         if for_request >= state.round:
             return waited >= ROUND_GAP_S * slower or world.cover.everyone().round >= state.round
