@@ -17,7 +17,7 @@ from rollcall.backup import read_backup
 from rollcall.core.agent import memory
 from rollcall.core.gateway.checks import check_report
 from rollcall.core.ledger import snapshot
-from rollcall.core.ledger.lots import check_shape
+from rollcall.core.ledger.lots import check_backup_part
 from rollcall.core.raft import messages
 from rollcall.core.raft.disk import Read
 from rollcall.log import revoked
@@ -101,7 +101,7 @@ def test_a_damaged_block_is_refused_by_the_gateway_or_taken_by_the_ledger():
 def test_a_damaged_part_of_a_backup_is_refused_by_the_api_or_taken_by_the_ledger():
     def attempt(random):
         block, desk = damaged_block(random), Desk()
-        check_shape(blocks.unpack(block))
+        check_backup_part(blocks.unpack(block))
         desk.world.backup.add(block)
         desk.world.catch_up()
         for table, listed in blocks.decode([block]).items():
@@ -230,7 +230,7 @@ def test_a_damaged_backup_is_refused_or_gives_sound_blocks(tmp_path):
         try:
             assert sum(map(blocks.validate, backup.blocks)) == sum(backup.rows.values())
             for block in backup.blocks:
-                check_shape(blocks.unpack(block))
+                check_backup_part(blocks.unpack(block))
         except BadInput as error:
             raise AssertionError("the reader let through what the store refuses") from error
         return "taken"

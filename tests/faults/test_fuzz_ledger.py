@@ -17,8 +17,8 @@ import pytest
 from rollcall.core.gateway.checks import check_message, check_report
 from rollcall.core.ledger import entries, lots, verdicts
 from rollcall.core.ledger.apply import apply
-from rollcall.core.ledger.claims import JUDGED
-from rollcall.core.ledger.lots import check_shape
+from rollcall.core.ledger.lots import check_backup_part
+from rollcall.core.ledger.reported import JUDGED
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census, diff, explain, lists, plans, queue, status
 from rollcall.model import blocks, requests
@@ -142,7 +142,7 @@ class Fuzzer:
         random = self.random
         tables = hostile.tables(random, random.choice(["", *hostile.HOSTS]), junk=0.05)
         block = hostile.block(random, {table: each for table, each in tables.items() if each or random.random() < 0.1})
-        if self.passes(lambda: check_shape(blocks.unpack(block))):
+        if self.passes(lambda: check_backup_part(blocks.unpack(block))):
             self.desk.commit(entries.BackupPart(self.state.backup, random.randrange(2), block))
 
     def plan(self):

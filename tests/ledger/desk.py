@@ -15,6 +15,7 @@ from rollcall.model import blocks, requests
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import make_row
 from rollcall.protocol import agent, gateway, log
+from tests.sim.truth import merged
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 
@@ -36,14 +37,6 @@ def vm(name, host, power="running", ip="", subnet="s", volume=""):
         ips=[{"subnet": subnet, "ip": ip, "port": f"{name}-port", "host": host}] if ip else [],
         attachments=[{"volume": volume, "vm": name, "host": host}] if volume else [],
     )
-
-
-def merged(*parts):
-    whole = {}
-    for part in parts:
-        for table, listed in part.items():
-            whole.setdefault(table, []).extend(listed)
-    return whole
 
 
 class Desk:

@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from rollcall.core.ledger import claims, entries, lots, verdicts
+from rollcall.core.ledger import entries, lots, reported, verdicts
 from rollcall.core.ledger.apply import apply
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census
@@ -75,7 +75,7 @@ def naive_states(machines):
 def everything(world):
     world.catch_up()
     found = {}
-    for table in claims.JUDGED:
+    for table in reported.JUDGED:
         taken = census.take(world, table)
         for entry in range(len(taken.label)):
             key = taken.key(world, entry)

@@ -4,7 +4,7 @@ Format 1 is one version byte, then a zstd frame holding a MessagePack `Block`. I
 """
 
 from array import array
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from itertools import chain, count, filterfalse, islice
 from typing import NamedTuple
 
@@ -113,14 +113,26 @@ def validate(data: bytes) -> int:
     return check(unpack(data)).rows
 
 
-def check(block: Block, host: str | None = None) -> Extent:
-    """With `host`, every row must be that host's own: an agent reports as itself only."""
+def check_shape(block: Block, largest: Callable[[bytes], int] = lambda codes: max(array("I", codes))) -> str:
+    """Refuse a block that cannot be read at all, and return its pool as text. `largest` finds the highest code."""
     try:
-        strings = block.pool.decode().split("\0")
+        text = block.pool.decode()
     except UnicodeDecodeError as error:
         raise BadInput("a block's text is not UTF-8") from error
-    if strings.pop():
+    if text[-1:].strip("\0"):
         raise BadInput("a block's last string is not terminated")
+    strings = block.pool.count(0)
+    for table, codes in block.tables.items():
+        if table not in COLUMNS or len(codes) % (4 * width(table)):
+            raise BadInput(f"table {table[:40]!r} is unknown or holds part of a row")
+        if codes and largest(codes) >= strings:
+            raise BadInput(f"a row of {table} refers to a string that the block lacks")
+    return text
+
+
+def check(block: Block, host: str | None = None) -> Extent:
+    """With `host`, every row must be that host's own: an agent reports as itself only."""
+    strings = check_shape(block).split("\0")
     rows = sum(_validate_table(table, codes, strings, host) for table, codes in block.tables.items())
     lengths = list(map(len, strings))
     characters = max(lengths, default=0) * sum(map(len, block.tables.values())) // 4
@@ -132,11 +144,7 @@ def check(block: Block, host: str | None = None) -> Extent:
 
 
 def _validate_table(table: str, data: bytes, strings: list[str], host: str | None) -> int:
-    if table not in COLUMNS or len(data) % (4 * width(table)):
-        raise BadInput(f"table {table[:40]!r} is unknown or holds part of a row")
     codes = array("I", data)
-    if codes and max(codes) >= len(strings):
-        raise BadInput(f"a row of {table} refers to a string that the block lacks")
     for place, column in enumerate(COLUMNS[table]):
         canonical, is_key, is_own = CANONICAL.get(column), place < KEY_WIDTH[table], column == "host" and host
         if not (canonical or is_key or is_own):

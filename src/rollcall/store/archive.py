@@ -19,8 +19,8 @@ import zstandard
 from numpy.typing import NDArray
 
 from rollcall.core.ledger import proofs
-from rollcall.core.ledger.claims import JUDGED
 from rollcall.core.ledger.column import Numbers, view
+from rollcall.core.ledger.reported import JUDGED
 from rollcall.core.ledger.state import Provenance
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census, readings

@@ -12,7 +12,7 @@ import msgspec
 from rollcall.config import ServerConfig
 from rollcall.core.ledger import entries, jobs
 from rollcall.core.ledger.apply import part_id
-from rollcall.core.ledger.lots import check_shape
+from rollcall.core.ledger.lots import check_backup_part
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import diff, explain, lists, plans, queue, readings, status
 from rollcall.core.queries.scopes import Scopes
@@ -176,7 +176,7 @@ class StoreService:
     async def backup_part(self, backup: str, number: int, block: bytes, *, serial: str) -> None:
         if not 0 <= number < 100_000:
             raise BadInput(f"No backup has a part {number}.")
-        await asyncio.to_thread(lambda: check_shape(blocks.unpack(block)))
+        await asyncio.to_thread(lambda: check_backup_part(blocks.unpack(block)))
         state = self._node.world.state
         if state.backup == backup and number < state.backup_parts and number not in state.backup_missing:
             return

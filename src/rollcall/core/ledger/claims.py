@@ -1,56 +1,37 @@
-"""What agents have reported, now and in the recent past.
+"""How the agents' rows change.
 
 Reports queue up and are merged together. Merging judges nothing: it only notes, in `touched`, the few keys whose rows
 are not plainly in agreement, and `Troubles` looks at those one by one.
 """
 
 from collections.abc import Iterable
-from itertools import chain
-from typing import Literal, NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from rollcall import native
 from rollcall.core.ledger.column import Column, Numbers, view
-from rollcall.core.ledger.columns import INDEXED, PARENT_COLUMN, Added, Columns, Values, hash_key
-from rollcall.core.ledger.hashing import BLANK, among, hash_text
-from rollcall.core.ledger.index import Index
+from rollcall.core.ledger.columns import INDEXED, PARENT_COLUMN, Added, Values, hash_key
+from rollcall.core.ledger.hashing import BLANK, among
 from rollcall.core.ledger.lots import Intake
+from rollcall.core.ledger.reported import (
+    BINDING,
+    CLAIM,
+    CURRENT,
+    ENDED,
+    FORGOTTEN,
+    JUDGED,
+    UNBOUND,
+    WITNESS,
+    Claim,
+    Notes,
+    Reported,
+)
 from rollcall.core.ledger.state import Ending, Provenance, Source, State
 from rollcall.core.ledger.topology import Topology
-from rollcall.model.tables import COLUMNS, VALUE_SEPARATOR, Key, Row, Tables, unpack_attributes
+from rollcall.model.tables import VALUE_SEPARATOR, Key, Row, unpack_attributes
 
-CURRENT, ENDED, FORGOTTEN = 0, 1, 2
-JUDGED = ("vms", "ports", "ips", "volumes", "attachments")
-
-# Each row of ips has a role. UNBOUND is a claim that no binding is known to match yet.
-CLAIM, UNBOUND, BINDING, WITNESS = 0, 1, 2, 3
 _SCANNED_ROWS = 1 << 20  # At a time, so that the scratch space is reused.
-
-
-class Claim(NamedTuple):
-    number: int
-    row: Row
-    source: Source
-    role: Literal["claim", "binding", "witness"]
-    ending: Ending | None
-
-
-class Notes(msgspec.Struct):
-    """The part of `Claims` that is not columns."""
-
-    reports: dict[int, Provenance] = {}
-    last_report: int = 0
-    endings: dict[str, dict[int, Ending]] = msgspec.field(default_factory=lambda: {table: {} for table in COLUMNS})
-    subnet_numbers: dict[str, int] = {}
-    horizon: int = 0  # Rows that ended before this index are forgotten,
-    kept: int = 0  # except for this many that a verdict needs.
-    kept_checked: int = 0  # How many there were,
-    forgot_at: int = 0  # and the index, when the last review of them began.
-    review: int = 0  # The index from which that goes on, or 0 once it is over.
-    forgotten: int = 0  # Rows that compaction would free.
 
 
 def is_witness(attributes: str) -> bool:
@@ -65,16 +46,10 @@ def _counted(numbers: Numbers) -> tuple[Numbers, Numbers]:
     return (found := np.flatnonzero(counts)), counts[found]
 
 
-class Claims:
+class Claims(Reported):
     def __init__(self, state: State, topology: Topology, notes: Notes) -> None:
-        self._state, self._topology, self.notes = state, topology, notes
-        self.columns = Columns()
-        self.source = {table: Column("I") for table in COLUMNS}
-        self.report = {table: Column("I") for table in COLUMNS}
-        self.status = {table: Column("B") for table in COLUMNS}
-        self.parent = {table: Column("Q") for table in PARENT_COLUMN}
-        self.subnet, self.role = Column("I"), Column("B")
-        self.children = {table: Index(self.parent[table], skip=BLANK) for table in PARENT_COLUMN}
+        super().__init__(state, notes)
+        self._topology = topology
         self.touched: dict[str, set[Key]] = {table: set() for table in JUDGED}
         # Keys of rows that have ended for good. That can clear a trouble, but never start one.
         self.calmed: dict[str, set[Key]] = {table: set() for table in ("vms", "ports", "ips")}
@@ -85,63 +60,6 @@ class Claims:
         self._registered = Column("B")  # By subnet's number: whether a registrar had reported it, when last checked.
         self._newly_registered: set[str] = set()
         self._unbound_from = 0  # Earlier rows of ips were checked against `_registered`.
-
-    def row_columns(self, table: str) -> dict[str, Column]:
-        named = {"source": self.source[table], "report": self.report[table], "status": self.status[table]}
-        return named | {"subnet": self.subnet, "role": self.role} if table == "ips" else named
-
-    def stored(self) -> dict[str, Column]:
-        own = {f"{table}.{name}": column for table in COLUMNS for name, column in self.row_columns(table).items()}
-        return self.columns.stored() | own
-
-    def find(self, table: str, key: Key) -> list[Claim]:
-        """Current and ended rows that begin with `key`, oldest first."""
-        numbers = self.columns.index[table].find(hash_key(table, key))
-        return [claim for claim in self.at(table, numbers) if claim.row[: len(key)] == key] if numbers else []
-
-    def current(self, table: str, key: Key) -> list[Claim]:
-        return [claim for claim in self.find(table, key) if not claim.ending]
-
-    def children_of(self, table: str, parent: str) -> list[Claim]:
-        """A VM's ports or attachments, or a port's claims on addresses; ended ones too."""
-        numbers = self.children[table].find(hash_text(parent))
-        column = PARENT_COLUMN[table]
-        return [claim for claim in self.at(table, numbers) if claim.row[column] == parent and claim.role == "claim"]
-
-    def at(self, table: str, numbers: Iterable[int]) -> list[Claim]:
-        """Forgotten rows are left out."""
-        status, endings, sources = self.status[table].cells, self.notes.endings[table], self._state.sources
-        source, role, cast = self.source[table].cells, self.role.cells, table == "ips"
-        kept = [number for number in numbers if status[number] != FORGOTTEN]
-        return [
-            Claim(n, row, sources[source[n]], _ROLE_NAMES[role[n]] if cast else "claim", endings.get(n))
-            for n, row in zip(kept, self.columns.listed(table, kept), strict=True)
-        ]
-
-    def alike(self, table: str, numbers: Iterable[int]) -> list[Claim]:
-        """These rows and all others with the same first column or address, and perhaps more. Oldest first for each."""
-        index = self.columns.index[table]
-        return self.at(
-            table, chain.from_iterable(map(index.find, dict.fromkeys(map(index.keys.cells.__getitem__, numbers))))
-        )
-
-    def provenance(self, table: str, claim: Claim) -> Provenance:
-        return self.notes.reports[self.report[table][claim.number]]
-
-    def numbers_of(self, table: str, source: Source) -> list[int]:
-        """The source's current rows. This scans the table."""
-        numbers = np.flatnonzero(view(self.source[table]) == source.id)
-        return list(numbers[view(self.status[table])[numbers] == CURRENT].tolist())
-
-    def rows_of(self, source: Source) -> Tables:
-        return {table: self.columns.listed(table, self.numbers_of(table, source)) for table in COLUMNS}
-
-    @property
-    def rows(self) -> int:
-        return sum(map(len, self.status.values()))
-
-    def count(self, table: str) -> int:
-        return len(self.status[table]) - int(np.count_nonzero(view(self.status[table])))
 
     def add(self, block: bytes, report: Provenance, ending: Ending | None = None) -> None:
         """Queue rows; with `ending`, as history."""
@@ -380,6 +298,3 @@ class Claims:
         self.notes.forgotten = 0
         self.columns.keep(kept)
         self.reindex()
-
-
-_ROLE_NAMES: tuple[Literal["claim", "binding", "witness"], ...] = ("claim", "claim", "binding", "witness")

@@ -4,7 +4,8 @@ from bisect import bisect_left
 from collections.abc import Iterator
 
 from rollcall.core.ledger import verdicts
-from rollcall.core.ledger.claims import JUDGED, Claim, Claims, Notes
+from rollcall.core.ledger.claims import Claims
+from rollcall.core.ledger.reported import JUDGED, Claim, Notes
 from rollcall.core.ledger.world import World
 from rollcall.model.tables import Key, row_key
 

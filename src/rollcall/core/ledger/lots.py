@@ -7,8 +7,6 @@ import numpy as np
 import zstandard
 
 from rollcall.model import blocks
-from rollcall.model.errors import BadInput
-from rollcall.model.tables import COLUMNS
 
 LOT_BYTES = 32 << 20  # Uncompressed. It bounds a merge's pause and its scratch space.
 _BYTES_PER_THREAD = 1 << 19
@@ -27,19 +25,9 @@ class Opened(msgspec.Struct, array_like=True, gc=False):
 _decoder = msgspec.msgpack.Decoder(Opened)
 
 
-def check_shape(block: blocks.Block) -> None:
-    """Refuse a block that the ledger could not take."""
-    try:
-        block.pool.decode()
-    except UnicodeDecodeError as error:
-        raise BadInput("a block's text is not UTF-8") from error
-    strings = int(np.count_nonzero(np.frombuffer(block.pool, np.uint8) == 0))
-    for table, codes in block.tables.items():
-        whole = table in COLUMNS and codes and not len(codes) % (4 * blocks.width(table))
-        if not whole or np.frombuffer(codes, "<u4").max() >= strings:
-            raise BadInput(f"table {table[:40]!r} of a block is unknown, empty or damaged")
-    if block.pool[-1:].strip(b"\0"):
-        raise BadInput("a block's last string is not terminated")
+def check_backup_part(block: blocks.Block) -> None:
+    """Refuse what the ledger could not take. Checking every value, as for a report, would take seconds."""
+    blocks.check_shape(block, lambda codes: int(np.frombuffer(codes, "<u4").max()))
     if parsed := {table: codes for table, codes in block.tables.items() if table in ("hosts", "subnets")}:
         blocks.check(blocks.Block(block.pool, parsed))  # Entries read these, so a bad range would stop every replica.
 

@@ -4,7 +4,7 @@ from collections.abc import Collection
 from functools import cache
 
 from rollcall.core.ledger import jobs, sessions
-from rollcall.core.ledger.claims import Claim
+from rollcall.core.ledger.reported import Claim
 from rollcall.core.ledger.state import Connection, Ending, Provenance, Source
 from rollcall.core.ledger.world import World
 from rollcall.model import blocks

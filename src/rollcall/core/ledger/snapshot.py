@@ -14,8 +14,8 @@ import zstandard
 from xxhash import xxh3_64
 
 from rollcall import native
-from rollcall.core.ledger.claims import Notes
 from rollcall.core.ledger.column import Column
+from rollcall.core.ledger.reported import Notes
 from rollcall.core.ledger.state import State
 from rollcall.core.ledger.world import World
 from rollcall.model.tables import Key

@@ -8,9 +8,10 @@ from collections import Counter
 from typing import Literal, NamedTuple
 
 from rollcall.core.ledger.backup import Backup
-from rollcall.core.ledger.claims import JUDGED, Claim, Claims
+from rollcall.core.ledger.claims import Claims
 from rollcall.core.ledger.columns import PARENT_COLUMN
 from rollcall.core.ledger.hashing import hash_text
+from rollcall.core.ledger.reported import JUDGED, Claim
 from rollcall.core.ledger.state import State
 from rollcall.core.ledger.topology import Topology
 from rollcall.model.tables import Key, Row, unpack_attributes

@@ -2,8 +2,8 @@
 
 from typing import NamedTuple
 
-from rollcall.core.ledger.claims import Claim
 from rollcall.core.ledger.cover import Windows, join
+from rollcall.core.ledger.reported import Claim
 from rollcall.core.ledger.state import Source
 from rollcall.core.ledger.topology import Subnet
 from rollcall.core.ledger.troubles import Trouble

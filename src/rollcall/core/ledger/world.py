@@ -3,8 +3,9 @@
 from dataclasses import dataclass, field
 
 from rollcall.core.ledger.backup import Backup
-from rollcall.core.ledger.claims import Claims, Notes
+from rollcall.core.ledger.claims import Claims
 from rollcall.core.ledger.cover import Cover
+from rollcall.core.ledger.reported import Notes
 from rollcall.core.ledger.reserved import Reserved
 from rollcall.core.ledger.state import Connection, Source, State
 from rollcall.core.ledger.topology import Topology

@@ -10,11 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.core.ledger import verdicts
-from rollcall.core.ledger.claims import BINDING, CURRENT, ENDED
 from rollcall.core.ledger.column import Numbers, view
 from rollcall.core.ledger.columns import Columns
 from rollcall.core.ledger.hashing import BLANK, hash_texts
 from rollcall.core.ledger.index import Index
+from rollcall.core.ledger.reported import BINDING, CURRENT, ENDED
 from rollcall.core.ledger.world import World
 from rollcall.model.tables import Key, row_key
 

@@ -6,10 +6,10 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from rollcall.core.ledger.claims import CURRENT, FORGOTTEN, JUDGED
 from rollcall.core.ledger.column import Hashes, Numbers, view
 from rollcall.core.ledger.columns import PARENT_COLUMN, Columns
 from rollcall.core.ledger.hashing import hash_text
+from rollcall.core.ledger.reported import CURRENT, FORGOTTEN, JUDGED
 from rollcall.core.ledger.troubles import PARENT_TABLE, unseen_columns
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census, readings

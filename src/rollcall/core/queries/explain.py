@@ -1,7 +1,7 @@
 """Why a resource reads as it does: every claim with its provenance, the source of each field, and whom it waits for."""
 
 from rollcall.core.ledger import proofs, verdicts
-from rollcall.core.ledger.claims import Claim
+from rollcall.core.ledger.reported import Claim
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import readings
 from rollcall.core.queries.scopes import Scopes, tainted_by, troubles

@@ -4,9 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.core.ledger import verdicts
-from rollcall.core.ledger.claims import BINDING, CURRENT, Claim
 from rollcall.core.ledger.column import Hashes, Numbers, view
 from rollcall.core.ledger.hashing import BLANK
+from rollcall.core.ledger.reported import BINDING, CURRENT, Claim
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census
 

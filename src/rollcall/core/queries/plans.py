@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 
 from rollcall.core.ledger import verdicts
-from rollcall.core.ledger.claims import Claim
 from rollcall.core.ledger.columns import PARENT_COLUMN
+from rollcall.core.ledger.reported import Claim
 from rollcall.core.ledger.state import Source
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census, readings

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from rollcall.core.ledger import verdicts
-from rollcall.core.ledger.claims import Claim
+from rollcall.core.ledger.reported import Claim
 from rollcall.core.ledger.troubles import Name
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census, explain, leftovers, plans, readings, status
