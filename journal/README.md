@@ -9,6 +9,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | **The ledger** | |
 | [claims-and-verdicts](claims-and-verdicts.md) | How can an answer not depend on the order of reports? |
 | [columnar-ledger](columnar-ledger.md) | How are millions of rows merged in seconds, and where did the time go? |
+| [native-kernel](native-kernel.md) | What is worth writing in C, and why did threads help only then? |
 | [numpy-or-polars](numpy-or-polars.md) | Would Polars do the ledger's work better? |
 | [peers](peers.md) | How does the store compare with PostgreSQL and etcd? |
 | **The log** | |

@@ -1,5 +1,7 @@
 # The columnar ledger, and where its time went
 
+This is the ledger in numpy alone. [native-kernel.md](native-kernel.md) replaced its index, hash and census.
+
 ## The problem
 
 Larkspur is 3.3 million reported rows and 2.6 million in the backup. Each replica must merge them in seconds and hold

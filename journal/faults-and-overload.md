@@ -57,7 +57,7 @@ is reported unreachable, which is the agents' form of shedding. Under such overl
 
 Not solved: a waiting agent's next report holds all that happened meanwhile, so reports grow for as long as the overload
 lasts, and a lease is still lost now and then. One report that removes 100,000 rows takes 4.5 s. Ending rows in bulk
-would cure both.
+later stopped the loss of leases: see [native-kernel.md](native-kernel.md).
 
 ## An hour of churn
 
