@@ -12,6 +12,7 @@ from rollcall.core.agent.line import Line
 from rollcall.core.gateway import checks, slots
 from rollcall.core.gateway.core import MAX_UNAPPLIED
 from rollcall.core.gateway.effects import DialStore, Drop
+from rollcall.core.gateway.outbox import BATCH_BYTES, TICKED_WINDOW, Outbox
 from rollcall.model import blocks
 from rollcall.protocol.agent import (
     MAX_REPORT_BYTES,
@@ -290,6 +291,29 @@ def test_batches_grow_while_the_window_is_full_and_wait_for_the_first_renewal():
     world.gateway.loses = lambda message: False
     world.run(5)
     assert len(world.store.rows) == 31 and len(world.store.batches[2].items) > 20
+
+
+def test_behind_bulk_a_gateway_sends_one_partial_batch_a_tick():
+    outbox = Outbox("gateway")
+    outbox.add(Closed(0), BATCH_BYTES)
+    for ticks in range(TICKED_WINDOW + 5):
+        for connection in range(10):
+            outbox.add(Closed(connection))
+            if outbox.can_send:
+                outbox.next_batch()
+        assert len(outbox.in_flight) == min(2 + ticks, TICKED_WINDOW)
+        outbox.tick()
+
+
+@pytest.mark.parametrize(("gateways", "mib"), [(0, 1), (3, 4), (20, 2), (500, 1)])
+def test_gateways_share_one_window(gateways, mib):
+    outbox = Outbox("gateway")
+    outbox.share(gateways)
+    for connection in range(100):
+        outbox.add(Closed(connection), BATCH_BYTES)
+    while outbox.can_send:
+        outbox.next_batch()
+    assert len(outbox.in_flight) * BATCH_BYTES == mib << 20
 
 
 def test_overload_waits_at_the_agents_and_renewals_go_on(monkeypatch):

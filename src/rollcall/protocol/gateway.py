@@ -108,6 +108,7 @@ class Feed(Message, frozen=True):
     standings: list[Standing]
     whole: bool = False  # A connection opened by batch `sequence` or earlier that it does not list has ended.
     expired: bool = False  # Reset every agent and start again under a new id.
+    gateways: int = 0  # How many hold a lease, and so share the store's time.
 
 
 class Fetched(Message, frozen=True):

@@ -9,7 +9,11 @@ BATCH_BYTES = 512 << 10
 ITEM_BYTES = 128  # What any item is taken to weigh, beside its report.
 # An idle gateway sends at once. A busy one waits for an acknowledgement, so its batches grow with the load.
 PARTIAL_WINDOW = 2
-WINDOW_BYTES = 1 << 20  # Every gateway's window waits in the store ahead of a renewal, and must pass within a lease.
+# Behind bulk it waits only for its next tick: its store may be merging far behind the leader's, which awaits the rest.
+TICKED_WINDOW = 64
+# What all gateways have sent waits in the store ahead of a renewal, and must pass well within a lease.
+SHARED_WINDOW_BYTES = 40 << 20
+LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES = 1 << 20, 4 << 20
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,6 +33,8 @@ class Outbox:
         self._queue: deque[tuple[Item, int]] = deque()
         self._sent: deque[_Sent] = deque()
         self.sent_bytes = 0
+        self._window_bytes = LEAST_WINDOW_BYTES
+        self._ticked = False  # Since the last batch.
 
     @property
     def in_flight(self) -> list[Batch]:
@@ -36,9 +42,18 @@ class Outbox:
 
     @property
     def can_send(self) -> bool:
-        if not (self._queue or self.answers) or self.sent_bytes >= WINDOW_BYTES:
+        if not (self._queue or self.answers) or self.sent_bytes >= self._window_bytes:
             return False
-        return len(self._sent) < PARTIAL_WINDOW or self.size - self.sent_bytes >= BATCH_BYTES
+        window = TICKED_WINDOW if self._ticked and self.sent_bytes >= BATCH_BYTES else PARTIAL_WINDOW
+        return len(self._sent) < window or self.size - self.sent_bytes >= BATCH_BYTES
+
+    def share(self, gateways: int) -> None:
+        """A store that does not say how many there are says 0."""
+        share = SHARED_WINDOW_BYTES // gateways if gateways else 0
+        self._window_bytes = min(max(share, LEAST_WINDOW_BYTES), MOST_WINDOW_BYTES)
+
+    def tick(self) -> None:
+        self._ticked = True
 
     def add(self, item: Item, report_bytes: int = 0) -> int:
         self._queue.append((item, report_bytes + ITEM_BYTES))
@@ -60,6 +75,7 @@ class Outbox:
             items.append(item)
             size += weight
         self._sequence += 1
+        self._ticked = False
         batch = Batch(self._gateway, self._sequence, items)
         self._sent.append(_Sent(batch, size))
         self.sent_bytes += size

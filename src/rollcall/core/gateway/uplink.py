@@ -78,6 +78,7 @@ class Uplink:
         advanced = feed.position.index > self.position.index
         self.position, self.term, self.generation = feed.position, feed.term, feed.generation
         self._leaderless = False
+        self.outbox.share(feed.gateways)
         if self.outbox.acknowledge(feed.sequence):
             self._batches_at, self._resend_after_s, advanced = now, RESEND_AFTER_S, True
         if self._confirm(feed.renewed) or advanced:
@@ -92,6 +93,7 @@ class Uplink:
         self._waiting_since += seconds
 
     def tick(self, now: float) -> None:
+        self.outbox.tick()
         if self._awaits_replay(now):
             self.progress_at = now
         patience_s = MOVE_AFTER_S if self._moves < len(self._stores) else LONGEST_MOVE_AFTER_S

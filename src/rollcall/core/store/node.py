@@ -201,7 +201,7 @@ class Node:
             position = sessions.position(state)
             feed = gateway.Feed(
                 attached.gateway, position, state.term, state.signed, renewed, sequence, state.round,
-                list(standings.values()), attached.whole, expired,
+                list(standings.values()), attached.whole, expired, len(state.gateways),
             )  # fmt: skip
             self.to_gateways.append((link, feed))
             attached.whole, attached.index, attached.fed_at = False, state.index, now
