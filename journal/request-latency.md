@@ -23,7 +23,7 @@ Now a request takes the first connection that is free, and a pool has two handsh
 | Slowest provision, `load:kill=1` | Before | After, with the planner's change below |
 | --- | --- | --- |
 | A quarter of Larkspur | 2.8 s | 0.9 s |
-| Larkspur | 6.2 s, 5.4 s | 1.4 s (with all changes on this page) |
+| Larkspur | 6.2 s, 5.4 s | 1.4 s, 1.9 s (with most or all changes on this page) |
 
 The same fault made the first second of every `load` run slow (p99 1.4 to 1.9 s), since the drill's senders had opened
 no connections for writes. They now open eight of each kind beforehand, as a running scheduler would have.
@@ -57,7 +57,7 @@ worse p99 once other work took the machine.
 | --- | --- | --- |
 | Collecting the youngest generation, at a threshold of 50,000 objects | 40 to 120 ms | A lower threshold: 1 to 9 ms |
 | Counting scopes for `status`, which a console polls every 2 s | About 60 ms | A settled store counts in steps of 3 ms |
-| A snapshot's one sync, ahead of the log's on the same disk | 83 to 112 ms for 400 MiB on a fast disk | In a test outside the store, a sync every 4 MiB made that 3 to 5 ms |
+| A snapshot's one sync, ahead of the log's on the same disk | 83 to 112 ms for 400 MiB on a fast disk | It is synced every 4 MiB (3 to 5 ms), and replicas take turns. Both figures are from a test outside the store |
 | A roll call of everyone | None under `load`; one after the kill | |
 
 The snapshot may explain the run on [separate machines](many-machines.md), where provisions took 5.2 s while reads had a
@@ -74,6 +74,12 @@ which a client's attempt outlasts. Sheds fell to 274 a second, and goodput was 9
 held that long, because a client gives up on one after 3 s.
 
 ## What is left
+
+With all of this, one `load` run at Larkspur's size had a p99 of 147 ms for provisions and 37 ms for reads, at a load
+average of 180 to 280. Both still miss their targets there.
+
+`benchmarks/provision_rate.py --preset larkspur` gave a p99 of 0.64 s at 400 provisions a second, 1.7 s and 1.5 s at 500,
+and 4.1 s at 700. Every request was created, and every promise kept.
 
 At 400 provisions a second on Larkspur, the leader spends 22% of its time merging reports of a few rows, and 14%
 rebuilding the cover of racks in which one host has answered. The hot subnets without a registrar call all 60 hosts of
