@@ -72,3 +72,8 @@ On a shared machine, with the load average at times above 400. Each run had a fr
 | --- | --- | --- | --- | --- | --- |
 | 9101 | 3 | A cut in mid-storm, two kills, and all three killed | 10,197 | 556 | All 20 kept |
 | 9102 | 5 | Two killed in mid-storm, two more kills, two cuts, and a hung disk | 13,754 | 626 | All 20 kept |
+| 9103 | 3 | All killed in mid-storm, two pairs, a gateway killed and one paused, a kill, and every disk hung for 19 s | 16,496 | 772 | All 20 kept |
+| 9104 | 5 | Two kills, a pause, and every disk hung for 16 s | 16,051 | 661 | All 20 kept |
+
+The last two ran on the native merge, and were picked because they hang every disk. The store was settled 2.5 s and 3.5 s
+after the disks returned. Seeds 9201 to 9206 on the small preset kept the 20 verdicts and the 12 further checks.

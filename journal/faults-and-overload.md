@@ -109,5 +109,7 @@ alone, that judging every key finds no further trouble, and that a replica which
 | --- | --- |
 | 600 seeds with the new demands | Two differed, both in one harmless way: doubt of a registrar lingers after it is retired, until the keys are judged again. No verdict reads it meanwhile, so the check leaves it out |
 | 500 seeds under both sanitizers | Nothing |
+| After rows were indexed on threads and ended in bulk: 800 seeds, and 210 under both sanitizers, 60 of them with every kernel forced onto threads | Nothing |
+| 40 seeds so forced, under ThreadSanitizer | Nothing in the kernel; two reports inside Arrow's allocator |
 | 500 hostile logs written by the released ledger, replayed by the new one | The same census, diff, usage and claimers, halfway and at the end |
 | Reading `_cast` | It counted claims in a table of blocks by subnets. A valid report of 20,000 one-row blocks (1.4 MB) took 11 s and 3.1 GiB, on every replica and at every replay. It sorts when the table would be sparse: 0.3 s and 79 MiB. No fuzzer of small inputs could have found that |

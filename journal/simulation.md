@@ -66,8 +66,17 @@ About 102,000 distinct seeds, over four commits. `tiny` was added late to raise 
 | medium | 10,000 to 11,499 | fef52ee | 0 | 0.59 |
 | short | 48,000 to 71,999 | fef52ee | 1; fixed, and replayed clean | 0.13 |
 
-Earlier rounds, on code with the faults below, are not counted. Only the fixed set of `test_seeds.py` has run on commits
-after fef52ee. The longer profiles found far more for their CPU than the short ones, and deserve more of it.
+After the merge went native, and with the narrower excuse for a stuck move:
+
+| Profile | Seeds | Code | Failed |
+| --- | --- | --- | --- |
+| medium | 2,000 from 3,100,000 | 7781719 | 2; fixed, and both replayed clean |
+| medium | 2,500 from 3,200,000 | 7814f04 | 0 |
+| medium, long, short | 1,500, 300 and 4,000 from 3,300,000 | 3f8b1da | 0 |
+| medium | 1,500 from 3,400,000 | 8b52602 | 0 |
+
+Earlier rounds, on code with the faults below, are not counted.
+The longer profiles found far more for their CPU than the short ones, and deserve more of it.
 
 ## What it found
 

@@ -6,6 +6,7 @@ someone holds the gate. The server's children are forks, so they inherit that.
 
 import fcntl
 import os
+import runpy
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -32,9 +33,7 @@ def _serve() -> None:
     gate = Path(sys.argv.pop(1))
     for name in ("fsync", "fdatasync"):
         setattr(os, name, _behind(gate, getattr(os, name)))
-    from rollcall.cli.main import main  # Only now, so that no module keeps the real calls.
-
-    main()
+    runpy.run_module("rollcall", run_name="__main__")  # The same program that the drill starts otherwise.
 
 
 if __name__ == "__main__":
