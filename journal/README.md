@@ -20,6 +20,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [fencing-and-leases](fencing-and-leases.md) | How does an agent refuse an old controller? |
 | [gateways](gateways.md) | Gateways, or agents that dial the store? |
 | [agent-storm](agent-storm.md) | What happens when thousands of agents dial at once? |
+| [order-to-settled](order-to-settled.md) | Where does a rebuild's time go outside the store? |
 | [certificates](certificates.md) | Which keys and authorities, and what does a handshake cost? |
 | [client-failover](client-failover.md) | How does a client get past a replica that hangs? |
 | [request-latency](request-latency.md) | Where does a read or a provision wait, under load and across a leader kill? |

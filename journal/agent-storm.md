@@ -34,7 +34,7 @@ gave no proof of continuity, so the agents rightly declined it and kept asking.
 uvloop's `sock_connect` started libuv's pool of four threads even for a literal address. A full drill then used 24,000
 of the machine's 32,768 process ids, and some agents could not start the thread that saves their state. They hung,
 because that error went nowhere. The agent now connects the socket itself, has one thread when idle, and treats a
-thread that cannot start as a failed save.
+thread that cannot start as a failed save. (It has since gained a second, which [waits for the next save](order-to-settled.md).)
 
 ## Finding the difference
 
