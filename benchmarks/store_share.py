@@ -79,6 +79,7 @@ class Gateway:
         if feed.expired or any(standing.ended for standing in feed.standings):
             return self._link.close()
         self._position = feed.position
+        self._outbox.share(feed.gateways)
         self._outbox.acknowledge(feed.sequence)
         self._sessions |= {standing.connection: standing.session for standing in feed.standings if standing.session}
         self._saved.update(standing.connection for standing in feed.standings if standing.saved)

@@ -14,6 +14,7 @@ TICKED_WINDOW = 64
 # What all gateways have sent waits in the store ahead of a renewal, and must pass well within a lease.
 SHARED_WINDOW_BYTES = 40 << 20
 LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES = 1 << 20, 4 << 20
+SLOW_RENEWAL_S, MOST_HALVINGS = 1.5, 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,6 +35,7 @@ class Outbox:
         self._sent: deque[_Sent] = deque()
         self.sent_bytes = 0
         self._window_bytes = LEAST_WINDOW_BYTES
+        self._halvings = 0
         self._ticked = False  # Since the last batch.
 
     @property
@@ -42,7 +44,7 @@ class Outbox:
 
     @property
     def can_send(self) -> bool:
-        if not (self._queue or self.answers) or self.sent_bytes >= self._window_bytes:
+        if not (self._queue or self.answers) or self.sent_bytes >= self._window_bytes >> self._halvings:
             return False
         window = TICKED_WINDOW if self._ticked and self.sent_bytes >= BATCH_BYTES else PARTIAL_WINDOW
         return len(self._sent) < window or self.size - self.sent_bytes >= BATCH_BYTES
@@ -51,6 +53,13 @@ class Outbox:
         """A store that does not say how many there are says 0."""
         share = SHARED_WINDOW_BYTES // gateways if gateways else 0
         self._window_bytes = min(max(share, LEAST_WINDOW_BYTES), MOST_WINDOW_BYTES)
+
+    def pace(self, renewal_s: float) -> None:
+        """A renewal took this long. What slow machines can merge within a lease is less."""
+        if renewal_s > SLOW_RENEWAL_S:
+            self._halvings = min(self._halvings + 1, MOST_HALVINGS)
+        elif renewal_s < SLOW_RENEWAL_S / 3:
+            self._halvings = max(self._halvings - 1, 0)
 
     def tick(self) -> None:
         self._ticked = True

@@ -81,7 +81,7 @@ class Uplink:
         self.outbox.share(feed.gateways)
         if self.outbox.acknowledge(feed.sequence):
             self._batches_at, self._resend_after_s, advanced = now, RESEND_AFTER_S, True
-        if self._confirm(feed.renewed) or advanced:
+        if self._confirm(feed.renewed, now) or advanced:
             self._made_progress(now)
         if dropped and self.registered:
             if self._renewals:
@@ -138,9 +138,10 @@ class Uplink:
         self._waiting_since = min(self._waiting_since, now)
         self._effects.append(Submit(Renew(self.id, self._renewal, self.position)))
 
-    def _confirm(self, renewed: int) -> bool:
+    def _confirm(self, renewed: int, now: float) -> bool:
         if (sent_at := self._renewals.get(renewed)) is None:
             return False
+        self.outbox.pace(now - sent_at)
         self.registered, self._confirmed_sent_at, self.lease_until = True, sent_at, sent_at + LEASE_S
         self._renewals = {number: at for number, at in self._renewals.items() if number > renewed}
         return True
