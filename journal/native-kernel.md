@@ -51,6 +51,27 @@ on the main thread. A mapping grows untouched, and the threads that fill it take
 
 On a quiet machine, six alternating runs each, the store's share went from 3.9 to 4.6 s down to 1.8 to 2.1 s.
 
+## Applying ahead of merging
+
+In a whole drill one store ran up to a second behind the others. Waiting reads or provisions made it merge on every turn,
+and it read only a little of the log between turns. So we let applying run ahead, and merged in full lots when the input
+paused ([experiments/apply-ahead](../experiments/apply-ahead)). The stores then kept level in the one run that we traced,
+but nothing finished sooner. Four alternating runs on a quiet machine:
+
+| | Merge when asked | Apply ahead |
+| --- | --- | --- |
+| The drill | 3.5, 3.8, 3.9, 7.7 s | 3.6, 3.9, 4.3, 4.4 s |
+| Reads in the storm, p99 | 1.4, 1.5, 1.6, 4.4 s | 1.6, 1.7, 1.7, 1.7 s |
+| The store's share (eight runs) | 1.9 to 2.3 s | 1.9 to 2.3 s |
+
+The 7.7 s was the machine's first drill, and first drills were slow in other series too. We had expected the backlog to
+build up early, and the roll call to hide behind it. But the store's thread also carries the gateways' batches to the log,
+so merging slows what comes in, and it never got far ahead. We kept the simpler rule.
+
+A read in the storm waits for all that is committed and unmerged, which is most of the storm. Not built: the leader could
+replicate at full speed but announce commits only a little ahead of the slowest store. That would bound the wait without
+narrowing the gateways' windows, at the price of smaller lots and of a rule for stores that hang.
+
 ## Ending rows
 
 Overload by reports lost a lease every 30 s, because the ledger ended and forgot rows one by one
