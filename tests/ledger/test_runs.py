@@ -83,6 +83,18 @@ def test_a_step_that_a_new_session_knows_nothing_of_is_sent_again():
     assert [task.session for task in desk.source("a").tasks] == [desk.source("a").session] * 2
 
 
+def test_steps_that_an_agent_had_in_hand_when_it_died_are_not_called_unsent():
+    desk = applied("unbind a 1", "unbind a 2", "unbind a 3", "unbind b 4")
+    finish(desk, 0)
+    desk.cut("a")
+    desk.connect("a", boot="another")
+    desk.report("a")
+    finish(desk, 3)
+    problem = progress(desk).problem
+    assert problem.message.startswith("Step 2 was sent, but no outcome came")
+    assert problem.evidence == ["Steps carried out: 1, 4.", "Steps that may have been carried out: 2-3."]
+
+
 def test_a_host_is_held_and_released_in_order_and_has_a_few_steps_at_most():
     assert sent(applied("hold a 1", "unhold a 1")) == {0: "a"}
     assert sent(applied(*(f"unbind a {n}" for n in range(20)), "unbind b 99")) == dict.fromkeys(range(8), "a") | {

@@ -67,7 +67,8 @@ def _send(world: World, run: Run, place: int) -> None:
     sources = world.topology.sources.get(step.host, ())
     source = next((source for source in sources if source.boot == step.boot and source.reachable), None)
     if not source or not source.obeys:
-        return _lapse(run, f"Step {place + 1} was not sent: the agent on {step.host} restarted, or does not answer.")
+        fate = "was sent, but no outcome came" if place in run.unheard else "was not sent"
+        return _lapse(run, f"Step {place + 1} {fate}: the agent on {step.host} restarted, or does not answer.")
     order = Order(f"{step.plan}.{step.step}", step.action, step.resource, step.rows, run.approvals[place])
     source.tasks.append(Task(order, source.session, plan=run.progress.plan))
     run.under_way[place] = step.host
@@ -85,16 +86,19 @@ def settle(world: World, source: Source, task: Task, outcome: Outcome | None) ->
     run, place = _take_back(world, task)
     if not outcome:  # It is sent again: an approval works only once.
         run.waiting.setdefault(source.host, []).append(place)
+        run.unheard.append(place)
     elif outcome.done:
         run.progress.done += 1
         run.carried_out.append(place)
+        run.unheard = [other for other in run.unheard if other != place]
     else:
         _lapse(run, f"{source.host} refused step {place + 1}: {outcome.reason[:300]}.")
     advance(world, run)
 
 
 def abandon(world: World, task: Task, problem: Problem) -> None:
-    run, _ = _take_back(world, task)
+    run, place = _take_back(world, task)
+    run.unheard.append(place)
     run.progress.problem = run.progress.problem or problem
     advance(world, run)
 
@@ -106,14 +110,16 @@ def _lapse(run: Run, message: str) -> None:
 
 def _end(run: Run) -> None:
     progress = run.progress
-    if (problem := progress.problem) and run.side_by_side and progress.done:
-        places = [*range(progress.done - len(run.carried_out)), *sorted(run.carried_out)]
-        evidence = [f"Steps carried out: {_ranges([place + 1 for place in places])}."]
+    if problem := progress.problem:
+        done = {*range(progress.done - len(run.carried_out)), *run.carried_out} if run.side_by_side else set()
+        lists = {"Steps carried out": done, "Steps that may have been carried out": set(run.unheard)}
+        evidence = [f"{label}: {_ranges(places)}." for label, places in lists.items() if places]
         progress.problem = replace(problem, evidence=evidence)
     progress.state = "failed" if problem else "done"
-    run.approvals, run.waiting, run.carried_out = [], {}, []
+    run.approvals, run.waiting, run.carried_out, run.unheard = [], {}, [], []
 
 
-def _ranges(numbers: list[int]) -> str:
+def _ranges(places: set[int]) -> str:
+    numbers = [place + 1 for place in sorted(places)]
     groups = ([n for _, n in group] for _, group in groupby(enumerate(numbers), lambda pair: pair[1] - pair[0]))
     return ", ".join(f"{group[0]}-{group[-1]}" if group[1:] else str(group[0]) for group in groups)

@@ -140,6 +140,7 @@ class Run(msgspec.Struct):
     waiting: dict[str, list[int]] = {}  # By host, the last first.
     under_way: dict[int, str] = {}  # With its host.
     carried_out: list[int] = []
+    unheard: list[int] = []  # Sent to a session that ended before it said what it had done.
 
 
 class Map(msgspec.Struct):
