@@ -216,6 +216,18 @@ def test_lists_search_and_diff():
     assert changes.projects["p"] == {"vm created": 1}
 
 
+@pytest.mark.parametrize("seen", [False, True])
+def test_a_deleted_vms_address_is_gone_from_the_diff_whether_or_not_it_was_ever_reported(seen):
+    held = vm("v", "a", ip="10.0.0.5")
+    desk = pair(held if seen else {}, backup=held)
+    if seen:
+        desk.report("a", removed=held, why="deleted")
+    desk.roll_call()
+    desk.world.catch_up()
+    changes = diff.diff(desk.world, "", 100)
+    assert [changes.totals[kind] for kind in ("vm", "port", "ip")] == [{"gone": 1}] * 3
+
+
 @pytest.mark.parametrize(("switches", "state"), [(["sw"], "unknown unconfirmed"), (["sw", "sw2"], "absent")])
 def test_a_silent_host_also_counts_in_the_rack_that_its_only_cable_leads_to(switches, state):
     desk = Desk(listed("a", "sw", subnet=PLAIN | {"racks": "r1"}, dark=["moved", "sw2"]))

@@ -28,8 +28,11 @@ def _compared(table: str) -> list[int]:
 
 def _suspects(world: World, found: census.Census) -> census.Census:
     """Entries that are not plainly as the backup has them."""
-    table, label = found.table, found.label
-    same = world.claims.columns.same(table, _compared(table), found.claim, world.backup.columns, found.backup)
+    table, claim, label = found.table, found.claim, found.label
+    if table == "ips":  # Of some reserved addresses only the history is left, which must not pass for a holder.
+        reserved = np.flatnonzero((label == census.RESERVED) & (claim >= 0))
+        claim[reserved[view(world.claims.status[table])[claim[reserved]] != CURRENT]] = -1
+    same = world.claims.columns.same(table, _compared(table), claim, world.backup.columns, found.backup)
     entries = np.flatnonzero(~(same & ((label == census.LIVE) | (label == census.RESERVED))))
     return found.only(entries[(found.backup[entries] >= 0) | (label[entries] != census.ABSENT)])
 
@@ -111,9 +114,6 @@ def diff(world: World, project: str, limit: int) -> Diff:
     for found in map(census.joined, surveyed):
         table, kind = found.table, readings.KIND[found.table]
         claim, listed, label = found.claim, found.backup, found.label
-        if table == "ips":  # Of some reserved addresses, only the history is left.
-            reserved = np.flatnonzero((label == census.RESERVED) & (claim >= 0))
-            claim[reserved[view(world.claims.status[table])[claim[reserved]] != CURRENT]] = -1
         changes, owners = _changes(world, table, claim, listed, label), projects.of(table, claim, listed)
         wanted = (changes >= 0) & ((claim >= 0) | (listed >= 0))
         if project:
