@@ -15,7 +15,7 @@ import msgspec
 import pytest
 
 from rollcall.core.gateway.checks import check_message, check_report
-from rollcall.core.ledger import entries, lots, verdicts
+from rollcall.core.ledger import claims, entries, lots, verdicts
 from rollcall.core.ledger.apply import apply
 from rollcall.core.ledger.lots import check_backup_part
 from rollcall.core.ledger.reported import JUDGED
@@ -201,7 +201,7 @@ def troubles_of(world):
 
     def troubles():
         world.catch_up()
-        # Doubt of a retired registrar may linger. No verdict reads it until the subnet has another.
+        # Doubt of a retired registrar may linger. It can withdraw trust, through the log, but decides no verdict.
         doubts = {name: dict(ips) for name, ips in world.troubles.unbound.items() if world.topology.registrars[name]}
         return deepcopy(world.troubles.found), doubts
 
@@ -216,7 +216,8 @@ def troubles_of(world):
 def replayed(log, random):
     """A replica that merges at other moments."""
     replica, eagerness = World(), random.choice([0, 0.2, 1])
-    with patch.object(lots, "LOT_BYTES", random.choice([1, 500, lots.LOT_BYTES])):
+    lot_bytes = random.choice([1, 500, lots.LOT_BYTES])
+    with patch.object(lots, "LOT_BYTES", lot_bytes), patch.object(claims, "_SCANNED_ROWS", 3):
         for entry in log:
             apply(replica, entry)
             if random.random() < eagerness:

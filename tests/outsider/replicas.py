@@ -164,3 +164,59 @@ def no_quorum_at_the_order(e):
     e.provision(0, "any", "early", "s1")
     e.provision(19, "created", "n", "wide")
     e.scopes = {"cloud": "complete"}
+
+
+def _hung(e, *stalls, seconds=16):
+    small(e)
+    e.provision(2, "created", "before", "reg")
+    for replica in stalls:
+        e.fault(4, "stall_replica", replica=replica, seconds=seconds)
+    e.change(5, "a", remove=e.rows("v1", "a", "s1", "10.1.0.5"), why="deleted")
+    e.change(5, "a", add=e.rows("x", "a", "s1", "10.1.0.1"))
+    e.read(seconds + 15, "live", vm="before")
+    e.read(seconds + 15, "absent", vm="v1")
+    e.provision(seconds + 15, "created", "after", "s1")
+    e.scopes = {"cloud": "complete"}
+    e.checks.append(("saved rows were sent again", lambda r: r.timings["rows_resent"] == 0))
+
+
+def leaders_disk_hangs(e):
+    _hung(e, "leader")
+    for second in range(5, 20):
+        e.provision(second, "created" if second > 15 else "any", f"n{second}", "reg")
+    e.read(16, "live", vm="x")
+
+
+def two_disks_of_five_hang(e):
+    leaders_disk_hangs(e)
+    e.replicas = 5
+    e.fault(4, "stall_replica", replica="follower", seconds=16)
+
+
+def most_disks_hang(e):
+    _hung(e, 0, 1)
+    asked = [e.provision(second, "any", f"n{second}", "reg") for second in range(5, 19)]
+    reads = [e.read(second, "any", vm="v1") for second in range(16, 19)]
+
+    def waited(r):
+        lines = [r.history[name] for name in asked + reads]
+        return all(line["done"] > 20 for line in lines if line.get("outcome") == "created" or line.get("state"))
+
+    e.checks.append(("something was acknowledged, or a stale read answered, while most disks hung", waited))
+
+
+def hung_disk_and_a_dead_replica(e):
+    _hung(e, 0, seconds=10)
+    e.fault(6, "kill_replica", replica=1)
+    e.fault(9, "start_replica", replica=1, disk="empty")
+    for second in range(5, 14):
+        e.provision(second, "any", f"n{second}", "wide")
+
+
+def killed_while_every_disk_hangs(e):
+    _hung(e, 0, 1, 2, seconds=8)
+    for replica in range(3):
+        e.fault(7, "kill_replica", replica=replica)
+        e.fault(8, "start_replica", replica=replica, disk="keep")
+    for tenth in range(35, 70, 3):
+        e.provision(tenth / 10, "any", f"n{tenth}", "reg")

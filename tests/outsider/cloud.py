@@ -1,0 +1,252 @@
+"""Real replicas and agents, set up as the manual says and reached by plain HTTPS. It imports nothing of Rollcall."""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import signal
+import socket
+import ssl
+import subprocess
+import sys
+import threading
+import time
+import uuid
+from pathlib import Path
+from urllib.parse import urlencode
+
+import psutil
+import pytest
+
+from tests.outsider import machine
+from tests.outsider.estate import KEYS, read_lines, read_table, row, write_tables
+
+slow = pytest.mark.skipif(not os.environ.get("ROLLCALL_ALL_ESTATES"), reason="set ROLLCALL_ALL_ESTATES=1")
+
+
+def until(holds, seconds=60):
+    deadline = time.monotonic() + seconds
+    while not (found := holds()):
+        assert time.monotonic() < deadline, f"still not so after {seconds} s"
+        time.sleep(0.02)
+    return found
+
+
+def _free_ports(count):
+    while True:
+        first = random.SystemRandom().randrange(10_000, 30_000, 100)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+            for port in range(first, first + count):
+                held.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first
+
+
+class Cloud:
+    """`source` is the `src` folder of another release to run, wherever it can be given."""
+
+    def __init__(self, folder, replicas=3, source=None):
+        self.folder, self.site, self.replicas = folder, folder / "rollcall-site", range(replicas)
+        self.port, self.running, self.hosts, self._contexts = _free_ports(10 * replicas), {}, [], {}
+        self.cli("init", "--replicas", replicas, "--port", self.port, source=source)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for name in list(self.running):
+            self.kill(name)
+
+    def spawn(self, name, *arguments, source=None):
+        env = os.environ | ({"PYTHONPATH": str(source)} if source else {})
+        with (self.folder / f"{name}.out").open("w") as out, (self.folder / f"{name}.log").open("a") as log:
+            command = [sys.executable, "-m", "rollcall", *map(str, arguments)]
+            process = subprocess.Popen(command, cwd=self.folder, env=env, stdout=out, stderr=log, process_group=0)
+        self.running[name] = process
+
+    def finish(self, name, codes=(0,)):
+        code = self.running[name].wait(300)
+        del self.running[name]
+        assert code in codes, (code, (self.folder / f"{name}.out").read_text()[-2000:], self.log(name)[-2000:])
+        return (self.folder / f"{name}.out").read_text()
+
+    def cli(self, *arguments, source=None, codes=(0,)):
+        self.spawn("cli", *arguments, source=source)
+        return self.finish("cli", codes)
+
+    def log(self, name):
+        return (self.folder / f"{name}.log").read_text()
+
+    def signal(self, name, number):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.running[name].pid, number)
+
+    def kill(self, name):
+        children = psutil.Process(self.running[name].pid).children(recursive=True)
+        self.signal(name, signal.SIGKILL)
+        self.running.pop(name).wait()
+        until(lambda: all(map(_has_ended, children)))
+
+    def parts(self, replica, name):
+        """Parents come before their children."""
+        return [p for p in psutil.Process(self.running[replica].pid).children(recursive=True) if p.name() == name]
+
+    def start(self, *replicas, source=None):
+        for number in replicas:
+            self.spawn(number, "server", "--config", self.site / f"replica-{number}/server.toml", source=source)
+
+    def ready(self, *replicas):
+        for number in replicas or self.replicas:
+            until(lambda number=number: self.get(number, "status")[1].get("stale") is False)
+
+    def leader(self):
+        views = (self.get(number, "replica")[1] for number in self.replicas if number in self.running)
+        return next((view["replica"] for view in views if view.get("role") == "leader"), None)
+
+    def add_agents(self, machines, source=None, act_s=0):
+        """`machines` has each host's kind and tables."""
+        sizes = {"hypervisor": (100_000, 10**9)}
+        self.hosts = [row("hosts", h, kind, "r1", *sizes.get(kind, ("", ""))) for h, (kind, _) in machines.items()]
+        write_tables(self.folder / "roster", {"hosts": self.hosts})
+        self.cli("enroll", "agents", "--roster", "roster/hosts.csv", "--out", "agents", source=source)
+        for host, (kind, tables) in machines.items():
+            path = self.folder / f"{host}.json"
+            path.write_text(json.dumps(tables))
+            Path(f"{path}.acts").touch()
+            act = json.dumps([sys.executable, "-IS", machine.__file__, str(path), str(act_s)])
+            with (self.folder / f"agents/{host}/agent.toml").open("a") as file:
+                file.write(f'kind = "{kind}"\nrack = "r1"\nlegacy = []\n')
+                file.write("vcpus = 100000\nram_mb = 1000000000\n" if kind == "hypervisor" else "")
+                file.write(f'sources = [{{ type = "exec", command = ["cat", "{path}"], act = {act} }}]\n')
+            self.start_agent(host, source)
+
+    def start_agent(self, host, source=None):
+        self.spawn(host, "agent", "--config", f"agents/{host}/agent.toml", source=source)
+
+    def hosts_are(self, *statuses):
+        found = self.get(until(lambda: [n for n in self.replicas if n in self.running])[0], "status")[1]
+        return sum(found.get("hosts", {}).get(status, 0) for status in statuses) == len(self.hosts)
+
+    def rebuild(self, backup, source=None):
+        write_tables(self.folder / "backup", {"hosts": self.hosts} | backup)
+        self.ready()
+        until(lambda: self.hosts_are("connected"))
+        self.cli("rebuild", "--backup", "backup", source=source)
+
+    def tables(self, host):
+        return json.loads((self.folder / f"{host}.json").read_text())
+
+    def editing(self, host):
+        return machine.editing(self.folder / f"{host}.json")
+
+    def acts(self):
+        return [act for cells in self.hosts for act in read_lines(self.folder / f"{cells['host']}.json.acts")]
+
+    def only(self, replica):
+        """A client's config that names one replica."""
+        path = self.site / f"clients/operate/only-{replica}.toml"
+        path.write_text(f'servers = ["127.0.0.1:{self.port + 10 * replica}"]\n')
+        return path
+
+    def export(self, replica, source=None):
+        self.cli("export", "--format", "csv", "--out", "export", "--config", self.only(replica), source=source)
+        return self.exported()
+
+    def exported(self):
+        tables = {table: read_table(self.folder / f"export/{table}.csv") for table in (*KEYS, "scopes")}
+        return {table: sorted(sorted(cells.items()) for cells in rows) for table, rows in tables.items()}
+
+    def connect(self, replica, who="rollcall-site/clients/operate", timeout=20):
+        if who not in self._contexts:
+            credentials = self.folder / who / "credentials"
+            context = ssl.create_default_context(cafile=credentials / "ca.pem")
+            context.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+            self._contexts[who] = context
+        port = self.port + 10 * replica
+        return http.client.HTTPSConnection("127.0.0.1", port, context=self._contexts[who], timeout=timeout)
+
+    def get(self, replica, route, **query):
+        with contextlib.closing(self.connect(replica)) as connection:
+            return ask(connection, f"/v1/{route}?{urlencode(query)}")
+
+    def tracebacks(self):
+        return [path.name for path in self.folder.glob("*.log") if "Traceback" in path.read_text(errors="replace")]
+
+
+def _has_ended(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+def ask(connection, path, body=None, headers=()):
+    """The status and the answer, or 0 if none came."""
+    try:
+        if body is None:
+            connection.request("GET", path, headers=dict(headers))
+        else:
+            connection.request("POST", path, json.dumps(body), {"Content-Type": "application/json"})
+        response = connection.getresponse()
+        return response.status, json.loads(response.read())
+    except (OSError, http.client.HTTPException):
+        connection.close()
+        return 0, {}
+
+
+class Load:
+    """One caller for each replica. It provisions, contending for addresses, and reads what anyone was granted."""
+
+    def __init__(self, cloud, subnets):
+        self._cloud, self._subnets, self._stop = cloud, subnets, threading.Event()
+        self.provisions, self.reads, self.granted, self._index = [], [], [], 0
+        self._threads = [threading.Thread(target=self._call, args=[number]) for number in cloud.replicas]
+
+    def __enter__(self):
+        for thread in self._threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self._stop.set()
+        for thread in self._threads:
+            thread.join()
+
+    def goes_on(self):
+        wanted = len(self.granted) + 5
+        until(lambda: len(self.granted) >= wanted)
+
+    def _call(self, replica):
+        dice, (writes, reads) = random.Random(replica), (self._cloud.connect(replica) for _ in range(2))
+        while not self._stop.wait(0.1):
+            subnet, prefix = dice.choice(self._subnets)
+            wish = {"request": uuid.uuid4().hex, "vm": uuid.uuid4().hex, "vcpus": 1, "ram_mb": 1, "subnet": subnet}
+            if dice.random() < 0.5:
+                wish["ip"] = f"{prefix}.200.{1 + len(self.granted) // 4 % 250}"
+            answer = ask(writes, "/v1/provision", wish)[1]
+            self.provisions.append((wish, answer))
+            if answer.get("outcome") == "created":
+                self.granted.append(answer | {"subnet": subnet})
+            for grant in self.granted[-3:] + dice.sample(self.granted, min(len(self.granted), 3)):
+                before = self._index
+                status, reading = ask(reads, f"/v1/read?kind=vm&id={grant['vm']}")
+                if status == 200:
+                    self._index = max(self._index, reading["index"])
+                    self.reads.append((grant, before, reading))
+        writes.close()
+        reads.close()
+
+    def judge(self):
+        made = [act for act in self._cloud.acts() if act["action"] == "create"]
+        hosts = {act["rows"]["vms"][0]["vm"]: act["host"] for act in made}
+        addresses = {(cells["subnet"], cells["ip"]) for act in made for cells in act["rows"]["ips"]}
+        assert len(made) == len(hosts) == len(addresses), "a VM was made twice, or an address given twice"
+        assert self.granted
+        assert all(hosts.get(grant["vm"]) == grant["host"] for grant in self.granted)
+        assert not [
+            wish for wish, answer in self.provisions if answer.get("outcome") == "refused" and wish["vm"] in hosts
+        ]
+        for grant, before, reading in self.reads:
+            assert reading["index"] >= before, "a read went back"
+            assert reading["host"] == grant["host"], reading
+            assert reading["state"] == "live" or reading["reason"] == "unreachable", reading
+        print(f"{len(self.provisions)} provisions, {len(self.granted)} created, {len(self.reads)} reads")

@@ -1,0 +1,40 @@
+"""The `act` of an `exec` source: `machine.py FILE SECONDS`. It changes the JSON in FILE, and notes what it did."""
+
+import contextlib
+import fcntl
+import json
+import os
+import sys
+import time
+
+KEYS = {"vms": ["vm"], "ports": ["port"], "ips": ["subnet", "ip"], "exports": ["volume", "client"]}
+KEYS |= {"attachments": ["volume", "vm"]}
+
+
+@contextlib.contextmanager
+def editing(path):
+    with open(f"{path}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with open(path) as file:
+            tables = json.load(file)
+        yield tables
+        with open(f"{path}.new", "w") as file:
+            json.dump(tables, file)
+        os.replace(f"{path}.new", path)
+
+
+def act(path, order):
+    with editing(path) as tables:
+        for table, rows in order["rows"].items():
+            if order["action"] in ("create", "bind", "export"):
+                tables.setdefault(table, []).extend(rows)
+            else:
+                gone = [[cells[column] for column in KEYS[table]] for cells in rows]
+                tables[table] = [r for r in tables[table] if [r[column] for column in KEYS[table]] not in gone]
+        with open(f"{path}.acts", "a") as acts:
+            acts.write(json.dumps(order | {"at": time.time()}) + "\n")
+
+
+if __name__ == "__main__":
+    act(sys.argv[1], json.load(sys.stdin))
+    time.sleep(float(sys.argv[2]))
