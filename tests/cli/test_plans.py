@@ -96,7 +96,7 @@ def test_a_failed_plan_says_why(replicas, cli):
 
 @pytest.mark.parametrize(
     ("options", "trouble", "side_by_side"),
-    [("", "", True), ("--in-order", "", False), ("", "silent", False), ("", "older", False)],
+    [("", "", True), ("--in-order", "", False), ("", "silent", False), ("", "older", False), ("", "unnamed", False)],
 )
 def test_steps_overlap_only_if_every_replica_can_do_that(replicas, cli, monkeypatch, options, trouble, side_by_side):
     replicas.script(draft=plan(11), progress=views.Progress(plan="p", state="done", done=11, steps=11))
@@ -109,5 +109,7 @@ def test_steps_overlap_only_if_every_replica_can_do_that(replicas, cli, monkeypa
         monkeypatch.setattr(
             machine, "MachineView", lambda **said: views.MachineView(**said | {"side_by_side": next(older)})
         )
+    elif trouble == "unnamed":
+        monkeypatch.setattr(machine, "MachineView", lambda **said: views.MachineView(**said | {"replicas": 5}))
     assert cli(f"apply plan.json {options}").code == 0
     assert {decision.what.side_by_side for decision, _ in replicas.got("decide")} == {side_by_side}

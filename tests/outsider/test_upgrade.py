@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import re
 import shutil
 from random import Random
 
@@ -53,10 +54,10 @@ def released_cluster(cloud):
     until(lambda: all(snapshots(cloud, number) == {b"rollcall ledger 1"} for number in cloud.replicas))
 
 
-def plan(cloud, source):
+def plan(cloud, source, *options):
     cloud.cli("plan", "leftovers", "--out", "plan.json", source=source)
     cloud.cli("approve", "plan.json", "--yes", "--count", 60, source=source)
-    cloud.spawn("apply", "apply", "plan.json", "--json", source=source)
+    cloud.spawn("apply", "apply", "plan.json", "--json", *options, source=source)
 
 
 def test_a_rolling_upgrade_under_load_loses_nothing(tmp_path):
@@ -90,6 +91,44 @@ def test_a_rolling_upgrade_under_load_loses_nothing(tmp_path):
         assert exports[0] == exports[1] == exports[2]
         live = {cells["vm"] for cells in map(dict, exports[0]["vms"]) if cells["state"] == "live"}
         assert live == {cells["vm"] for host in HYPERVISORS for cells in cloud.tables(host)["vms"]} - {"v0"}
+        assert not cloud.tracebacks()
+
+
+def test_a_client_that_knows_one_upgraded_replica_sends_nothing_that_the_others_cannot_read(tmp_path):
+    with Cloud(tmp_path, source=OLD) as cloud:
+        released_cluster(cloud)
+        cloud.kill(0)
+        cloud.start(0)
+        cloud.ready()
+        until(lambda: cloud.hosts_are("covered"))
+        cloud.cli("call")
+        plan(cloud, None, "--config", cloud.only(0), "--timeout", 20)
+        assert json.loads(cloud.finish("apply"))["done"] == 60
+        assert not cloud.tracebacks()
+
+
+def test_gateways_and_agents_of_either_release_work_through_an_upgrade_of_all_replicas_at_once(tmp_path):
+    with Cloud(tmp_path, source=OLD) as cloud:
+        released_cluster(cloud)
+        for host, port, its_gateway, itself in (("a", 7, OLD, None), ("sw", 8, None, OLD)):
+            address, config = f"127.0.0.1:{cloud.port + port}", tmp_path / f"agents/{host}/agent.toml"
+            cloud.cli("enroll", "gateway", f"gw-{host}", "--listen", address, "--out", f"gw-{host}", source=OLD)
+            cloud.spawn(f"gw-{host}", "gateway", "--config", f"gw-{host}/gateway.toml", source=its_gateway)
+            config.write_text(re.sub(r"gateways = \[[^]]*]", f'gateways = ["{address}"]', config.read_text()))
+            cloud.kill(host)
+            cloud.start_agent(host, itself)
+        with Load(cloud, [("reg", "10.2")]) as load:
+            load.goes_on()
+            cloud.cli("provision", "--subnet", "reg", "--host", "a", "--vcpus", 1, "--ram-mb", 1)
+            for number in cloud.replicas:
+                cloud.kill(number)
+            cloud.start(*cloud.replicas)
+            load.goes_on()
+            until(lambda: cloud.hosts_are("covered"))
+            cloud.cli("provision", "--subnet", "reg", "--host", "a", "--vcpus", 1, "--ram-mb", 1, source=OLD)
+        load.judge()
+        for source in (OLD, None):
+            cloud.cli("rebuild", "--backup", "backup", source=source)
         assert not cloud.tracebacks()
 
 

@@ -17,4 +17,6 @@ def look(config: ServerConfig) -> MachineView:
         disk_free_bytes=disk.f_bavail * disk.f_frsize,
         certificate_expires_at=expires_at,
         side_by_side=True,
+        replica=config.replica,
+        replicas=len(config.peers),
     )

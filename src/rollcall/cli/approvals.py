@@ -29,7 +29,7 @@ from rollcall.display import clock
 from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 from rollcall.model.requests import Apply
 from rollcall.model.tables import row_fields
-from rollcall.model.views import Plan, Progress
+from rollcall.model.views import MachineView, Plan, Progress
 
 LARGE_PLAN_STEPS = 10
 POLL_S = 0.1
@@ -105,15 +105,17 @@ def _follow(client: Client, plan: str, stall_s: float) -> Progress:
 
 
 def _all_can_overlap(client: Client) -> bool:
-    """Halfway through an upgrade, an older replica could not read such an order. A silent one may be older."""
+    """Halfway through an upgrade, an older replica could not read such an order. One that is silent, or that the
+    client's config does not name, may be older."""
 
-    def can(server: str) -> bool:
+    def ask(server: str) -> MachineView | None:
         with contextlib.suppress(RollcallError), client.only(server, timeout_s=2) as replica:
-            return replica.machine().side_by_side
-        return False
+            return replica.machine()
+        return None
 
     with ThreadPoolExecutor() as pool:
-        return all(pool.map(can, client.config.servers))
+        able = [view for view in pool.map(ask, client.config.servers) if view and view.side_by_side]
+    return bool(able) and len({view.replica for view in able}) == able[0].replicas
 
 
 def apply(

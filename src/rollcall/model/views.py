@@ -23,6 +23,8 @@ class MachineView(View, kw_only=True):
     disk_free_bytes: int
     certificate_expires_at: float
     side_by_side: bool = False  # Its version can apply a plan with `Apply.side_by_side`.
+    replica: int = 0
+    replicas: int = 0  # How many the cluster has. Version 0.1.0 tells neither.
 
 
 class Problem(View, kw_only=True):
