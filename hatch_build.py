@@ -1,6 +1,8 @@
 """Compiles the ledger's kernel when the package is built. `python hatch_build.py` does the same in a checkout."""
 
+import hashlib
 import os
+import shlex
 import shutil
 import subprocess
 import sys
@@ -15,10 +17,13 @@ FLAGS = ("-std=c11", "-O3", "-Wall", "-Wextra", "-shared", "-fPIC", "-fno-semant
 
 
 def compile_kernel() -> None:
-    compiler = ["cc"] if shutil.which("cc") else [sys.executable, "-m", "ziglang", "cc"]
+    # Zig would use all of this machine's instructions, and a wheel must run on other processors too.
+    compiler = ["cc"] if shutil.which("cc") else [sys.executable, "-m", "ziglang", "cc", "-mcpu=baseline"]
+    digest = hashlib.sha256(SOURCE.read_bytes()).hexdigest()
+    flags = [*FLAGS, *shlex.split(os.environ.get("CFLAGS", "")), f'-DSOURCE_DIGEST="{digest}"']
     # Into a new file: a running replica has the old one mapped.
     fresh = LIBRARY.with_name(f"{os.getpid()}.so")
-    subprocess.run([*compiler, *FLAGS, "-o", fresh, SOURCE], check=True)
+    subprocess.run([*compiler, *flags, "-o", fresh, SOURCE], check=True)
     fresh.replace(LIBRARY)
 
 

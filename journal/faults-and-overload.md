@@ -96,8 +96,7 @@ around those, and a fuzzer's small ledger never outgrows its first page, so a co
 gives columns exactly their size from `malloc`, moves them at every growth, spoils the old copy, and fails if a view of it is
 still held. The ledger's fuzzer always runs that way. For the sanitizers, in a copy of the tree:
 
-    cc -std=c11 -O1 -g -fsanitize=address,undefined -fno-sanitize-recover=all -shared -fPIC -pthread \
-        -o src/rollcall/native/libkernel.so src/rollcall/native/kernel.c
+    CFLAGS="-O1 -g -fsanitize=address,undefined -fno-sanitize-recover=all" python hatch_build.py
     LD_PRELOAD=$(cc -print-file-name=libasan.so):$(cc -print-file-name=libstdc++.so) ASAN_OPTIONS=detect_leaks=0 \
         PYTHONMALLOC=malloc python -m tests.faults.test_fuzz_ledger 11000 250
 

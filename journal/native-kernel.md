@@ -94,6 +94,13 @@ At five times the new capacity no lease was lost.
   block would have stopped every replica. The check now refuses it.
 - A mapping has slack that hides a stale address. The fuzzer uses columns that move every time they grow.
 
+## Installing it
+
+- Built with Zig, the library had 78 instructions on AVX registers: unlike GCC, Zig compiles for the processor that it runs on. A
+  wheel built on one machine could have died of an illegal instruction on an older one. It now gets `-mcpu=baseline`.
+- After a `git pull` with no new install, the old library would have been called with the new arguments. Installers do not
+  keep files' times, so the library holds its source's digest, and a server refuses to start if they differ.
+
 ## What is left
 
 A third of PostgreSQL's time would be about 1.3 s. Of the 1.9 s, about 0.8 is Python on the store's one thread, in a dozen

@@ -8,6 +8,7 @@ from typing import Annotated, Any
 import typer
 
 from rollcall.cli.common import Exit, JsonOption, print_json, say
+from rollcall.compiled import kernel_library
 from rollcall.model.errors import BadInput
 
 DEFAULT_OUT = Path("out/drill")
@@ -49,6 +50,7 @@ def drill(
         raise BadInput(f"the estate {estate} is not a folder")
     if chaos is not None:
         seed, script = chaos, f"chaos:replicas={replicas}" if script == "default" else script
+    kernel_library()  # Before an earlier drill's results are removed.
     output.clear(out := out.absolute(), estate)
     estate = estate or _generate(out / "estate", preset or "small", seed, scale, script, tell)
     with run.drill(estate, out, run.Options(replicas, agents_per_process, gateways, keep), tell) as finished:

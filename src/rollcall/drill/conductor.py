@@ -124,7 +124,7 @@ class Conductor:
             await asyncio.sleep(start - time.monotonic())
         self.clock.origin = start or time.monotonic()
         settled = self._monitor.watch(Watch(0))
-        self.say("Rebuild ordered.")
+        self.say(f"Rebuild ordered. The last event comes {script.seconds:.0f} s from now.")
         playing = [self.site.play(self.clock.origin)] if self.site else []
         requests = load.play(self.clock.origin)
         ordering = tasks.create_task(self._order(client, backup))

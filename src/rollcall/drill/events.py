@@ -79,6 +79,12 @@ class Script(msgspec.Struct):
     def replica_faults(self) -> list[ReplicaFault]:
         return [event for event in self.on_store if isinstance(event, ReplicaFault)]
 
+    @property
+    def seconds(self) -> float:
+        return max(
+            (event.at for events in (self.on_hosts, self.on_store, self.requests) for event in events[-1:]), default=0
+        )
+
     def has(self, fault: ReplicaFaultName) -> bool:
         return any(event.fault == fault for event in self.replica_faults)
 

@@ -10,10 +10,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from rollcall.compiled import kernel_library
+
 ROWS_PER_GRAIN = 8192  # Worth starting a thread for.
 Field = int | NDArray[Any]  # An array stands for its address.
 
-_library = np.ctypeslib.load_library("libkernel", __file__)
+_library = ctypes.CDLL(str(kernel_library()))
 _perform, _begin, _finish, hash_bytes = _library.perform, _library.begin, _library.finish, _library.hash_bytes
 _perform.argtypes, _perform.restype = [ctypes.c_void_p], None
 _begin.argtypes, _begin.restype = [ctypes.c_void_p], ctypes.c_ulong

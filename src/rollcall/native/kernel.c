@@ -14,6 +14,8 @@
 #define AHEAD 16 /* Rows between asking for memory and needing it. */
 #define ODD 0x9E3779B97F4A7C15u
 
+const char source_digest[] = SOURCE_DIGEST; /* Of this file. It shows whether the library is up to date. */
+
 typedef void Kernel(const void *job, size_t from, size_t to);
 
 typedef struct {

@@ -10,6 +10,7 @@ from importlib import import_module
 from pathlib import Path
 
 from rollcall import logs
+from rollcall.compiled import kernel_library
 from rollcall.config import Config, GatewayConfig, ServerConfig, split_address
 from rollcall.model.errors import BadInput, Refused
 from rollcall.net import tls
@@ -22,6 +23,7 @@ def run_server(config: ServerConfig) -> None:
     logs.setup("server")
     if not 0 <= config.replica < len(config.peers):
         raise BadInput(f"replica = {config.replica} is not a place among the {len(config.peers)} peers")
+    kernel_library()  # Or the store would fail at every restart.
     children = [_child("log", "rollcall.log.process", config), _child("store", "rollcall.store.process", config)]
     children += _gateways(own_gateway(config))
     if config.listen_enroll:

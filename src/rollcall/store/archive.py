@@ -66,7 +66,7 @@ def _slices(found: census.Census) -> list[census.Census]:
     order.sort()  # Several times faster than argsort.
     sides = np.split(order, [np.count_nonzero(found.claim >= 0)])
     parts = (side[at : at + SLICE_ROWS].astype(np.uint32) for side in sides for at in range(0, len(side), SLICE_ROWS))
-    return [census.Census(found.table, found.claim[part], found.backup[part], found.label[part]) for part in parts]
+    return list(map(found.only, parts))
 
 
 def _extras(world: World, part: census.Census) -> _Extras:

@@ -49,7 +49,7 @@ class Census:
         ours, listed = (side.columns.scan(self.table, column, text) for side in (world.claims, world.backup))
         return np.where(self.claim >= 0, np.isin(self.claim, ours), np.isin(self.backup, listed))
 
-    def only(self, entries: Numbers) -> "Census":
+    def only(self, entries: NDArray[np.integer]) -> "Census":
         return Census(self.table, self.claim[entries], self.backup[entries], self.label[entries])
 
 
