@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rollcall.core.raft.messages import Append, Envelope, Forward
-from rollcall.net.link import _HEADER, WIRE_VERSION, In, Link, frame
+from rollcall.net.link import HEADER, MALFORMED, WIRE_VERSION, In, Link, frame
 from rollcall.protocol.log import Committed, Opaque
 
 _SLICE_BYTES = 256 << 10
@@ -48,7 +48,7 @@ def slices(message: msgspec.Struct) -> Iterator[memoryview]:
     if large:
         before, after = msgspec.msgpack.encode(small).split(msgspec.msgpack.encode(_STAND_IN))
         before += _BIN_32 + len(large).to_bytes(4)
-        parts = [_HEADER.pack(WIRE_VERSION, len(before) + len(large) + len(after)) + before, large, after]
+        parts = [HEADER.pack(WIRE_VERSION, len(before) + len(large) + len(after)) + before, large, after]
     for part in parts:
         for start in range(0, len(part), _SLICE_BYTES):
             yield memoryview(part)[start : start + _SLICE_BYTES]
@@ -75,15 +75,15 @@ class Paced(Link[In]):
             self._large, data = None, data[room:]
             self._deliver(large)
         super().data_received(data)
-        if self.open and len(self._buffer) > _HEADER.size + _LARGE_BYTES:  # The start of a frame within the limit.
-            self._large = mmap.mmap(-1, _HEADER.unpack_from(self._buffer)[1], mmap.MAP_PRIVATE)
-            self._large.write(self._buffer[_HEADER.size :])
+        if self.open and len(self._buffer) > HEADER.size + _LARGE_BYTES:  # The start of a frame within the limit.
+            self._large = mmap.mmap(-1, HEADER.unpack_from(self._buffer)[1], mmap.MAP_PRIVATE)
+            self._large.write(self._buffer[HEADER.size :])
             self._buffer.clear()
 
     def _deliver(self, body: mmap.mmap) -> None:
         try:
             message = self._decode_in_place(body)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        except MALFORMED as error:
             self.close(f"malformed message: {error}")
         else:
             if self.open:

@@ -9,7 +9,8 @@ from typing import Any, Generic, TypeVar, cast
 import msgspec
 
 WIRE_VERSION = 1
-_HEADER = struct.Struct(">BI")
+HEADER = struct.Struct(">BI")
+MALFORMED = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)  # What decoding a frame can raise.
 _encoder = msgspec.msgpack.Encoder()
 
 In = TypeVar("In")
@@ -21,9 +22,9 @@ def _decoder(kinds: Any) -> msgspec.msgpack.Decoder[Any]:
 
 
 def frame(message: msgspec.Struct) -> bytearray:
-    data = bytearray(_HEADER.size)
-    _encoder.encode_into(message, data, _HEADER.size)
-    _HEADER.pack_into(data, 0, WIRE_VERSION, len(data) - _HEADER.size)
+    data = bytearray(HEADER.size)
+    _encoder.encode_into(message, data, HEADER.size)
+    HEADER.pack_into(data, 0, WIRE_VERSION, len(data) - HEADER.size)
     return data
 
 
@@ -58,19 +59,19 @@ class Link(asyncio.Protocol, Generic[In]):
     def data_received(self, data: bytes) -> None:
         buffer = self._buffer
         buffer += data
-        while self.open and len(buffer) >= _HEADER.size:
-            version, size = _HEADER.unpack_from(buffer)
+        while self.open and len(buffer) >= HEADER.size:
+            version, size = HEADER.unpack_from(buffer)
             if version != WIRE_VERSION:
                 return self.close(f"the peer speaks wire version {version}, not {WIRE_VERSION}")
             if size > self.max_bytes:
                 return self.close(f"a message of {size} bytes is over the limit of {self.max_bytes}")
-            end = _HEADER.size + size
+            end = HEADER.size + size
             if len(buffer) < end:
                 return None
             try:
-                with memoryview(buffer)[_HEADER.size : end] as body:
+                with memoryview(buffer)[HEADER.size : end] as body:
                     message = self._decode(body)
-            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            except MALFORMED as error:
                 return self.close(f"malformed message: {error}")
             del buffer[:end]
             self._on_message(self, message)
