@@ -74,8 +74,8 @@ def kinds_in(value):
         yield from kinds_in(each)
 
 
-def test_a_release_is_on_file():
-    assert "0.1.0" in [release.name for release in RELEASES]
+def test_every_release_is_on_file():
+    assert {"0.1.0", "0.2.0"} <= {release.name for release in RELEASES}
 
 
 def test_every_kind_of_entry_follows_the_snapshot(files):

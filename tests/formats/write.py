@@ -4,7 +4,6 @@ Run it once for each release. Never run it again for a released version, whose f
 """
 
 import io
-import shutil
 from collections import deque
 from importlib.metadata import version
 from pathlib import Path
@@ -134,7 +133,7 @@ def write(folder):
         desk._append("data", data)
     live_through(desk, 2)
 
-    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir()  # Never over a release's files.
     write_store(folder / "store-entries", desk)
     write_store(folder / "store-snapshot", desk, ledger.getvalue(), index)
     write_memory(folder / "agent", Memory(100, desk.world.state.store, agent.Position(9, b"nonce-1"), term=1))
