@@ -300,3 +300,15 @@ def test_a_leader_whose_disk_hangs_gives_way_before_its_backlog_refuses_every_wr
         cluster.clock.run(0.05)
     assert cluster.leader() in others
     assert cluster.commit(others[0], 5)
+
+
+@pytest.mark.parametrize("another_works", [True, False])
+def test_a_leader_whose_store_hangs_gives_way_if_another_store_works(another_works):
+    cluster, (hung, *others) = started(3)
+    hung.store.receive = lambda _: None
+    for turn in range(40):
+        if another_works or not turn:
+            others[0].from_store(Propose(b"%d" % turn))
+        cluster.clock.run(0.5)
+        assert turn > 15 or cluster.leader() is hung
+    assert cluster.leader() in (others if another_works else [hung])

@@ -218,3 +218,32 @@ def test_an_export_is_of_one_moment_and_appears_whole_or_not_at_all(tmp_path):
         load.judge()
         assert [path.name for path in tmp_path.iterdir() if "export" in path.name and path.is_dir()] == ["export"]
         assert json.loads((tmp_path / "export/manifest.json").read_text())["rows"]["vms"] == len(first["vms"])
+
+
+def test_rows_ended_in_bulk_disturb_no_other_host(tmp_path):
+    first = ipaddress.ip_address("10.0.0.1")
+    ips = [row("ips", "v4", first + number, f"p{number // 8}", "", "false") for number in range(400_000)]
+    machines = {host: ("switch", {"ips": ips[side::2]}) for side, host in enumerate(["emptied", "retired"])}
+    with Cloud(tmp_path) as cloud:
+        cloud.start(*cloud.replicas)
+        registrar = row("subnets", "load", "m", "11.1.0.0/16", "", "sw")
+        cloud.add_agents(machines | {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [registrar]})})
+        cloud.rebuild({"subnets": [SUBNETS[0], registrar]})
+
+        def total(state):
+            return cloud.get(0, "list", kind="ip", subnet="v4", state=state, limit=1)[1]["total"]
+
+        assert total("live") == len(ips)
+        with Load(cloud, [("load", "11.1")]) as load:
+            with cloud.editing("emptied") as tables:
+                tables.clear()
+            until(lambda: cloud.get(0, "read", kind="ip", id=first, within="v4")[1].get("state") == "reserved")
+            cloud.kill("retired")
+            until(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+            cloud.cli("retire", "--host", "retired")
+            load.goes_on()
+            cloud.cli("call")
+            assert (total("live"), total("reserved")) == (0, len(ips))
+        load.judge()
+        assert {reading["state"] for _, _, reading in load.reads} == {"live"}
+        assert not cloud.tracebacks()

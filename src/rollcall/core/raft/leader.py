@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from rollcall.core.raft import quorum
 from rollcall.core.raft.history import OVERHEAD
-from rollcall.core.raft.member import Member
+from rollcall.core.raft.member import NEVER, Member
 from rollcall.core.raft.messages import STAMP_BITS, Beat, Kind, ReadAt, Record, Snapshot, Standing
 from rollcall.core.raft.progress import Progress
 from rollcall.protocol.log import Opaque
@@ -32,6 +32,8 @@ class Leader:
         self._reads: deque[_Read] = deque()
         self._beat_due = True
         self._synced, self._kept_up_at = member.log.synced, member.now
+        self._applied, self._applied_at = 0, member.now  # By this replica's store.
+        self.forwarded_at = NEVER
         self._add("cold" if cold else "lead", member.random.randbytes(16))
         self._rejoin_at = 0 if member.current else self._add_rejoin(member.id, member.boot)
         for number, peer in member.peers.items():
@@ -87,6 +89,18 @@ class Leader:
             self._synced, self._kept_up_at = synced, member.now
         elif member.now > self._kept_up_at + member.tuning.hung:
             member.disk_trouble = "a sync does not return"
+
+    def on_applied(self, index: int) -> None:
+        if index > self._applied:
+            self._applied, self._applied_at = index, self.member.now
+
+    def store_is_stuck(self) -> bool:
+        """Only the leader's store places VMs and ends leases. An entry that holds up every store is no cause to go."""
+        member = self.member
+        if self._applied >= member.commit:
+            self._applied_at = member.now
+        another_works = member.now < self.forwarded_at + member.tuning.silence
+        return another_works and member.now > self._applied_at + member.tuning.store_hung
 
     def needs(self) -> list[int]:
         """For each follower in touch, the index after which it still needs entries."""

@@ -77,6 +77,8 @@ class Node:
                 self._new_reads.append(message.id)
             case Applied() if self._feed:
                 self._feed.on_applied(message.index)
+                if self.raft.leading:
+                    self.raft.leading.on_applied(message.index)
             case Subscribe():
                 self.store_lost()
                 self._feed = Feed(self.member, message.after, self._path_of)

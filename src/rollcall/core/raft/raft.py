@@ -64,6 +64,9 @@ class Raft:
                 self.leading.watch_disk()
         if self.leading and (not self.leading.has_quorum() or (member.disk_trouble and member.size > 1)):
             self._stop_leading()
+        if self.leading and self.leading.store_is_stuck():
+            self._stop_leading()
+            self._wait(2 * member.tuning.silence)  # Until the others have noticed, and have had their turn.
         if self.leader is None and member.now >= self._campaign_at:
             self._wait(member.tuning.retry)
             if self._may_campaign():
@@ -97,6 +100,7 @@ class Raft:
             self.read_answers.append(body)
         elif isinstance(body, Forward):
             if self.leading:
+                self.leading.forwarded_at = member.now
                 self.leading.propose(body.data, body.urgent)
         elif envelope.term == member.term and isinstance(body, Beat | Append | Chunk):
             self._from_leader(envelope, body)

@@ -12,6 +12,7 @@ class Tuning:
     settle: float = 0.2  # After a restart, to hear who else is there before a cold start.
     longest_tick: float = 0.1  # A longer gap means that this process was stalled, which is not its peers' silence.
     hung: float = 5.0  # A leader gives way if its disk finishes nothing for this long, while others' commit entries.
+    store_hung: float = 10.0  # Likewise if its store applies nothing, while another's proposes entries.
     override_lasts: float = 60.0
 
     batch_bytes: int = 1 << 20
