@@ -74,8 +74,9 @@ def test_a_revocation_ends_open_connections_reads_even_at_a_replica_that_missed_
     connections[late].request("GET", READ)
     cloud.signal(late, signal.SIGCONT)
     response = connections[late].getresponse()
-    assert response.status == 403
+    assert response.status in (403, 503)  # After a long pause it may not know its leader yet.
     response.read()
+    cloud.ready()
     assert [ask(connection, READ)[0] for connection in connections] == [403] * 3
 
 
