@@ -38,6 +38,13 @@ def both_ways(cloud, path, **options):
     return answers[0]
 
 
+def test_the_two_ways_differ(cloud):
+    for headers in ({}, LONG_WAY):
+        with contextlib.closing(cloud.connect(0)) as connection:
+            connection.request("GET", READ, headers=headers)
+            assert bool(connection.getresponse().getheader("Date")) == bool(headers)
+
+
 def test_ids_stay_exact_and_bad_queries_are_refused(cloud):
     for number, vm in enumerate(IDS):
         assert both_ways(cloud, f"/v1/read?kind=vm&id={quote(vm, safe='')}")[1]["fields"]["name"] == f"name-{number}"

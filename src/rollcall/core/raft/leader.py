@@ -95,7 +95,7 @@ class Leader:
             self._applied, self._applied_at = index, self.member.now
 
     def store_is_stuck(self) -> bool:
-        """Only the leader's store places VMs and calls the roll. An entry that holds up every store is no cause to go."""
+        """Only the leader's store places VMs and calls the roll. If every store is held up, no other would do."""
         member = self.member
         if self._applied >= member.commit:
             self._applied_at = member.now
