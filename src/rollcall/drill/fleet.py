@@ -22,7 +22,7 @@ import zstandard
 
 from rollcall import config
 from rollcall.client.aio import AsyncClient
-from rollcall.drill import generate, outside, results, stage
+from rollcall.drill import generate, outside, results, sizing, stage
 from rollcall.drill import out as output
 from rollcall.drill.conductor import Conductor
 from rollcall.drill.estate import Estate
@@ -118,6 +118,7 @@ def run_part(bundle: Bundle, number: int, start: float, seconds: float | None, o
     out.mkdir(parents=True, exist_ok=True)
     with Janitor() as janitor:
         estate = _part_estate(bundle.fleet.recipe, number, janitor.folder / "estate")
+        sizing.require_threads(len(estate.hosts), 1)
         files = SiteFiles.create(janitor.scratch, janitor.folder)
         site = Site(janitor, files, stage.write_site(estate, files, bundle.cluster, bundle.fleet.old, 1))
         say(f"Part {number}: {len(site.plan.agents)} agents, {-clock.now():.0f} s before the start.")

@@ -77,6 +77,7 @@ def drill(folder: Path, out: Path, options: Options, say: Say) -> Iterator[Finis
 def _set_up(estate: Estate, janitor: Janitor, cluster: layout.Site, options: Options, gateways: int, say: Say) -> Site:
     began, files = time.monotonic(), SiteFiles.create(janitor.scratch, janitor.folder)
     per_process = options.agents_per_process or sizing.agents_per_process(len(estate.hosts))
+    sizing.require_threads(len(estate.hosts), per_process)
     plan = stage.write_site(estate, files, cluster, stage.old_controller(estate, cluster.authority), per_process)
     say(
         f"Set up in {time.monotonic() - began:.1f} s: {len(plan.agents)} agents in {len(plan.processes)} processes "

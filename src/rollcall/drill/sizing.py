@@ -8,6 +8,7 @@ from pathlib import Path
 import psutil
 
 from rollcall.drill.events import AgentFault
+from rollcall.drill.waiting import DrillFailed
 from rollcall.drill.workers import cores
 
 _PROCESS_BYTES = 10 << 20  # A forked agent with TLS and a thousand rows, with a margin.
@@ -20,6 +21,17 @@ def agents_per_process(agents: int) -> int:
     """One, if half of the free memory, the cores and the limit on processes and their threads all allow."""
     most = min(_free_bytes() // 2 // _PROCESS_BYTES, cores() * _PROCESSES_PER_CORE, _free_processes() // 4)
     return max(1, math.ceil(agents / max(most, 1)))
+
+
+def require_threads(agents: int, per_process: int) -> None:
+    """Sharing a process spares no thread: at the order every agent saves the new generation, each on one of its own."""
+    needed, free = agents + math.ceil(agents / per_process), _free_processes()
+    if needed > free:
+        raise DrillFailed(
+            f"{agents:,} agents need {needed:,} processes and threads, and this machine has room for {free:,}",
+            next_step="Use a smaller estate, or spread it over more machines with `rollcall fleet`. "
+            "The limit is the least of kernel.pid_max, `ulimit -u` and a container's pids.max.",
+        )
 
 
 def gateways_per_replica(agents: int, replicas: int) -> int:

@@ -1,0 +1,25 @@
+import pytest
+
+from rollcall.drill import generate, run, sizing
+from rollcall.drill.waiting import DrillFailed
+
+
+@pytest.mark.parametrize(("agents", "per_process", "needed"), [(4200, 1, 8400), (42_000, 20, 44_100), (5, 2, 8)])
+def test_agents_need_a_thread_each_besides_their_processes(monkeypatch, agents, per_process, needed):
+    monkeypatch.setattr(sizing, "_free_processes", lambda: needed)
+    sizing.require_threads(agents, per_process)
+    monkeypatch.setattr(sizing, "_free_processes", lambda: needed - 1)
+    with pytest.raises(DrillFailed, match=f"need {needed:,} processes and threads"):
+        sizing.require_threads(agents, per_process)
+
+
+@pytest.mark.parametrize("per_process", [None, 100])
+def test_a_drill_without_room_for_its_threads_is_refused_before_any_replica_starts(tmp_path, monkeypatch, per_process):
+    generate.write(tmp_path / "estate", "small", 1, 0.2, "quiet")
+    monkeypatch.setattr(sizing, "_free_processes", lambda: 20)
+    said, options = [], run.Options(agents_per_process=per_process)
+    drill = run.drill(tmp_path / "estate", tmp_path / "out", options, said.append)
+    with pytest.raises(DrillFailed, match="has room for 20") as refusal, drill:
+        pass
+    assert "rollcall fleet" in refusal.value.next_step
+    assert not said and not list(tmp_path.glob("out/logs/replica-*"))
