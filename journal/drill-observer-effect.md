@@ -31,3 +31,10 @@ roll call, and repeats until one changes nothing and the export was taken with n
 
 **Open.** Larkspur's size on two shared cores did not settle in any attempt. Each time the gateways lost their leases and
 dropped every agent, and the handshakes began again.
+
+## A paused gateway that nobody used
+
+The test that pauses a gateway and expects a recovery of over 2 s once measured 0.017 s. No agent had logged an outage: each
+picks its gateway at random, and with seven agents and three gateways the paused one is idle in one run of 17. The figure
+was right. The test now has 40 agents, with the same fault and limit. It measured 2.9 to 3.3 s in four runs, and 0.009 s
+with the withdrawal of early sightings taken out.

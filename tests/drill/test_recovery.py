@@ -8,7 +8,7 @@ from rollcall.drill.monitor import Watch
 from rollcall.drill.recovery import Recovery
 from rollcall.drill.waiting import Clock
 from rollcall.protocol.gateway import LEASE_S
-from tests.drill.handmade import drill
+from tests.drill.handmade import cloud, drill, row
 from tests.drill.test_faults import fault
 
 BOTH = frozenset("ab")
@@ -50,5 +50,7 @@ def test_a_sighting_is_withdrawn_if_an_agent_turns_out_to_have_lost_its_session(
 
 
 def test_agents_that_take_seconds_to_leave_a_paused_gateway_are_waited_for(tmp_path):
-    out = drill(tmp_path, [fault(3, "pause_gateway", replica=0, seconds=12)], "--gateways", "1")
+    live = cloud()  # Agents pick a gateway at random. With only its seven, one run in 17 would pause an idle one.
+    live["hosts"] += [row("hosts", f"hv-{number}", "hypervisor", "r1", "32", "65536") for number in range(33)]
+    out = drill(tmp_path, [fault(3, "pause_gateway", replica=0, seconds=12)], "--gateways", "1", live=live)
     assert out.timings["recoveries"][0]["settled_again_after_s"] > 2

@@ -125,12 +125,11 @@ class Resident:
     def __init__(self, shared: Shared, number: int, threads: Threads) -> None:
         plan, files = shared.plan, shared.files.agent(number)
         machine = plan.agents[number]
-        host, first = plan.host(number), number % len(plan.gateways)
+        host = plan.host(number)
         self._numbers = shared.board[number]
         self._route = FaultyRoute(self._numbers)
         simulated = SimulatedHost(host, shared.files.machine(machine), shared.subnets, self._numbers)
-        gateways = plan.gateways[first:] + plan.gateways[:first]
-        config = AgentConfig(host=host, gateways=gateways, credentials=files.credentials, state=files.state)
+        config = AgentConfig(host=host, gateways=plan.gateways, credentials=files.credentials, state=files.state)
         recorder = Recorder(files, self._numbers)
         self.agent = Agent(config, simulated, simulated, observer=recorder, route=self._route, threads=threads)
         self._raise_zombie = partial(Zombie, plan.old, files, simulated.machine, shared.zombie_tls)
