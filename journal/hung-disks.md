@@ -35,3 +35,11 @@ leader's disk, so it never gave way. But its unsynced entries count as backlog, 
 as long as that one disk hangs. A scripted test with a backlog of 20 kB showed that it stays leader. It now gives way once its
 disk has finished nothing for 5 s while entries commit without it. A plain timeout on the sync was not used: where every disk
 is slow, it would only add elections.
+
+## A test that provisioned only in its last second
+
+The test of a leader's hung disk failed once, on a loaded machine: nothing was created during the hang. The refusals were
+right. The test also kills the storage node's agent, which was in the subnet's reach and so blocked it for 16 of the 18 s.
+It had passed only when that agent, restarted a second before the end, was back within half a second; this time it took
+0.7 s. The storage node now has a rack of its own, and a VM must be created before it returns. In the first run one was created
+every second, except during the election.

@@ -1,9 +1,16 @@
 """Syncs that do not return, on real processes and under load. The drill's checker judges every answer."""
 
-from tests.drill.handmade import drill, guest, provision, read
+from tests.drill.handmade import cloud, drill, guest, provision, read, row
 from tests.drill.test_faults import LIVE, fault
 
 BEGIN, END = 3, 21
+
+
+def storage_apart():
+    """In the subnet's reach, the silent storage node would block every provision, whatever the disks did."""
+    live = cloud()
+    live["hosts"] = [each | {"rack": "r3"} if each["host"] == "st" else each for each in live["hosts"]]
+    return live | {"subnets": [row("subnets", "front", "net", "10.0.0.0/24", "r1 r2", "")]}
 
 
 def under_load(tmp_path, *stalls, replicas=3):
@@ -20,7 +27,7 @@ def under_load(tmp_path, *stalls, replicas=3):
         events.append(read(number / 20, f"r{number}", **what) | {"via": number % replicas})
         if number % 10 == 0:  # Two requests contend for each address.
             events.append(provision(number / 20, f"p{number}", ip=f"10.0.0.{100 + number // 20}"))
-    out = drill(tmp_path, sorted(events, key=lambda event: event["at"]), "--replicas", replicas)
+    out = drill(tmp_path, sorted(events, key=lambda event: event["at"]), "--replicas", replicas, live=storage_apart())
     assert out.timings["rows_resent"] == 0 and not out.timings["tracebacks"]
     assert set(out.states().values()) == {LIVE}
     return out.history.values()
@@ -34,7 +41,7 @@ def check_service_went_on(history):
     late = [each for each in history if "state" in each and BEGIN + 11 < each["sent"] < END - 2]
     assert all(each["done"] < END for each in late)
     assert {(each["state"], each["host"]) for each in late} == {("live", "hv-c"), ("unknown", "st")}
-    assert created(history, BEGIN + 11, END)
+    assert created(history, BEGIN + 11, END - 2)
 
 
 def test_the_store_goes_on_while_the_leaders_disk_hangs(tmp_path):
