@@ -8,6 +8,9 @@ fsync, one process per agent and a fresh seed, and went through the checker.
 stream between two 8-core machines: 236 MB/s; a round trip: 2 ms at least). Processors vary by up to a factor of 2
 between machines. A machine has 4 GiB a core. Each figure is one run.
 
+The next three sections are of the code that became 0.1.0. [The later ones](#after-the-native-merge) are of 0.2.0, on one
+machine.
+
 ## Faults
 
 Larkspur, `default:seconds=100` to `150` with `provisions=40,reads=200`: the dark rack, churn and the zombie as usual.
@@ -119,18 +122,86 @@ sampled on one follower in the second run:
 The leader also spends 10 s on planning, 6 s of it on recounting cover: a gateway holds a few hosts of every rack, so
 each of its batches dirties most racks. Memory grows more slowly than the data. Time does up to 3x, and not beyond.
 
+## After the native merge
+
+The plan was to repeat all of the above, with 10x on 250 machines. No machines could be had: three requests, for 250, 37
+and 12, were refused, and each was charged at 33 core-hours. That left too little of the allowance to risk a fourth. So
+the tunnels' part in the slow 10x runs is still not established, and nothing below crossed a real link.
+
+### A whole drill at 10x does not fit one machine
+
+`drill --scale 10 --agents-per-process 20` connected its 42,000 agents in 42 s, in 2,100 processes. The guess was that
+sharing processes would keep it under the machine's 32,768 process ids. But every agent saves the new generation on a
+thread of its own, and all do so at the order. Nothing on the machine could fork, and the drill ended in a traceback. It
+now counts those threads, and refuses beforehand.
+
+### The store's share
+
+`benchmarks.store_share` at commit 185953b: three replicas, no agents, three runs of each estate in the order given. Other
+work used 10 to 55% of the machine. All 21 answers were right in each run. A wrapper sampled memory, and after the third
+run read an export's stream without unpacking it. The third run at 10x was profiled.
+
+| Size | Seed | Reports + backup, MiB | Reports saved | Settled | With `diff` | Peak of a replica, MiB | Export | Peak in it, children included |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1x | 783302 | 36 + 30 | 1.4, 1.4, 1.3 | 1.5, 1.7, 1.5 | 2.0, 2.3, 2.1 | 1,011 | 2.1 | 1,335 |
+| 3x | 963635 | 114 + 90 | 3.7, 4.8, 5.1 | 4.2, 5.4, 6.1 | 5.7, 6.6, 7.3 | 2,197 | 6.6 | 2,653 |
+| 10x | 727537 | 393 + 306 | 15.1, 19.0, 19.8 | 17.1, 21.7, 22.8 | 22.3, 26.3, 27.7 | 6,356 | 21.4 | 7,203 |
+
+The export now adds about 1 GiB at 10x, where it had added about 7. Time grows a little faster than the data: 11 times
+by the best runs, 14 by the medians. Later runs of one estate were slower at both larger sizes; why is not known.
+
+Of the samples of two stores' main threads at 10x, merging was 58% and 63%. Only 12% and 17% were the C module's
+threaded calls; the rest is the work for each report and lot around them. `status`, which the benchmark polls every 10
+ms, was 14% and 7%.
+
+These figures do not replace the 125 s above. That run had other processors, five replicas, 20 gateways and clients, and
+lost much of its time to leases, which three gateways without agents do not put at risk.
+
+### Faults in network namespaces
+
+Each of five replicas, with 2 gateways, had a namespace on one bridge, and nftables dropped the packets. The script was
+Larkspur's `default:seconds=68,provisions=40,reads=200`, with one process per agent. Before a kill, the replica was cut
+off, so that no peer got a reset. The checker was told of every fault but the packet loss. Each schedule ran at 848798f,
+and with a fresh seed at 31ff0d5, after a change to when a leader gives way. A cell has both runs.
+
+| Run | Faults | Seeds | Settled | Slowest provision | Peak of a replica, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1 to 13: the leader cut off from everyone. 27 to 37: the leader and a follower hear the other replicas but cannot reach them. 48 to 62: 5% loss | 885499, 957867 | 7.7, 7.6 | 9.1, 8.2 | 1125, 1183 |
+| 2 | Until 18: 2% loss. 1 to 11: the leader cannot hear the other replicas. 25: the leader killed; 35: replaced, empty. 50: all five killed; 52: started | 844670, 81094 | 12.4, 10.2 | 12.3, 9.9 | 958, 968 |
+| 3 | 1: all five killed; 3: started. 25 to 40: the old-disk case, below. 55 to 61: the leader paused | 167355, 214095 | 12.0, 9.9 | 23.3, 20.1 | 1591, 1146 |
+| 4 | Five racks partitioned throughout. The leader and a follower killed from 1 to 10, and from 27 to 35. 48 to 58: the leader cut off from the other replicas | 405289, 725697 | 12.3, 8.1 | 12.7, 8.3 | 1196, 1155 |
+
+All eight kept every verdict, sent no row again, and ended with five replicas serving. Requests ran from 0 to 68 s, so
+this time every fault met them. A kill here keeps the page cache, and no disk was slowed: for this version, lost
+unsynced writes are tested only in the simulator. The second run of schedule 4 created 1,114 VMs, where the others
+created about 1,800: a registrar that many requests needed was in a partitioned rack.
+
+**The old-disk case** is the one that loses a write in stock Raft. Two followers were cut off at 25 while the other three
+went on acknowledging. Those three were killed at 30, and one came back on a copy of its disk from 22, with the cut healed.
+That made a majority that had never seen the writes. It answered nothing, and named the old disk, the two replicas that it
+waited for, and the override. The first answer came under 3 s after those two were started at 40.
+
+**What a cut costs.** Reads are back within 2 s of a leader being cut off. Provisions are not: in the first round they fell
+from about 26 a second to between 4 and 15 with one replica cut off, and to 6 or fewer with two, for up to 8 s. The logs
+show the likely cause. That replica's gateways can reach no store with a quorum, but keep their agents until the lease
+ends, 6 s later, and a provision needs several agents. A gateway that has tried every store in vain could let them go
+sooner. That was not built.
+
 ## What limits 100x
 
-On paper: 420,000 agents and 250 million records, from ten times the 10x figures.
+On paper: 420,000 agents and 250 million records. Rows marked * are from the runs of 0.1.0, the others from ten times the
+store's share at 10x.
 
 | Limit | At 100x | What to do |
 | --- | --- | --- |
-| One thread merges everything | 900 s or more | Partition the ledger by key over processes behind the same log. Decompress and hash in the gateways, which are idle then |
-| Renewals queue behind reports | Leases are lost already at 10x | Keep leases and liveness in a small state machine of their own, which applies the log ahead of the rows. Do this first |
-| Memory | 58 GiB for the store, and as much again or more for an export | Partitions on several machines. Stream the export slice by slice |
-| Row numbers have 28 bits | 262 million address rows, of 268 million possible | Partitioning lifts this too |
-| The leader sends the log four times | 10 GB x 4, or 170 s at the 236 MB/s measured | Replicate blocks from where they arrive, and log only their digests |
+| Row numbers have 28 bits | 262 million address rows, of 268 million possible | Partition the ledger by key |
+| One thread applies the log and directs the merge | 220 s, or 300 s if time goes on outgrowing the data | The same, with a process for each partition behind one log. More threads in C would gain a sixth at most |
+| Memory | 60 GiB a replica, and 70 in an export | Partitions on several machines |
+| The leader sends the log four times | 7.3 GB x 4, or 125 s at the 236 MB/s measured* | Replicate blocks from where they arrive, and log only their digests |
+| Renewals queue behind reports | Gateways now share one window, and narrow it while renewals are slow. Unmeasured with 42,000 agents | If leases are still lost, keep them in a small state machine that applies the log ahead of the rows |
 | A roll call of everyone, and the cover recounted after it | 420,000 answers for each agent that reconnects; some agent always has | Cells of about 10,000 hosts, each with its own store, and only fleet-wide subnets above them |
-| Heartbeats | 35 cores | Gateways on machines of their own, which works today |
+| The export | 210 s | A stream from each partition |
+| Heartbeats* | 35 cores | Gateways on machines of their own, which works today |
 
-Cells would remove all of these at once, and 3x shows that a cell of 12,600 agents settles in 24 s.
+Cells would remove all of these at once. A cell of 12,600 agents is 3x: its store's share takes 4 to 6 s, and 0.1.0 settled
+one on 117 machines in 24 s. Before any of it, run 10x on separate machines again, since leases may still fail first.
