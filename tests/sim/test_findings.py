@@ -2,6 +2,8 @@
 
 from itertools import pairwise
 
+import pytest
+
 from rollcall.core.ledger import entries, history, jobs
 from rollcall.core.store.planner import is_settled
 from rollcall.model import requests
@@ -225,3 +227,32 @@ def test_a_registrar_must_have_answered_since_an_address_vanished_to_call_it_unb
     assert desk.read("ip", "10.0.0.5", "s") == "unknown unconfirmed"
     desk.roll_call()
     assert desk.read("ip", "10.0.0.5", "s") == "reserved"
+
+
+@pytest.mark.parametrize("retired_first", [True, False])
+def test_retiring_the_host_of_an_earlier_copy_does_not_end_a_migration(retired_first):
+    desk = pair(vm("v", "a", ip="10.0.0.5"))
+    desk.report("b", vm("v", "b", ip="10.0.0.5"))
+    desk.roll_call()
+    desk.cut("a")
+    steps = [
+        lambda: desk.report("b", removed=vm("v", "b", ip="10.0.0.5"), why="migrated", round=desk.world.state.round),
+        lambda: desk.decide(requests.Retire(hosts=["a"])),
+    ]
+    for step in reversed(steps) if retired_first else steps:
+        step()
+        desk.world.catch_up()
+    desk.roll_call()
+    assert desk.read("vm", "v") == desk.read("ip", "10.0.0.5", "s") == "unknown moving"
+
+
+def test_a_vm_that_had_arrived_on_a_host_is_gone_when_that_host_is_retired():
+    desk = pair(vm("v", "a"))
+    desk.report("b", vm("v", "b", "migrating-in"))
+    desk.roll_call()
+    desk.report("b", vm("v", "b"), removed=vm("v", "b", "migrating-in"))
+    desk.report("a", removed=vm("v", "a"), why="migrated", round=desk.world.state.round)
+    desk.cut("b")
+    desk.decide(requests.Retire(hosts=["b"]))
+    desk.roll_call()
+    assert desk.read("vm", "v") == "absent"

@@ -3,7 +3,10 @@
 from collections.abc import Callable
 
 from rollcall.core.ledger import jobs, proofs, runs, sessions, verdicts
+from rollcall.core.ledger.columns import PARENT_COLUMN
+from rollcall.core.ledger.reported import Claim
 from rollcall.core.ledger.state import Ending, Run, Source, remember
+from rollcall.core.ledger.troubles import PARENT_TABLE
 from rollcall.core.ledger.world import World
 from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
@@ -209,7 +212,16 @@ def _retire_source(world: World, source: Source) -> None:
     jobs.abandon_tasks(world, source)
     for table in COLUMNS:
         for claim in claims.at(table, claims.numbers_of(table, source)):
-            claims.end(table, claim, Ending(state.index, "retired", 0, state.at))
+            if table == "vms":  # This copy may have hidden another's migration.
+                claims.touch(table, claim.row)
+            claims.end(table, claim, Ending(state.index, "retired", _arrival(world, table, claim), state.at))
+
+
+def _arrival(world: World, table: str, claim: Claim) -> int:
+    """A retired host's row ends no migration that began after this index. With 0 it ends any."""
+    if table == "vms":
+        return 1 if claim.row[6] == "migrating-out" else world.claims.provenance(table, claim).log_index
+    return 1 if table in PARENT_TABLE and claim.row[PARENT_COLUMN[table]] else 0  # Its parent's fate decides.
 
 
 def _roster(world: World, what: requests.Roster) -> Result:

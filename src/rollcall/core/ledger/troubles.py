@@ -12,7 +12,7 @@ from rollcall.core.ledger.claims import Claims
 from rollcall.core.ledger.columns import PARENT_COLUMN
 from rollcall.core.ledger.hashing import hash_text
 from rollcall.core.ledger.reported import JUDGED, Claim
-from rollcall.core.ledger.state import State
+from rollcall.core.ledger.state import Ending, State
 from rollcall.core.ledger.topology import Topology
 from rollcall.model.tables import Key, Row, unpack_attributes
 
@@ -28,6 +28,11 @@ class Trouble(NamedTuple):
     sources: frozenset[int]  # Who reports it now.
 
 
+def _stopped_at(ending: Ending) -> int:
+    """A retired host's row can end only a migration that may have brought it there, if its arrival was noted."""
+    return ending.after if ending.why == "retired" and ending.after else ending.log_index
+
+
 def in_flight(history: list[Claim], since: int = 0) -> bool:
     """Whether a migration began that no other departure can have followed.
 
@@ -35,7 +40,7 @@ def in_flight(history: list[Claim], since: int = 0) -> bool:
     before a call that the migration's source answered while it still had the thing.
     """
     endings = [(claim.source.id, claim.ending) for claim in history if claim.ending and claim.ending.why != "changed"]
-    stops = [(source, ending.log_index) for source, ending in endings if ending.why != "migrated"]
+    stops = [(source, _stopped_at(ending)) for source, ending in endings if ending.why != "migrated"]
     return any(
         ending.why == "migrated"
         and ending.log_index > since
