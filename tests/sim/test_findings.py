@@ -11,6 +11,7 @@ from rollcall.model.machine import Change
 from rollcall.protocol import agent, gateway
 from tests.ledger.desk import Desk, merged, rows, vm
 from tests.ledger.test_rules import listed, pair, registered
+from tests.sim import chaos
 from tests.sim.chaos import roll_back
 from tests.sim.estates import guest
 from tests.sim.stage import rebuilt, shift
@@ -256,3 +257,7 @@ def test_a_vm_that_had_arrived_on_a_host_is_gone_when_that_host_is_retired():
     desk.decide(requests.Retire(hosts=["b"]))
     desk.roll_call()
     assert desk.read("vm", "v") == "absent"
+
+
+def test_retiring_an_agents_former_self_does_not_end_a_migration_that_its_successor_reports():
+    chaos.run(6330503, "medium")

@@ -33,12 +33,21 @@ def _stopped_at(ending: Ending) -> int:
     return ending.after if ending.why == "retired" and ending.after else ending.log_index
 
 
+def _is_superseded(claim: Claim, history: list[Claim]) -> bool:
+    """The row of a retired agent, when another agent of the same host has seen the thing migrate away."""
+    if not claim.ending or claim.ending.why != "retired":
+        return False
+    leavers = (other.source for other in history if other.ending and other.ending.why == "migrated")
+    return any(source.host == claim.source.host and source.id != claim.source.id for source in leavers)
+
+
 def in_flight(history: list[Claim], since: int = 0) -> bool:
     """Whether a migration began that no other departure can have followed.
 
     Reports of different hosts come in any order. A departure is known to precede a migration only if it was logged
     before a call that the migration's source answered while it still had the thing.
     """
+    history = [claim for claim in history if not _is_superseded(claim, history)]
     endings = [(claim.source.id, claim.ending) for claim in history if claim.ending and claim.ending.why != "changed"]
     stops = [(source, _stopped_at(ending)) for source, ending in endings if ending.why != "migrated"]
     return any(
