@@ -44,7 +44,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [faults-and-overload](faults-and-overload.md) | Do real processes keep the promises under bad input and too much load? |
 | [checking-a-drill](checking-a-drill.md) | How are the promises judged from outside the store? |
 | [hung-disks](hung-disks.md) | How is a disk made to hang, and what may the store say meanwhile? |
-| [outside-check](outside-check.md) | What did estates written from the documents alone find? |
+| [outside-check](outside-check.md) | What did checks written from the documents alone find? |
 | [drill-simulated-machines](drill-simulated-machines.md) | How can machines be simulated and faults still be real? |
 | [drill-observer-effect](drill-observer-effect.md) | How is the drill kept from slowing what it times? |
 | [generating-estates](generating-estates.md) | How is an estate generated in parts? |
