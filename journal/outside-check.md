@@ -68,7 +68,8 @@ On one shared 32-core machine, beside other work, with the replicas' folders on 
 | 25 drawn estates | From 52200: all pass | From 63300: **two fail**, as below |
 | Simulation, `medium` and `long` | 2,045 and 229 seeds: **one fails** | 1,974 and 906 seeds: **one fails** |
 
-The fix for 6330503 came after these, and was followed only by the simulation, the scenarios and the ledger's tests.
+**After the last fix, on 7ad94a5,** everything passed: the 85 estates, the 34 tests, chaos seeds 74401 to 74404 (two with 3
+replicas and two with 5), 20 drawn estates from 74400, and 965 `medium` and 436 `long` seeds from 7,440,000.
 
 Earlier, chaos seeds 41101 to 41110, a tenth of Larkspur under seed 41201, 30 drawn estates and 2,640 simulated seeds all
 passed. The first runs of 41105 and of the churn test were lost when the machine ran out of processes, and were repeated.
