@@ -123,7 +123,8 @@ def faults(site, hv1, hv2):
     """Each with its repair."""
 
     def restart_libvirt():
-        daemon(hv1, "libvirtd").kill()
+        (old := daemon(hv1, "libvirtd")).kill()
+        old.wait(60)  # It holds the lock on its pid file until it has ended, and a new one would give up.
         start_libvirt(hv1)
 
     def replace_agent_under_a_hung_libvirt():
