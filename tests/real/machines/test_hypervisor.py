@@ -187,7 +187,8 @@ def test_a_hung_or_dead_libvirt_is_blind_and_its_return_is_a_new_baseline(hv1):
 
 def test_a_libvirt_that_has_forgotten_a_running_guest_is_blind(hv1):
     boot(hv1, A)
-    daemon(hv1, "libvirtd").kill()
+    (old := daemon(hv1, "libvirtd")).kill()
+    old.wait(60)  # Or the next one cannot take the pid file.
     hv1.path(f"/run/libvirt/qemu/{A.name}.xml").unlink()
     start_libvirt(hv1)
     assert virsh(hv1, "domstate", A.name).strip() == "shut off"
