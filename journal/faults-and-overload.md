@@ -67,6 +67,10 @@ one loaded snapshot three times gave 702, 721 and 744 MiB, and `malloc_trim` gav
 space. With a trim after each compaction, and half as much churn again, the store sawed between 720 and 790 MiB
 for the first 30 minutes, with brief peaks near 850.
 
+A full hour on the native ledger (d9f1360) ended 1.7 million rows and gave no wrong answer in 198,000 reads. Disk was flat.
+The median memory of a replica rose by 35 to 43 MiB from the first quarter to the last, in both the store and the log process.
+We have not found why, or whether it levels off.
+
 ## Revoking a replica
 
 The list is in the log, and a log must choose its peers before it can replay anything. A message from the store would
