@@ -9,6 +9,7 @@ import secrets
 import shutil
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import Any, BinaryIO
 
 import structlog
@@ -75,25 +76,38 @@ class Driver:
                 await asyncio.sleep(0.02)
         self._log.send(log.Subscribe(0))
         Listener(self._config.listen_store, tls.context(self._config.credentials, server=True), self._accept).open()
-        self._tick()
+        self._guarded(self._tick)
 
     def soon(self) -> None:
         """Advance the state machine once everything that has arrived is in."""
         if not self._scheduled:
             self._scheduled = True
-            self.loop.call_soon(self._advance)
+            self.loop.call_soon(self._guarded, self._advance)
 
     def fail(self, why: str) -> None:
         """The ledger is only a function of the log, so the cure for any doubt is to start again from the log."""
         if not self.stopped.done():
             self.stopped.set_result(why)
 
+    def _guarded(self, step: Callable[..., None], *arguments: Any) -> None:
+        """The loop would only log an error, and go on with a half-changed ledger."""
+        if self.stopped.done():
+            return
+        try:
+            step(*arguments)
+        except Exception:
+            logger.exception("the ledger failed", index=self.node.world.state.index)
+            self.node.world.spoiled = True
+        if self.node.world.spoiled:
+            self.fail("an entry or snapshot could not be applied")
+            self._log.close()
+
     def _advance(self) -> None:
         self._scheduled = False
         node = self.node
-        self._take_in(until=time.monotonic() + TURN_S)
-        if self.stopped.done():
+        if node.world.spoiled:
             return
+        self._take_in(until=time.monotonic() + TURN_S)
         for host in node.world.effects.barred:
             logger.warning("refused an agent whose certificate is revoked", host=host)
         node.advance(time.monotonic(), time.time())
@@ -117,20 +131,15 @@ class Driver:
 
     def _take_in(self, until: float) -> None:
         """Stops in time to pass on renewals and feeds, or a busy store would cost its gateways their leases."""
-        try:
-            while self._inbox and not self.stopped.done():
-                if isinstance(message := self._inbox.popleft(), log.Restore):
-                    with open(message.path, "rb") as file:
-                        self.node.restore(snapshot.read(file))
-                else:
-                    self.node.on_log(message)
-                self._applied_at = time.monotonic()
-                if self._inbox and time.monotonic() > until:
-                    return self.soon()
-        except Exception:
-            logger.exception("cannot apply the log", index=self.node.world.state.index)
-            self._log.close()
-            self.fail("an entry or snapshot could not be applied")
+        while self._inbox:
+            if isinstance(message := self._inbox.popleft(), log.Restore):
+                with open(message.path, "rb") as file:
+                    self.node.restore(snapshot.read(file))
+            else:
+                self.node.on_log(message)
+            self._applied_at = time.monotonic()
+            if self._inbox and time.monotonic() > until:
+                return self.soon()
         return None
 
     def _log_closed(self, link: Link[log.ToStore]) -> None:
@@ -157,15 +166,13 @@ class Driver:
 
     def _from_gateway(self, link: Link[gateway.FromGateway], message: gateway.FromGateway) -> None:
         if self._admits(link):
-            self.node.on_gateway(id(link), message, time.time())
+            self._guarded(self.node.on_gateway, id(link), message, time.time())
             self.soon()
 
     def _tick(self) -> None:
-        self.loop.call_later(TICK_S, self._tick)
+        self.loop.call_later(TICK_S, self._guarded, self._tick)
         self.soon()
         now, node = time.monotonic(), self.node
-        if self.stopped.done():
-            return
         if now > self._applied_at + TICK_S or now >= self._chores_at + CHORES_EVERY_S:  # Large lots merge faster.
             node.world.catch_up()
         if now < self._chores_at + CHORES_EVERY_S:

@@ -10,6 +10,7 @@ from rollcall.core.ledger.reserved import Reserved
 from rollcall.core.ledger.state import Connection, Source, State
 from rollcall.core.ledger.topology import Topology
 from rollcall.core.ledger.troubles import Troubles
+from rollcall.model.errors import Unavailable
 from rollcall.model.views import AuditRecord
 from rollcall.protocol.gateway import Standing
 
@@ -37,6 +38,7 @@ class World:
         self.troubles = Troubles(state, self.topology, self.claims, self.backup)
         self.reserved = Reserved(state.jobs.values())
         self.effects = Effects()
+        self.spoiled = False  # A change failed half-way. Only the log can put that right.
         self.newcomers: dict[str, list[Connection]] = {}  # By host: those not yet known to be restarts or clones.
         for gateway in state.gateways.values():
             for connection in gateway.connections.values():
@@ -45,11 +47,15 @@ class World:
 
     def catch_up(self) -> None:
         """Rows merge lazily, in bulk. Call this before asking anything; when it is called changes no answer."""
+        if self.spoiled:
+            raise Unavailable("This replica's store has failed, and is starting again.")
+        self.spoiled = True
         if self.backup.intake.waiting_bytes:
             with self.backup.merging():
                 self.claims.merge()
         self.claims.merge()
         self.troubles.refresh()
+        self.spoiled = False
 
     def notify(self, gateway: str, connection: int) -> None:
         if gateway:

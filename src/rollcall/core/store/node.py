@@ -211,6 +211,6 @@ class Node:
         known = state.gateways.get(self._links[link].gateway) if link in self._links else None
         connection = known.connections.get(fetch.connection) if known else None
         if connection and (source := state.sources.get(connection.source)) and source.session == fetch.session:
-            self.world.claims.merge()
+            self.world.catch_up()
             held = Held(source.session, source.digest, blocks.encode(self.world.claims.rows_of(source)))
             self.to_gateways.append((link, gateway.Fetched(fetch.connection, held)))
