@@ -247,17 +247,5 @@ def test_retiring_the_host_of_an_earlier_copy_does_not_end_a_migration(retired_f
     assert desk.read("vm", "v") == desk.read("ip", "10.0.0.5", "s") == "unknown moving"
 
 
-def test_a_vm_that_had_arrived_on_a_host_is_gone_when_that_host_is_retired():
-    desk = pair(vm("v", "a"))
-    desk.report("b", vm("v", "b", "migrating-in"))
-    desk.roll_call()
-    desk.report("b", vm("v", "b"), removed=vm("v", "b", "migrating-in"))
-    desk.report("a", removed=vm("v", "a"), why="migrated", round=desk.world.state.round)
-    desk.cut("b")
-    desk.decide(requests.Retire(hosts=["b"]))
-    desk.roll_call()
-    assert desk.read("vm", "v") == "absent"
-
-
 def test_retiring_an_agents_former_self_does_not_end_a_migration_that_its_successor_reports():
     chaos.run(6330503, "medium")

@@ -3,10 +3,7 @@
 from collections.abc import Callable
 
 from rollcall.core.ledger import jobs, proofs, runs, sessions, verdicts
-from rollcall.core.ledger.columns import PARENT_COLUMN
-from rollcall.core.ledger.reported import Claim
 from rollcall.core.ledger.state import Ending, Run, Source, remember
-from rollcall.core.ledger.troubles import PARENT_TABLE
 from rollcall.core.ledger.world import World
 from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
@@ -212,16 +209,9 @@ def _retire_source(world: World, source: Source) -> None:
     jobs.abandon_tasks(world, source)
     for table in COLUMNS:
         for claim in claims.at(table, claims.numbers_of(table, source)):
-            if table == "vms":  # This copy may have hidden another's migration.
+            if claim.role == "claim":  # This copy may have hidden another's migration.
                 claims.touch(table, claim.row)
-            claims.end(table, claim, Ending(state.index, "retired", _arrival(world, table, claim), state.at))
-
-
-def _arrival(world: World, table: str, claim: Claim) -> int:
-    """A retired host's row ends no migration that began after this index. With 0 it ends any."""
-    if table == "vms":
-        return 1 if claim.row[6] == "migrating-out" else world.claims.provenance(table, claim).log_index
-    return 1 if table in PARENT_TABLE and claim.row[PARENT_COLUMN[table]] else 0  # Its parent's fate decides.
+            claims.end(table, claim, Ending(state.index, "retired", source.round, state.at))
 
 
 def _roster(world: World, what: requests.Roster) -> Result:
@@ -320,12 +310,15 @@ def _revoke(world: World, what: requests.Revoke) -> Result:
     return f"Revoked {_names(sorted(serials))}", len(serials)
 
 
-def _abandon(world: World, vm: str) -> Result:
-    if world.claims.current("vms", (vm,)) or (vm,) not in world.troubles.found["vms"]:
-        raise Refused(f"VM {vm} is not between hosts.", code="not-moving")
-    world.state.abandoned[vm] = world.state.index
-    world.claims.touch("vms", (vm,))
-    return f"Gave up waiting for VM {vm} to arrive", 1
+def _abandon(world: World, name: str) -> Result:
+    state, key = world.state, (name,)
+    for table, noun, abandoned in (("vms", "VM", state.abandoned), ("ports", "port", state.abandoned_ports)):
+        trouble = world.troubles.found[table].get(key)
+        if trouble and trouble.root == (table, key) and not trouble.sources:
+            abandoned[name] = state.index
+            world.claims.touch(table, key)
+            return f"Gave up waiting for {noun} {name} to arrive", 1
+    raise Refused(f"VM {name} is not between hosts.", code="not-moving")
 
 
 def _apply(world: World, what: requests.Apply) -> Result:

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Iterator
 
-from rollcall.core.ledger import verdicts
+from rollcall.core.ledger import moves, verdicts
 from rollcall.core.ledger.claims import Claims
 from rollcall.core.ledger.reported import JUDGED, Claim, Notes
 from rollcall.core.ledger.world import World
@@ -66,13 +66,18 @@ def forget(world: World, before: int) -> None:
             n for n, ended in endings.items() if notes.horizon <= ended.log_index < before or ended.log_index in review
         ]
         for key, rows in _resources(claims, table, old) if table in JUDGED else ():
-            for claim in _expendable(world, table, key, rows, before):
+            spent = _expendable(world, table, key, rows, before)
+            numbers = {claim.number for claim in spent}
+            needed = moves.showing_arrivals(table, spent, [claim for claim in rows if claim.number not in numbers])
+            numbers.difference_update(claim.number for claim in needed)
+            for claim in (claim for claim in spent if claim.number in numbers):
                 claims.forget(table, claim)
         for claim in claims.at(table, old) if table not in JUDGED else ():
             claims.forget(table, claim)
     notes.kept = sum(ending.log_index < before for table in notes.endings.values() for ending in table.values())
     notes.horizon = before
     state.abandoned = {vm: index for vm, index in state.abandoned.items() if claims.find("vms", (vm,))}
+    state.abandoned_ports = {port: at for port, at in state.abandoned_ports.items() if claims.find("ports", (port,))}
 
 
 def _resources(claims: Claims, table: str, numbers: list[int]) -> Iterator[tuple[Key, list[Claim]]]:

@@ -15,6 +15,7 @@ from xxhash import xxh3_64
 
 from rollcall import native
 from rollcall.core.ledger.column import Column
+from rollcall.core.ledger.moves import TRAVELLERS
 from rollcall.core.ledger.reported import Notes
 from rollcall.core.ledger.state import State
 from rollcall.core.ledger.world import World
@@ -63,6 +64,10 @@ def read(file: BinaryIO) -> World:
         world.claims.reindex()
     for table, keys in header.troubled.items():
         world.claims.touched[table].update(keys)
+    for table in TRAVELLERS:  # Versions before 0.3.0 let a retirement end a migration, and did not list those.
+        retired = [number for number, ending in header.notes.endings[table].items() if ending.why == "retired"]
+        for claim in world.claims.at(table, retired):
+            world.claims.touch(table, claim.row)
     return world
 
 

@@ -209,6 +209,7 @@ class State(msgspec.Struct):
     released_rounds: dict[str, int] = {}  # By subnet: what had been answered in its reach at its last release.
     vanished: dict[str, int] = {}  # By subnet: when one of its addresses last left a host, and may have moved.
     written_off: int = 0  # The last time that a host was attested or retired.
+    abandoned_ports: dict[str, int] = {}  # Those that migrate with no VM.
 
     @property
     def term(self) -> int:

@@ -11,8 +11,9 @@ from rollcall.core.ledger.backup import Backup
 from rollcall.core.ledger.claims import Claims
 from rollcall.core.ledger.columns import PARENT_COLUMN
 from rollcall.core.ledger.hashing import hash_text
+from rollcall.core.ledger.moves import ended_as, in_flight, written_off
 from rollcall.core.ledger.reported import JUDGED, Claim
-from rollcall.core.ledger.state import Ending, State
+from rollcall.core.ledger.state import State
 from rollcall.core.ledger.topology import Topology
 from rollcall.model.tables import Key, Row, unpack_attributes
 
@@ -26,36 +27,6 @@ class Trouble(NamedTuple):
     reason: Reason
     root: Name  # The resource that it stems from.
     sources: frozenset[int]  # Who reports it now.
-
-
-def _stopped_at(ending: Ending) -> int:
-    """A retired host's row can end only a migration that may have brought it there, if its arrival was noted."""
-    return ending.after if ending.why == "retired" and ending.after else ending.log_index
-
-
-def _is_superseded(claim: Claim, history: list[Claim]) -> bool:
-    """The row of a retired agent, when another agent of the same host has seen the thing migrate away."""
-    if not claim.ending or claim.ending.why != "retired":
-        return False
-    leavers = (other.source for other in history if other.ending and other.ending.why == "migrated")
-    return any(source.host == claim.source.host and source.id != claim.source.id for source in leavers)
-
-
-def in_flight(history: list[Claim], since: int = 0) -> bool:
-    """Whether a migration began that no other departure can have followed.
-
-    Reports of different hosts come in any order. A departure is known to precede a migration only if it was logged
-    before a call that the migration's source answered while it still had the thing.
-    """
-    history = [claim for claim in history if not _is_superseded(claim, history)]
-    endings = [(claim.source.id, claim.ending) for claim in history if claim.ending and claim.ending.why != "changed"]
-    stops = [(source, _stopped_at(ending)) for source, ending in endings if ending.why != "migrated"]
-    return any(
-        ending.why == "migrated"
-        and ending.log_index > since
-        and all(index < (ending.log_index if other == source else ending.after) for other, index in stops)
-        for source, ending in endings
-    )
 
 
 def unseen_columns(row: Row) -> list[str]:
@@ -122,7 +93,7 @@ class Troubles:
             reason = "moving" if _migration_pair(claims) else "conflict"
         elif claims and claims[0].row[6].startswith("migrating"):
             reason = "half-moving"
-        elif not claims and in_flight(rows, self._state.abandoned.get(key[0], 0)):
+        elif not claims and in_flight(self._claims, "vms", rows, self._state.abandoned.get(key[0], 0)):
             reason = "moving"
         if self._record("vms", key, claims, (reason, ("vms", key))):
             self._pass_down("ports", key[0], reason)
@@ -193,20 +164,24 @@ class Troubles:
         self, table: str, key: Key, rows: list[Claim], claims: list[Claim], clash: bool
     ) -> tuple[Reason, Name]:
         """Judge a port, address or attachment by its own claims and by its parent."""
-        column, above, own = PARENT_COLUMN[table], PARENT_TABLE[table], (table, key)
+        column, own = PARENT_COLUMN[table], (table, key)
         if clash:
             return "conflict", own
-        if not claims and not in_flight(rows):
-            return "", own
-        holders = claims or [claim for claim in rows if claim.ending and claim.ending.why == "migrated"]
-        parents = sorted({claim.row[column] for claim in holders})
-        inherited = sorted(trouble[:2] for parent in parents if (trouble := self.found[above].get((parent,))))
         if claims:
+            parents = {claim.row[column] for claim in claims}
+            inherited = self._of_parents(table, claims)
             return inherited[0] if inherited else ("conflict" if len(claims) > len(parents) else "", own)
+        abandoned = self._state.abandoned_ports.get(key[0], 0) if table == "ports" else 0
+        migrated = ended_as(rows, "migrated") if in_flight(self._claims, table, rows, abandoned) else []
+        inherited = self._of_parents(table, migrated + written_off(table, rows))
         if moving := [verdict for verdict in inherited if verdict[0] != "conflict"]:
             return moving[0]
         # It left with a parent that has since arrived or ended without it; or it has none, and travels alone.
-        return "" if all(parents) else "moving", own
+        return "" if all(claim.row[column] for claim in migrated) else "moving", own
+
+    def _of_parents(self, table: str, claims: list[Claim]) -> list[tuple[Reason, Name]]:
+        found, column = self.found[PARENT_TABLE[table]], PARENT_COLUMN[table]
+        return sorted(trouble[:2] for claim in claims if (trouble := found.get((claim.row[column],))))
 
     def _record(self, table: str, key: Key, claims: list[Claim], verdict: tuple[Reason, Name]) -> bool:
         """Returns whether the verdict changed."""

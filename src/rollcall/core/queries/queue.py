@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from rollcall.core.ledger import verdicts
+from rollcall.core.ledger import moves, verdicts
 from rollcall.core.ledger.reported import Claim
 from rollcall.core.ledger.troubles import Name
 from rollcall.core.ledger.world import World
@@ -36,6 +36,10 @@ _HOST_ADVICE = {
     "legacy": ["The plan holds those daemons, and touches no guest."],
     "stale-generation": ["Its agent has no memory of this store, and the generation was signed over a day ago."],
 }
+_LOST_ADVICE = [
+    "If it is on its way, do nothing: this item clears when it arrives.",
+    "If it was lost or deleted, `abandon` it. It then reads absent, and its addresses reserved.",
+]
 _NOUNS = {"ports": "Port", "ips": "Address", "volumes": "Volume", "attachments": "The attachment of VM"}
 _CONFLICT_ADVICE = {
     "vms": "deletes the other copy, running or not, and leaves its volumes' data",
@@ -184,8 +188,10 @@ def _lasts(world: World, root: Name, reason: str) -> bool:
     claims += [("attachments", claim) for claim in world.claims.find("attachments", key) if table == "volumes"]
     origins = [world.claims.provenance(*each) for each in claims]
     if reason != "conflict":
-        endings = [claim.ending.at for _, claim in claims if claim.ending]
-        return world.state.at > max([origin.at for origin in origins] + endings) + LONG_MOVE_S
+        endings = [claim.ending for _, claim in claims if claim.ending]
+        if len(endings) == len(claims) and max(endings, key=lambda ending: ending.log_index).why == "retired":
+            return True  # The operator should see at once what a retirement has left open.
+        return world.state.at > max([origin.at for origin in origins] + [ending.at for ending in endings]) + LONG_MOVE_S
     current = [(claim.source, origin) for (_, claim), origin in zip(claims, origins, strict=True) if not claim.ending]
     newest = max(current, key=lambda each: each[1].log_index)[1]
     answered = all(source.round > newest.log_index for source, _ in current)
@@ -212,12 +218,22 @@ def _conflicts(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem
             if table in _CONFLICT_ADVICE:
                 evidence.append(f"`resolve` only drafts a plan. Once approved, it {_CONFLICT_ADVICE[table]}.")
         else:
-            commands += [_command("abandon", ref.id)] if table == "vms" and not choices else []
+            if table in moves.TRAVELLERS and not choices:
+                evidence = _between_hosts(world, table, key) + evidence + _LOST_ADVICE
+                commands.append(_command("abandon", ref.id))
             title = f"The migration of {ref.kind} {ref.id} has not ended"
         item = _item("conflict" if root.reason == "conflict" else "moving", " ".join(words), title, evidence, commands)
         item = _blocking(item, [scopes[name] for name in tainted if name in scopes])
         item.weight = len(tainted)  # A conflict keeps scopes from completing, and never closes one.
         yield item
+
+
+def _between_hosts(world: World, table: str, key: Key) -> list[str]:
+    history = world.claims.find(table, key)
+    lines = [f"It left {claim.source.host} by migration." for claim in moves.ended_as(history, "migrated")[-1:]]
+    if retired := sorted({claim.source.host for claim in moves.ended_as(history, "retired")}):
+        lines.append(f"The retired {_some(retired)} had it. Nothing shows whether it was lost there or is on its way.")
+    return [*lines, "No host reports it now."]
 
 
 def _vm(world: World, vm: str) -> str:

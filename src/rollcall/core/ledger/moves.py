@@ -1,0 +1,92 @@
+"""Whether something that no host reports now is between two hosts, going by the ways in which it has left them.
+
+A departure does not name its destination, and reports of different hosts come in any order. Only roll calls order
+them: a departure is known to precede a migration if it was logged before a call that the migration's source answered
+while it still had the thing.
+
+A retirement is no departure. It says that a host is gone, not where a VM was just then, so it ends no migration.
+"""
+
+from itertools import takewhile
+from typing import NamedTuple
+
+from rollcall.core.ledger.reported import Claim, Reported
+
+TRAVELLERS = ("vms", "ports")  # Addresses and attachments only go along with these.
+_POWER = 6
+
+
+class _Departure(NamedTuple):
+    claim: Claim
+    after: int  # Its host answered this call with it,
+    logged: int  # and had lost it by this index.
+
+
+def _power(table: str, claim: Claim) -> str:
+    return claim.row[_POWER] if table == "vms" else ""
+
+
+def ended_as(history: list[Claim], why: str) -> list[Claim]:
+    return [claim for claim in history if claim.ending and claim.ending.why == why]
+
+
+def _departures(table: str, history: list[Claim]) -> tuple[list[_Departure], list[_Departure]]:
+    """The migrations, and the others."""
+    migrations: list[_Departure] = []
+    stops: list[_Departure] = []
+    for claim in history:
+        if not (ending := claim.ending) or ending.why == "changed":
+            continue
+        if ending.why != "retired":
+            (migrations if ending.why == "migrated" else stops).append(
+                _Departure(claim, ending.after, ending.log_index)
+            )
+        elif _power(table, claim) == "migrating-out":  # It may have got away before its host was lost.
+            migrations.append(_Departure(claim, claim.source.round, ending.log_index))
+    return migrations, stops
+
+
+def in_flight(reported: Reported, table: str, history: list[Claim], abandoned: int = 0) -> bool:
+    """Whether a migration began, after the index `abandoned`, that nothing can have ended."""
+    migrations, stops = _departures(table, history)
+    return any(
+        migration.logged > abandoned
+        and all(_precedes(stop, migration) for stop in stops)
+        and not (table in TRAVELLERS and _had_arrived(reported, table, history, migration))
+        for migration in migrations
+    )
+
+
+def written_off(table: str, history: list[Claim]) -> list[Claim]:
+    """The rows of retired hosts, unless the thing has been seen to end since."""
+    ended = max((stop.logged for stop in _departures(table, history)[1]), default=0)
+    return [claim for claim in ended_as(history, "retired") if claim.ending and claim.ending.log_index > ended]
+
+
+def _precedes(stop: _Departure, migration: _Departure) -> bool:
+    return stop.logged < (migration.logged if stop.claim.source is migration.claim.source else migration.after)
+
+
+def _had_arrived(reported: Reported, table: str, history: list[Claim], migration: _Departure) -> bool:
+    """Whether a retired host saw the thing come, and still had it at a roll call that followed the migration.
+
+    Without the roll call, it may have passed through that host earlier. If it was not seen to come, it may be a copy.
+    """
+    for last in ended_as(history, "retired"):
+        if last.source.round <= migration.logged or _power(table, last).startswith("migrating"):
+            continue
+        earlier = [claim for claim in reversed(history) if claim.source is last.source and claim.number < last.number]
+        stay = [last, *takewhile(lambda claim: claim.ending and claim.ending.why == "changed", earlier)][::-1]
+        came = reported.provenance(table, next(claim for claim in stay if _power(table, claim) != "migrating-in"))
+        # In a live migration, the destination has it before the source lets go.
+        paired = (_power(table, migration.claim), _power(table, stay[0])) == ("migrating-out", "migrating-in")
+        if came.sequence > 1 and came.log_index > (migration.after if paired else migration.logged):
+            return True
+    return False
+
+
+def showing_arrivals(table: str, history: list[Claim], kept: list[Claim]) -> list[Claim]:
+    """The superseded rows that tell whether a stay on a host began with a migration that is among those kept."""
+    calls = [migration.after for migration in _departures(table, kept)[0]] if table in TRAVELLERS else []
+    changed = ended_as(history, "changed") if calls else []
+    return [claim for claim in changed if claim.ending and claim.ending.log_index > min(calls)]
