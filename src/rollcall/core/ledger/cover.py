@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from itertools import chain
 from typing import NamedTuple
 
+from rollcall.core.ledger.cables import Cables
 from rollcall.core.ledger.state import Source, State
 from rollcall.core.ledger.topology import Subnet, Topology
 from rollcall.model.tables import KINDS
@@ -70,7 +71,7 @@ class Cover:
         self._groups: dict[str, dict[str, Windows]] = {}
         self._joined: dict[tuple[str, ...], Windows] = {}
         self._statuses: dict[str, dict[str, int]] = {}
-        self._moved: dict[str, list[tuple[str, str]]] = {}  # By the rack on record: (another rack, host).
+        self._cables = Cables(topology)
         self._awaited: Source | None = None
         topology.dirty_racks.update(topology.racks)
 
@@ -120,13 +121,35 @@ class Cover:
         return total
 
     def racks(self, racks: tuple[str, ...]) -> Windows:
-        self._refresh()
+        self._refresh_cables()
         if (found := self._joined.get(key := ("racks", *racks))) is None:
             parts = (windows for rack in racks for windows in self._groups.get(rack, {}).values())
-            moved = {host for pairs in self._moved.values() for rack, host in pairs if rack in racks}
-            outside = sorted(host for host in moved if self._topology.hosts[host].rack not in racks)
-            found = self._joined[key] = join((*parts, self.hosts(outside)))
+            found = self._joined[key] = join((*parts, self.hosts(self._outsiders(racks))))
         return found
+
+    def _outsiders(self, racks: tuple[str, ...]) -> list[str]:
+        """Silent hosts that are on record elsewhere, but may be in one of these racks."""
+        topology, cables = self._topology, self._cables
+        hosts = {host for rack in racks for host in cables.cabled_into(rack)}
+        if cables.uncabled() and any(map(self._could_hide, racks)):
+            hosts.update(cables.uncabled())
+        silent = (host for host in hosts if not ((source := topology.agent(host)) and source.reachable))
+        return sorted(host for host in silent if topology.hosts[host].rack not in racks)
+
+    def _could_hide(self, rack: str) -> bool:
+        """An operator who attests a whole rack speaks for whatever stands in it."""
+        hosts = self._topology.racks.get(rack) if rack else None
+        return bool(hosts and not self._cables.shows_everyone(rack) and not all(map(self._state.attested.get, hosts)))
+
+    def outsiders(self, subnet: Subnet) -> tuple[str, ...]:
+        """Those that the subnet waits for although its reach does not hold their rack."""
+        self._refresh_cables()
+        return self.hosts(self._outsiders(subnet.racks)).missing
+
+    def misplacement(self, host: str) -> str:
+        """Why the host, while it is silent, is awaited outside its rack as well. Empty if it is not."""
+        self._refresh_cables()
+        return self._cables.describe(host)
 
     def kinds(self, *kinds: str) -> Windows:
         """All known hosts of these kinds. The kind "" holds those that have never said."""
@@ -193,6 +216,11 @@ class Cover:
         narrow = subnet.racks and subnet.name not in self._state.untrusted_reaches
         return bool(narrow) and not self._topology.stray(subnet)
 
+    def _refresh_cables(self) -> None:
+        self._refresh()
+        if self._cables.refresh():
+            self._joined.clear()
+
     def _refresh(self) -> None:
         topology = self._topology
         if not topology.dirty_racks:
@@ -203,9 +231,7 @@ class Cover:
             for host in topology.racks.get(rack, ()):
                 by_kind.setdefault(topology.hosts[host].row[1], []).append(host)
             group = {kind: self.hosts(hosts) for kind, hosts in by_kind.items()}
-            silent = (host for each in group.values() for host in each.missing + each.attested)
-            moved = [(other, host) for host in silent for other in topology.moved_to(host)]
-            if moved or self._moved.get(rack) or group != self._groups.get(rack):
+            if group != self._groups.get(rack):
                 self._joined.clear()
-            self._groups[rack], self._moved[rack] = group, moved
+            self._groups[rack] = group
         topology.dirty_racks.clear()

@@ -121,6 +121,9 @@ def cover_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
         next_step = (
             "Restore them, attest that they are off (`rollcall attest`), or add a range (`rollcall subnet add`)."
         )
+        if outsiders := world.cover.outsiders(subnet):
+            message += f". One is {outsiders[0]}: {world.cover.misplacement(outsiders[0])}"
+            next_step += f" If {outsiders[0]} is gone for good, run `rollcall retire --host {outsiders[0]}`."
         return Obstacle("subnet-blocked", message, next_step, reach.missing, passing=suspended)
     if reach.unfenced:
         message = f"Old daemons on {', '.join(reach.unfenced[:5])} could still hand out addresses of subnet {name}"

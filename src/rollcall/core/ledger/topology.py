@@ -18,6 +18,10 @@ class Host(NamedTuple):
     def rack(self) -> str:
         return self.row[2]
 
+    @property
+    def reported(self) -> bool:
+        return self.source.startswith("agent")
+
 
 class Subnet(NamedTuple):
     row: Row
@@ -31,10 +35,6 @@ class Subnet(NamedTuple):
         return self.row[0]
 
 
-def _switch_rack(host: Host | None) -> str:
-    return host.rack if host and host.kind == "switch" else ""
-
-
 class Topology:
     def __init__(self, state: State) -> None:
         self._state = state
@@ -43,6 +43,8 @@ class Topology:
         self.hosts: dict[str, Host] = {}
         self.racks: dict[str, dict[str, None]] = {}  # "" holds hosts with no known rack.
         self.dirty_racks: set[str] = set()  # For `Cover`, which empties it.
+        self.rewired_racks: set[str] = set()  # For `Cables`, likewise.
+        self.rewired_all = True
         self.registrars: dict[str, set[int]] = {}  # By subnet: sources whose own report makes them its registrar.
         self.cabled_switches = {switch for switches in self.map.named_hosts.values() for switch in switches}
         self._subnets: dict[str, Subnet | None] = {}
@@ -67,15 +69,16 @@ class Topology:
     def locate(self, host: str) -> None:
         """Call after any change to what is known of a host."""
         old, new = self.hosts.get(host), self._describe(host)
-        if _switch_rack(old) != _switch_rack(new):
-            self.dirty_racks.update(self.racks)  # Its cables now place hosts elsewhere.
+        if not new or new.kind == "switch" or (old and old.kind == "switch"):
+            self.rewired_all = True  # The rack that a switch has on record matters too, wherever it is now.
         if old and (not new or new.rack != old.rack):
             self.dirty_racks.add(old.rack)
+            self.rewired_racks.add(old.rack)
             del self.racks[old.rack][host], self.hosts[host]
             if not self.racks[old.rack]:
                 del self.racks[old.rack]
                 self._empty_racks = None
-            if old.source.startswith("agent"):
+            if old.reported:
                 self._strays.clear()
         if new:
             self.hosts[host] = new
@@ -83,6 +86,7 @@ class Topology:
                 self._empty_racks = None
             self.racks.setdefault(new.rack, {})[host] = None
             self.dirty_racks.add(new.rack)
+            self.rewired_racks.add(new.rack)
 
     def _describe(self, host: str) -> Host | None:
         if host in self.map.retired:
@@ -109,18 +113,18 @@ class Topology:
             self.locate(host)
         if switch and switch not in self.map.named_hosts[host]:
             self.map.named_hosts[host].append(switch)
-            self.cabled_switches.add(switch)
-            self.touch(host)
+            if switch not in self.cabled_switches:
+                self.cabled_switches.add(switch)
+                self._rewire(switch)
+            self._rewire(host)
 
-    def moved_to(self, host: str) -> set[str]:
-        """Where the cables put a host that has never reported, if they contradict the rack on record."""
-        switches, known = self.map.named_hosts.get(host), self.hosts[host]
-        if not switches or known.kind == "switch" or not known.rack or known.source.startswith("agent"):
-            return set()
-        cabled = {_switch_rack(self.hosts.get(switch)) for switch in switches} - {""}
-        # A rack with no switch of its own is cabled to another's.
-        moved = known.rack not in cabled and any(_switch_rack(self.hosts[each]) for each in self.racks[known.rack])
-        return cabled if moved else set()
+    def _rewire(self, host: str) -> None:
+        if known := self.hosts.get(host):
+            self.rewired_racks.add(known.rack)
+
+    def cables(self, host: str) -> list[str]:
+        """The switches that lead to the host."""
+        return self.map.named_hosts.get(host, [])
 
     def report_subnet(self, source: Source, row: Row) -> None:
         rows = self.map.reported_subnets.setdefault(row[0], {})

@@ -104,7 +104,7 @@ class Scopes:
         """Hosts that have never said their rack, and may be in this one."""
         topology = self._world.topology
         for host in topology.racks.get("", ()):
-            if topology.hosts[host].source.startswith("agent"):
+            if topology.hosts[host].reported:
                 continue
             switches = [topology.hosts.get(switch) for switch in topology.map.named_hosts.get(host, ())]
             if not switches or any(switch and switch.rack == rack for switch in switches):

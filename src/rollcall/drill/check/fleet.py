@@ -89,6 +89,9 @@ class Fleet:
         self._vouch()
         self.strays: list[Host] = []  # Only a witness names them, so the store may not know their racks.
         self._hear_witnesses()
+        self.racks: dict[str, list[Host]] = defaultdict(list)
+        for host in self.hosts.values():
+            self.racks[host.rack].append(host)
         self.moved = self._find_moved()  # The backup has them in another rack, and they may not have said otherwise.
         self.unlisted = self._find_unlisted()
         self.shocks: list[Span] = []  # Replica and gateway faults: agents may lose their connections.
@@ -96,9 +99,6 @@ class Fleet:
         self.stalls: set[Span] = set()  # The outages in which disks hung.
         self._play_replica_faults()
         self.rollbacks = self._find_rollbacks()
-        self.racks: dict[str, list[Host]] = defaultdict(list)
-        for host in self.hosts.values():
-            self.racks[host.rack].append(host)
 
     def host(self, name: str) -> Host:
         return self.hosts.get(name) or Host(name, down=[(0, NEVER)], troubled=[(0, NEVER)])
@@ -231,10 +231,29 @@ class Fleet:
 
     def _find_moved(self) -> list[Host]:
         listed = [(self.hosts[row["host"]], row["rack"]) for row in self.files.backup["hosts"].rows()]
-        moved = [host for host, rack in listed if rack != host.rack and host.troubled]
-        for host in moved:  # Only a cable can tell the store to expect it where it is now.
+        moved = {host: rack for host, rack in listed if rack != host.rack and host.troubled}
+        for host, old_rack in moved.items():  # Only the cables can tell the store to expect it where it is now.
             host.expected = any(switch.rack == host.rack and not switch.troubled for switch in host.cabled_to)
-        return moved
+            host.expected |= self._surely_missed(host, old_rack)
+        return list(moved)
+
+    def _surely_missed(self, host: Host, old_rack: str) -> bool:
+        """Its old rack's switches list all who are there, and its new rack's plainly do not."""
+        if (
+            host.cabled_to
+            or host.kind == "switch"
+            or any("links" in event.get("add", {}) for event in self.files.events)
+        ):
+            return False
+        old, new = self.racks.get(old_rack, []), self.racks[host.rack]
+        switches = {each for each in old if each.kind == "switch"}
+        hypervisors = [each for each in old if each.kind == "hypervisor"]
+        return (
+            bool(old_rack and host.rack and hypervisors)
+            and not any(each.troubled for each in switches)
+            and all(switches.intersection(each.cabled_to) for each in hypervisors)
+            and any(each.kind == "hypervisor" and not (each.troubled or each.cabled_to) for each in new)
+        )
 
     def _find_rollbacks(self) -> list[Span]:
         """When so many disks were bad at once that the store owes nothing it saved, until the epoch is advanced."""
@@ -314,6 +333,17 @@ class View:
 
     def may_be_vouched(self, host: Host) -> bool:
         return host.vouched_during(self.horizon, self.done)
+
+    def surely_attests(self, host: Host) -> bool:
+        def pending(verb: str, after: float) -> bool:
+            return any(act.args[0] == verb and after <= act.done and act.at <= self.done for act in self.fleet.acts)
+
+        in_force = any(
+            start < self.sent and self.done < end and not pending("readmit", start) for start, end in host.vouched
+        )
+        # Attesting a rack misses a host not known to be in it.
+        in_force = in_force and host not in self.fleet.strays + self.fleet.moved
+        return self.calm and in_force and not pending("attest", self.sent) and not self.may_reach(host)
 
     def excuses(self, host: Host) -> bool:
         """The store may leave it out: an operator vouched for it, or nothing shows that it exists."""

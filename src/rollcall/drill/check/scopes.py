@@ -32,6 +32,10 @@ class Scopes:
             return self._racks.get(name, [])
         return [self.fleet.host(name)] if kind == "storage" else self.subnets.everyone
 
+    def _racks_of(self, scope: str) -> set[str]:
+        kind, _, name = scope.partition(":")
+        return {name} if kind == "rack" else self.subnets.get(name).racks if kind == "subnet" else set()
+
     def _opens(self, scope: str, view: View, surely: bool) -> bool:
         kind, _, name = scope.partition(":")
         heard = view.surely_reaches if surely else view.may_reach
@@ -61,7 +65,8 @@ class Scopes:
         if scope == "cloud":
             doubtful = any(subnet.doubtful for subnet in self.subnets.by_id.values())
         # A host whose rack nobody knows could be in any.
-        answered = all(view.surely_reaches(host) for host in members + self._racks.get("", []))
+        awaited = members + self._racks.get("", []) + self.subnets.cables.outsiders(self._racks_of(scope), view)
+        answered = all(map(view.surely_reaches, awaited))
         outsiders = view.may_be_in_any_reach() if scope.startswith("subnet:") else view.unplaced(surely=False)
         answered = answered and (scope.startswith("storage:") or not outsiders)
         if members and answered and not doubtful and not unknown(False):

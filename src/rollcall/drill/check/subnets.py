@@ -6,6 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
+from rollcall.drill.check.cables import Cables
 from rollcall.drill.check.files import Mask, Row, Table
 from rollcall.drill.check.fleet import Host, View
 from rollcall.drill.check.truth import Truth
@@ -16,6 +17,7 @@ class Subnet:
     row: Row
     registrar: Host | None
     reach: list[Host]  # One host of each fate: enough to say whether all of them, or any, can be heard.
+    cables: Cables
     # The store may not have this definition, or has cause to distrust it. Then no proof is demanded of it or from it.
     doubtful: bool = False
 
@@ -37,8 +39,11 @@ class Subnet:
         holders = self.reach + view.unplaced(surely=True)
         return next((host for host in holders if host.kind != "storage" and view.surely_misses(host)), None)
 
+    def _may_await(self, view: View) -> list[Host]:
+        return self.reach + view.may_be_in_any_reach() + self.cables.outsiders(self.racks, view)
+
     def surely_covered(self, view: View) -> bool:
-        return not self.doubtful and all(map(view.surely_reaches, self.reach + view.may_be_in_any_reach()))
+        return not self.doubtful and all(map(view.surely_reaches, self._may_await(view)))
 
     def may_have_proof(self, view: View) -> bool:
         if self.registrar and not self.doubtful:
@@ -48,21 +53,8 @@ class Subnet:
     def surely_has_proof(self, view: View) -> bool:
         if self.registrar:
             return not self.doubtful and view.surely_reaches(self.registrar)
-        holders = self.reach + view.may_be_in_any_reach()
-        heard = (view.surely_reaches(host) or _surely_attested(host, view) for host in holders)
+        heard = (view.surely_reaches(host) or view.surely_attests(host) for host in self._may_await(view))
         return not self.doubtful and all(heard)
-
-
-def _surely_attested(host: Host, view: View) -> bool:
-    def pending(verb: str, after: float) -> bool:
-        return any(act.args[0] == verb and after <= act.done and act.at <= view.done for act in view.fleet.acts)
-
-    in_force = any(
-        start < view.sent and view.done < end and not pending("readmit", start) for start, end in host.vouched
-    )
-    # Attesting a rack misses a host not known to be in it.
-    in_force = in_force and host not in view.fleet.strays + view.fleet.moved
-    return view.calm and in_force and not pending("attest", view.sent) and not view.may_reach(host)
 
 
 def one_of_each_fate(hosts: list[Host]) -> list[Host]:
@@ -72,6 +64,7 @@ def one_of_each_fate(hosts: list[Host]) -> list[Host]:
 class Subnets:
     def __init__(self, truth: Truth) -> None:
         self.truth, self.fleet, files = truth, truth.fleet, truth.files
+        self.cables = Cables(self.fleet)
         self.everyone = one_of_each_fate(list(self.fleet.hosts.values()))
         in_backup = {row["subnet"]: row for row in files.backup["subnets"].rows()}
         rows = in_backup | {row["subnet"]: row for row in files.live["subnets"].rows()}
@@ -93,7 +86,7 @@ class Subnets:
 
     def get(self, subnet: str) -> Subnet:
         nothing = {"subnet": subnet, "cidr": "", "racks": "", "registrar": ""}
-        return self.by_id.get(subnet) or Subnet(nothing, None, self.everyone, doubtful=True)
+        return self.by_id.get(subnet) or Subnet(nothing, None, self.everyone, self.cables, doubtful=True)
 
     def bindings(self, table: Table) -> Mask:
         """Which rows of an ips table are a registrar's."""
@@ -109,7 +102,7 @@ class Subnets:
             # A rack with no known agent is uncovered, and a host with no known rack could be in any.
             reach = [host for rack in racks for host in fleet.racks.get(rack) or [fleet.host(rack)]]
             reach = one_of_each_fate(reach + fleet.racks.get("", []))
-        return Subnet(row, fleet.host(row["registrar"]) if row["registrar"] else None, reach)
+        return Subnet(row, fleet.host(row["registrar"]) if row["registrar"] else None, reach, self.cables)
 
     def _pairs(self, ips: Table) -> list[tuple[str, Host]]:
         codes = np.unique(ips.columns["subnet"].astype(np.int64) << 32 | ips.columns["host"]).tolist()

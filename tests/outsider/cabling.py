@@ -1,0 +1,59 @@
+"""Dark hosts that the cables do not show where the backup has them."""
+
+from tests.outsider.estate import row, small
+
+
+def _three_racks(e, uncabled=""):
+    small(e)
+    e.rack("r3", "e")
+    e.subnet("s3", "10.5.0.0/24", "r3")
+    e.host("lost", "r1")
+    e.take_backup()
+    e.drop("lost")
+    e.live["links"] = [cable for cable in e.live["links"] if cable["host"] != uncabled]
+
+
+def moved_to_a_rack_without_cables(e):
+    _three_racks(e, uncabled="sw-r2")
+    e.add("hosts", "lost", "hypervisor", "r2", 64, 65536)
+    e.vm("x", "lost", "s2", "10.2.0.9")
+    e.fault(0, "cut", "lost")
+    e.provision(3, "refused", "n1", "s2", ip="10.2.0.9")
+    e.provision(3, "created", "n2", "s3")
+    e.provision(3, "created", "n3", "reg", host="c")
+    e.read(3, "unknown", subnet="s2", ip="10.2.0.9")
+    e.scopes = {"subnet:s2": "blocked", "rack:r2": "open", "rack:r3": "complete", "subnet:s3": "complete"}
+
+
+def scrapped_beside_a_rack_without_cables(e):
+    """The same reports as above."""
+    _three_racks(e, uncabled="sw-r2")
+    e.provision(3, "refused", "n1", "s2")
+    e.provision(3, "created", "n2", "s3")
+    e.operator(4, "attest --host lost")
+    e.provision(8, "created", "n3", "s2")
+    e.scopes = {"subnet:s2": "open", "rack:r3": "complete"}
+
+
+def scrapped_where_every_rack_has_cables(e):
+    _three_racks(e)
+    e.subnet("s23", "10.6.0.0/24", "r2 r3")
+    e.take_backup()
+    e.backup["hosts"].append(row("hosts", "lost", "hypervisor", "r1", 64, 65536))
+    e.fault(0, "cut", rack="r3")
+    e.provision(3, "created", "n1", "s2")
+    e.operator(4, "attest --rack r3")
+    e.provision(8, "created", "n2", "s23")
+    e.scopes = {"subnet:s2": "complete", "rack:r2": "complete", "subnet:s1": "blocked"}
+
+
+def dark_in_a_renamed_rack(e):
+    small(e)
+    for cells in e.live["hosts"]:
+        cells["rack"] = cells["rack"].replace("r2", "r7")
+    next(s for s in e.live["subnets"] if s["subnet"] == "s2")["racks"] = "r7"
+    e.vm("x", "d", "s2", "10.2.0.9")
+    e.fault(0, "cut", "d")
+    e.provision(3, "refused", "n1", "s2", ip="10.2.0.9")
+    e.provision(3, "created", "n2", "s1")
+    e.scopes = {"subnet:s2": "blocked", "rack:r7": "open"}
