@@ -189,3 +189,45 @@ def test_a_snapshot_that_took_a_retirement_for_an_arrival_is_judged_again():
         found.clear()
     desk.restart()
     assert readings(desk) == MOVING
+
+
+def deleted():
+    desk = arrived_cold()
+    desk.report("b", removed=on("b"), why="deleted")
+    desk.roll_call()
+    return desk
+
+
+def repeat(desk):
+    """In a baseline, as an agent does that cannot tell whether the store has heard of it."""
+    desk.connect("a")
+    desk.report("a", passed=on("a"), why="migrated")
+    desk.roll_call()
+
+
+def test_a_deleted_vms_migration_is_remembered_for_as_long_as_it_may_be_repeated():
+    desk = deleted()
+    trim(desk)
+    repeat(desk)
+    assert readings(desk) == GONE
+
+
+def test_a_silent_hosts_migrations_are_remembered_however_old():
+    desk = deleted()
+    desk.cut("a")
+    desk.now += 3600
+    desk.roll_call()
+    trim(desk)
+    repeat(desk)
+    assert readings(desk) == GONE
+
+
+def test_a_migration_that_history_has_dropped_is_taken_for_a_new_one():
+    """The same report would come if a VM with that id had been made there meanwhile, and were now on its way."""
+    desk = deleted()
+    desk.now += 3600
+    desk.roll_call()
+    trim(desk)
+    assert not desk.world.claims.find("vms", ("v",))
+    repeat(desk)
+    assert readings(desk) == MOVING

@@ -21,6 +21,12 @@ def holds_deletion(world, key):
     return any(claim.ending and claim.ending.why == "deleted" for claim in world.claims.find("vms", key))
 
 
+def migrated_from(world, key):
+    return {
+        claim.source.host for claim in world.claims.find("vms", key) if claim.ending and claim.ending.why == "migrated"
+    }
+
+
 class Promises:
     def __init__(self, sim):
         self.sim, self.truth, self.clock = sim, sim.truth, sim.clock
@@ -32,7 +38,9 @@ class Promises:
         self.excused = set()  # Resources that a stated limit puts outside the promises,
         self.excused_hosts = set()  # and hosts with all that they will hold.
         self.cloned = set()
-        self.deletions = set()  # VMs whose deletion the ledger has held, so that only trimming can have dropped it.
+        # VMs whose deletion the ledger has held, so that only trimming can have dropped it; with the hosts that it
+        # knew them to have migrated from.
+        self.deletions = {}
         self.orphans = set()  # VMs whose requests were made of a store that is lost.
         self._asked_at, self._made_at, self._spent = {}, {}, set()
         self._fenced, self._obeyed = {}, {}  # By agent, for as long as it keeps its disk.
@@ -125,7 +133,7 @@ class Promises:
                 self._check_complete(scope, found)
         self._check_sources(world)
         gone = (name[1] for name in self.truth.known if name[0] == "vms" and name not in lives)
-        self.deletions.update([key for key in gone if key not in self.deletions and holds_deletion(world, key)])
+        self.deletions |= {key: migrated_from(world, key) for key in gone if holds_deletion(world, key)}
 
     def read(self, name, reading):
         self.sim.counts["reads"] += 1

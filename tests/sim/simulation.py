@@ -4,6 +4,7 @@ from collections import Counter
 from itertools import count
 from random import Random
 
+from rollcall.core.ledger import history
 from rollcall.core.queries import readings
 from rollcall.core.raft.messages import Standing
 from rollcall.core.raft.tuning import Tuning
@@ -15,7 +16,7 @@ from tests.log.fakes import Clock, Network
 from tests.sim.agents import Agent
 from tests.sim.people import Clients, Operator
 from tests.sim.plane import Plane
-from tests.sim.promises import Promises, Violation, holds_deletion
+from tests.sim.promises import Promises, Violation, holds_deletion, migrated_from
 from tests.sim.servers import Gateway, Replica
 from tests.sim.truth import Box, Truth
 
@@ -227,6 +228,12 @@ class Simulation:
     def abandon_the_untraceable(self, world):
         """A VM whose migration is known reads moving if a machine, or the bound on history, has lost its deletion."""
         for key in sorted(world.troubles.found["vms"]):
-            trimmed = key in self.promises.deletions and world.claims.notes.horizon and not holds_deletion(world, key)
-            if ("vms", key) not in self.truth.lives and (self.plane.may_be_untold(*key) or trimmed):
+            if ("vms", key) not in self.truth.lives and (self.plane.may_be_untold(*key) or self._trimmed(world, key)):
                 return self.operator.decide(requests.Abandon(vm=key[0]))
+
+    def _trimmed(self, world, key):
+        """A migration that is only repeated is no excuse, unless the store had reason to think it long past."""
+        if key not in self.promises.deletions or not world.claims.notes.horizon or holds_deletion(world, key):
+            return False
+        aged = self.counts["fault_clock_jump"] or self.clock.now > history.RETOLD_S
+        return aged or not migrated_from(world, key) <= self.promises.deletions[key]

@@ -115,6 +115,25 @@ def test_a_restarted_agent_does_not_revive_a_finished_migration():
     assert desk.read("vm", "v") == "absent"
 
 
+def test_a_restarted_agent_does_not_revive_a_deleted_vm_while_history_is_being_trimmed(monkeypatch):
+    monkeypatch.setattr(history, "KEPT_ROWS", 2)
+    monkeypatch.setattr(history, "_STEP", 2)
+    sim = rebuilt([guest("v", "hv1"), guest("busy", "hv3")])
+    for source, target in (("hv1", "hv2"), ("hv2", "hv3")):  # So hv2 ends as it began, and its digest shows nothing.
+        shift(sim, "v", source, target, "migrated")
+        sim.clock.run(1)
+    sim.plane.delete("v", sim.truth.boxes["hv3"])
+    deleted_at = sim.world.state.index
+    for _ in range(30):
+        sim.plane.switch("busy", sim.truth.boxes["hv3"])
+        sim.clock.run(0.5)
+    assert sim.world.claims.notes.horizon > deleted_at + 20
+    sim.agents["hv2"].kill()
+    sim.agents["hv2"].start()
+    sim.clock.run(5)
+    assert sim.read("vm", "v") == "absent"
+
+
 def migrated_and_trimmed():
     desk = pair(vm("v", "a"))
     desk.report("a", removed=vm("v", "a"), why="migrated")

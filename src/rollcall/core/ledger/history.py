@@ -99,8 +99,9 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
     # A host that has not scanned since may yet report that it migrated away, and then the later ending decides.
     heard = min((claim.source.round for claim in rows if not claim.ending and claim.role == "claim"), default=before)
     old = [claim for claim in old if claim.ending and (claim.ending.log_index < heard or claim.ending.why == "changed")]
-    if table == "vms" and claimed:  # Without its first telling, a migration would pass for later than a deletion.
-        return [claim for claim in old if not _may_be_retold(claim, world.state.at)]
+    if table == "vms" and (retold := [claim for claim in rows if _may_be_retold(claim, world.state.at)]):
+        # Without its first telling, a migration would pass for a new one. Without its end, for an unfinished one.
+        return [c for c in old if c.ending and (c.ending.why == "changed" or (claimed and c not in retold))]
     if table != "ips":
         return old
     ended = sorted((claim for claim in rows if claim.ending), key=lambda claim: verdicts.last_mention([claim]))
@@ -115,4 +116,7 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
 
 
 def _may_be_retold(claim: Claim, now: float) -> bool:
-    return claim.ending is not None and claim.ending.why == "migrated" and now < claim.ending.at + RETOLD_S
+    """An agent that is not covered may not have heard that its last report was saved, or may be restarting."""
+    if not claim.ending or claim.ending.why != "migrated" or claim.source.retired:
+        return False
+    return now < claim.ending.at + RETOLD_S or not claim.source.covered
