@@ -15,6 +15,7 @@ from collections import Counter, deque
 from pathlib import Path
 
 import msgspec
+import psutil
 import uvloop
 
 from rollcall.client.aio import AsyncClient
@@ -123,9 +124,10 @@ class Soak:
         sample = {"s": self.now()}
         for number in range(3):
             memory = await asyncio.to_thread(self.rig.memory_mib, number)
+            memory["memory_mib"] = sum(memory.values())
+            memory |= await asyncio.to_thread(self.heaps_mib, number)
             disk, snapshots = self.disk(number)
             sample[f"replica {number}"] = {name: round(mib) for name, mib in memory.items()} | {
-                "memory_mib": round(sum(memory.values())),
                 "disk_mib": round(disk / 2**20),
                 "snapshots": snapshots,
             }
@@ -134,6 +136,16 @@ class Soak:
         store = {"index": status.index, "term": status.replica.term, "rows": sum(status.rows.values())}
         store |= {"conflicts": status.conflicts, "moving": status.moving, "wrong": len(self.wrong)}
         print(json.dumps(sample | store | self.counts), flush=True)
+
+    def heaps_mib(self, number):
+        """The part of each process that is malloc's main heap. The ledger's columns and small objects lie outside."""
+        sizes = Counter()
+        for supervisor in self.rig.processes(number)[:1]:
+            for process in supervisor.children():
+                with contextlib.suppress(psutil.Error):
+                    heap = sum(area.rss for area in process.memory_maps() if area.path == "[heap]")
+                    sizes[f"{process.name()} heap"] += heap / 2**20
+        return sizes
 
     def disk(self, number):
         size, snapshots = 0, []
@@ -164,14 +176,15 @@ class Soak:
                 tasks.create_task(repeat(act, rate))
 
     def summary(self):
-        """Both figures saw up and down between compactions, so each quarter of the run gives its median and peak."""
+        """The figures saw up and down between compactions, so each quarter of the run gives its median and range."""
         count = len(self.samples)
         quarters = [self.samples[count * n // 4 : count * (n + 1) // 4] for n in range(4)]
         for replica in (f"replica {number}" for number in range(3)):
-            for figure in ("memory_mib", "disk_mib"):
-                values = [[sample[replica][figure] for sample in quarter] for quarter in quarters if quarter]
-                spans = ", ".join(f"{statistics.median(each):.0f} (peak {max(each)})" for each in values)
-                print(f"{replica} {figure} by quarter: {spans}")
+            for figure in sorted({name for sample in self.samples for name in sample[replica]} - {"snapshots"}):
+                values = [[sample[replica].get(figure, 0) for sample in quarter] for quarter in quarters if quarter]
+                spans = ", ".join(f"{statistics.median(each):.0f} ({min(each)} to {max(each)})" for each in values)
+                change = statistics.median(values[-1]) - statistics.median(values[0])
+                print(f"{replica} {figure} by quarter: {spans}; change {change:+.0f}")
             print(f"{replica} snapshots: {len({name for s in self.samples for name in s[replica]['snapshots']})}")
         print(json.dumps(self.counts), f"{len(self.wrong)} wrong answers", *self.wrong[:20], sep="\n")
 

@@ -3,10 +3,9 @@
 from rollcall.core.raft.disk import Adopt, WriteChunk
 from rollcall.core.raft.messages import Snapshot
 from rollcall.log.folder import Folder
-from rollcall.log.frames import Damaged, checksum
+from rollcall.log.frames import STEP_BYTES, Damaged, checksum
 
 _INCOMING = "incoming.part"
-_BLOCK_BYTES = 4 << 20
 _SYNC_EVERY_BYTES = 64 << 20
 
 
@@ -85,6 +84,6 @@ class Snapshots:
 
     def _measure(self, name: str) -> tuple[int, int]:
         size = crc = 0
-        while block := self._folder.read(name, size, _BLOCK_BYTES):
+        while block := self._folder.read(name, size, STEP_BYTES):
             size, crc = size + len(block), checksum(block, crc)
         return size, crc

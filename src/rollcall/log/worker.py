@@ -10,9 +10,11 @@ from queue import SimpleQueue
 from typing import Any
 
 from rollcall.core.raft.disk import Job
+from rollcall.log import heap
 from rollcall.log.storage import Storage
 
 _RETRY_SECONDS = 0.2
+_TRIM_EVERY_SECONDS = 5
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 
@@ -28,6 +30,7 @@ class Worker:
         self._loop = asyncio.get_running_loop()
         self._queue: SimpleQueue[list[Job]] = SimpleQueue()
         self._stopping = False
+        self._trimmed_at = time.monotonic()
         self._thread = threading.Thread(target=self._run, name="disk", daemon=True)
         self._thread.start()
 
@@ -45,10 +48,17 @@ class Worker:
             while not self._stopping:
                 if jobs and self._queue.empty():
                     self._perform(jobs)
+                    self._trim_heap()
                 else:
                     jobs.extend(self._queue.get())
         except Exception as error:  # After any other failure, nobody knows what is on the disk. Stop and look.
             self._loop.call_soon_threadsafe(self._failed, error)
+
+    def _trim_heap(self) -> None:
+        """The arrays that hold a number for each entry move as they grow, and each move leaves a hole."""
+        if (now := time.monotonic()) > self._trimmed_at + _TRIM_EVERY_SECONDS:
+            self._trimmed_at = now
+            heap.trim()
 
     def _perform(self, jobs: deque[Job]) -> None:
         try:

@@ -1,7 +1,6 @@
 """Runs the store's state machine on an event loop: its link to the log, its gateways, its clock and its snapshots."""
 
 import asyncio
-import ctypes
 import io
 import os
 import random
@@ -17,7 +16,7 @@ import structlog
 from rollcall.config import ServerConfig
 from rollcall.core.ledger import snapshot
 from rollcall.core.store.node import Node
-from rollcall.log import revoked
+from rollcall.log import heap, revoked
 from rollcall.log.admin import socket_address
 from rollcall.model.errors import BadInput, Unavailable
 from rollcall.net import tls
@@ -35,12 +34,6 @@ SNAPSHOT_BYTES = 32 << 20  # Of log since the last snapshot.
 SNAPSHOT_CALM_S = 3.0  # A snapshot waits this long after the last bulk of reports, so it stays out of a storm.
 SYNC_BYTES = 4 << 20
 MAX_BACKLOG_BYTES = 256 << 20  # Unsent to one gateway, or to the log.
-
-
-def _return_freed_memory() -> None:
-    """glibc would keep a compaction's scratch space, and more of it after each one."""
-    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        trim(0)
 
 
 class _SyncedAsWritten(io.FileIO):
@@ -186,7 +179,7 @@ class Driver:
         # Replicas compact at different times, so that they do not all pause together.
         if claims.notes.forgotten > (1 + self._config.replica / 4) * max(50_000, claims.rows // 20):
             claims.compact()
-            _return_freed_memory()
+            heap.trim()
         size = len(claims.columns.pool)
         calm_s = SNAPSHOT_CALM_S * (1 + self._config.replica)  # In turn, so that a quorum of disks stays free.
         calm = now > self._busy_at + calm_s or node.applied_bytes > 4 * max(size, SNAPSHOT_BYTES)

@@ -63,11 +63,8 @@ class Claims(Reported):
 
     def add(self, block: bytes, report: Provenance, ending: Ending | None = None) -> None:
         """Queue rows; with `ending`, as history."""
-        notes = self.notes
-        if notes.reports.get(notes.last_report) != report:
-            notes.last_report += 1
-            notes.reports[notes.last_report] = report
-        self.intake.add(block, (notes.last_report, ending))
+        number = self.notes.last_report = self.notes.reports.add(report)
+        self.intake.add(block, (number, ending))
         self._queued_sources.add(report.source)
 
     def own(self, source: Source, table: str, rows: Iterable[Row]) -> list[Claim]:
@@ -286,15 +283,13 @@ class Claims(Reported):
         """Free forgotten rows. It changes no answer, so each replica does it when it likes."""
         self.merge()
         kept = {table: view(status) != FORGOTTEN for table, status in self.status.items()}
-        used = {self.notes.last_report}
         for table, rows in kept.items():
             endings = self.notes.endings[table]
             numbers = (np.cumsum(rows) - 1)[np.fromiter(endings, np.int64)].tolist()
             self.notes.endings[table] = dict(zip(numbers, endings.values(), strict=True))
             for column in self.row_columns(table).values():
                 column.replace(view(column)[rows])
-            used.update(np.unique(view(self.report[table])).tolist())
-        self.notes.reports = {number: report for number, report in self.notes.reports.items() if number in used}
+        self.notes.reports.keep(list(self.report.values()))
         self.notes.forgotten = 0
         self.columns.keep(kept)
         self.reindex()

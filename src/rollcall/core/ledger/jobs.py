@@ -4,6 +4,8 @@ An order belongs to one session. It ends with its outcome, or with the baseline 
 whether it took effect and after which it never can. Until then the job's reservation stands.
 """
 
+import sys
+
 import msgspec
 from xxhash import xxh3_128_digest
 
@@ -161,7 +163,8 @@ def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | Non
     if order.action == "create" and ((outcome and outcome.done) or _was_created(world, job)):
         world.reserved.remove(job)
         del world.state.jobs[request.vm]
-        remember(world.state.created, request.vm, Created(_terms(request), job.host, job.ip, job.proof), MAX_CREATED)
+        made = Created(_terms(request), sys.intern(job.host), job.ip, job.proof)
+        remember(world.state.created, request.vm, made, MAX_CREATED)
         world.effects.finished += job.ids
     elif not outcome or (outcome.done and _lost_address(world, job)):
         _requeue(world, job)

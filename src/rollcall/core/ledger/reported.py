@@ -11,6 +11,7 @@ from rollcall.core.ledger.column import Column, view
 from rollcall.core.ledger.columns import PARENT_COLUMN, Columns, hash_key
 from rollcall.core.ledger.hashing import BLANK, hash_text
 from rollcall.core.ledger.index import Index
+from rollcall.core.ledger.origins import Origins
 from rollcall.core.ledger.state import Ending, Provenance, Source, State
 from rollcall.model.tables import COLUMNS, Key, Row, Tables
 
@@ -33,8 +34,8 @@ class Claim(NamedTuple):
 class Notes(msgspec.Struct):
     """The part of `Claims` that is not columns."""
 
-    reports: dict[int, Provenance] = {}
-    last_report: int = 0
+    reports: Origins = msgspec.field(default_factory=Origins)
+    last_report: int = 0  # Version 0.2.0 numbers reports from here, if it opens the snapshot.
     endings: dict[str, dict[int, Ending]] = msgspec.field(default_factory=lambda: {table: {} for table in COLUMNS})
     subnet_numbers: dict[str, int] = {}
     horizon: int = 0  # Rows that ended before this index are forgotten,

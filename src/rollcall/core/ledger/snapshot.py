@@ -5,8 +5,9 @@ each column that the header lists, raw and little-endian, and an XXH3-64 checksu
 made again on loading. Format 1 also holds columns of hashes, which are skipped.
 """
 
+import struct
 from collections.abc import Iterator
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import msgspec
 import numpy as np
@@ -16,8 +17,9 @@ from xxhash import xxh3_64
 from rollcall import native
 from rollcall.core.ledger.column import Column
 from rollcall.core.ledger.moves import TRAVELLERS
+from rollcall.core.ledger.origins import Origins
 from rollcall.core.ledger.reported import Notes
-from rollcall.core.ledger.state import State
+from rollcall.core.ledger.state import Provenance, State
 from rollcall.core.ledger.world import World
 from rollcall.model.tables import Key
 
@@ -33,6 +35,18 @@ class Header(msgspec.Struct):
     sizes: dict[str, int]
 
 
+def _from_origins(origins: Origins) -> dict[int, Provenance]:
+    return dict(origins.items())
+
+
+def _to_origins(_: type, stored: Any) -> Origins:
+    return Origins(msgspec.convert(stored, dict[int, Provenance]).items())
+
+
+_encoder = msgspec.msgpack.Encoder(enc_hook=_from_origins)
+_decoder = msgspec.msgpack.Decoder(Header, dec_hook=_to_origins)
+
+
 def _stored(world: World) -> dict[str, Column]:
     return world.claims.stored() | {f"backup.{name}": column for name, column in world.backup.columns.stored().items()}
 
@@ -41,7 +55,7 @@ def write(world: World, file: BinaryIO) -> None:
     world.catch_up()
     columns = _stored(world)
     sizes = {name: column.cells.nbytes for name, column in columns.items()}
-    header = msgspec.msgpack.encode(Header(world.state, world.claims.notes, world.troubles.keys(), sizes))
+    header = _encoder.encode(Header(world.state, world.claims.notes, world.troubles.keys(), sizes))
     file.write(MAGIC)
     with zstandard.ZstdCompressor(level=-1).stream_writer(file, closefd=False) as stream:
         checksum = xxh3_64()
@@ -58,7 +72,7 @@ def read(file: BinaryIO) -> World:
     try:
         with zstandard.ZstdDecompressor().stream_reader(file, closefd=False) as stream:
             header, world = _load(stream)
-    except (zstandard.ZstdError, msgspec.DecodeError, LookupError) as error:
+    except (zstandard.ZstdError, msgspec.DecodeError, struct.error, LookupError) as error:
         raise ValueError(f"the snapshot is damaged: {error!r}") from error
     with native.meanwhile(world.backup.columns.reindexing()):
         world.claims.reindex()
@@ -82,7 +96,7 @@ def _load(stream: BinaryIO) -> tuple[Header, World]:
             checksum.update(chunk)
             yield chunk
 
-    header = msgspec.msgpack.decode(b"".join(chunks(int.from_bytes(b"".join(chunks(8)), "little"))), type=Header)
+    header = _decoder.decode(b"".join(chunks(int.from_bytes(b"".join(chunks(8)), "little"))))
     world = World(header.state, header.notes)
     columns = _stored(world)
     for name, size in header.sizes.items():
