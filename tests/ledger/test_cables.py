@@ -96,6 +96,7 @@ def test_an_address_on_a_host_that_moved_to_a_rack_without_cables_is_not_given_o
     assert "rollcall retire --host x" in problem.next_step
     (item,) = queue.queue(desk.world)
     assert "subnet:s2" in item.blocks and "subnet:s3" not in item.blocks
+    assert any("no cable of rack r1 leads to it" in line for line in item.evidence)
     assert item.commands == ["rollcall attest --host x", "rollcall retire --host x"]
 
     desk.join("x", vm("hidden", "x", ip="10.0.0.9", subnet="s2"), rack="r2")
@@ -144,6 +145,42 @@ def test_a_host_that_gets_its_first_cable_in_another_rack_while_dark_is_awaited_
     desk.cut("x")
     desk.report("sw2", links("sw2", "x"))
     assert awaiting(desk) == "s1 s2"
+
+
+@pytest.mark.parametrize("dark", [(), ("x",)])
+def test_a_host_that_is_recabled_while_dark_is_followed(dark):
+    desk = fleet({"sw1": "a x", "sw2": "b"}, dark=dark)
+    if not dark:
+        desk.cut("x")
+    assert awaiting(desk) == "s1"
+    desk.report("sw1", removed=links("sw1", "x"))
+    assert awaiting(desk) == "s1 s3"
+    desk.report("sw2", links("sw2", "x"))
+    assert awaiting(desk) == "s1 s2"
+    assert "x: it is on record in rack r1, but cabled to sw2" in desk.provision("new", subnet="s2").problem.message
+    desk.world.claims.compact()
+    assert awaiting(desk) == "s1 s2"
+    desk.join("x")
+    assert awaiting(desk) == ""
+
+
+def test_a_switch_that_stops_listing_a_host_which_answers_could_hide_another():
+    desk = fleet({"sw1": "a", "sw2": "b", "sw3": "c"})
+    desk.report("sw2", removed=links("sw2", "b"))
+    assert awaiting(desk) == "s1 s2"
+
+
+def test_retiring_a_switch_unplugs_nothing():
+    desk = fleet({"sw2": "b x"})
+    desk.cut("sw2")
+    desk.decide(requests.Retire(hosts=["sw2"]))
+    assert awaiting(desk) == "s1 s2"
+
+
+def test_a_storage_node_that_reported_without_a_cable_needs_none():
+    desk = fleet({"sw1": "a x"}, racks=RACKS | {"r1": ["sw1", "a", "x", "st"]}, dark=())
+    desk.cut("st")
+    assert awaiting(desk, "st") == "s1"
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -57,3 +57,19 @@ def dark_in_a_renamed_rack(e):
     e.provision(3, "refused", "n1", "s2", ip="10.2.0.9")
     e.provision(3, "created", "n2", "s1")
     e.scopes = {"subnet:s2": "blocked", "rack:r7": "open"}
+
+
+def recabled_while_dark(e):
+    """It has reported from r1, and then turns up on r2's switch with its agent still down."""
+    small(e)
+    e.rack("r3", "e")
+    e.subnet("s3", "10.5.0.0/24", "r3")
+    e.host("lost", "r1")
+    e.take_backup()
+    e.fault(2, "kill_agent", "lost")
+    e.change(3, "sw-r1", remove={"links": [row("links", "sw-r1", "lost")]})
+    e.change(3, "sw-r2", add={"links": [row("links", "sw-r2", "lost")]})
+    e.change(3, "lost", add=e.rows("x", "lost", "s2", "10.2.0.9"))
+    e.provision(6, "refused", "n1", "s2", ip="10.2.0.9")
+    e.provision(6, "created", "n2", "s3")
+    e.scopes = {"subnet:s2": "blocked", "rack:r2": "open", "rack:r3": "complete"}

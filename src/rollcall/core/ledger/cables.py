@@ -57,9 +57,9 @@ class Cables:
 
     def shows_everyone(self, rack: str) -> bool:
         """Whether a host that is in this rack now would show on a cable."""
-        wiring = self._wirings[rack]
-        sources = map(self._topology.agent, wiring.switches)
-        return wiring.whole and all(source and source.reachable for source in sources)
+        wiring, answers = self._wirings[rack], self._topology.answers
+        unplugged = (host for host, switches in wiring.misplaced.items() if NO_CABLE in switches)
+        return wiring.whole and all(map(answers, wiring.switches)) and not any(map(answers, unplugged))
 
     def describe(self, host: str) -> str:
         """Why the host's rack is in doubt, if it is."""
@@ -87,7 +87,7 @@ class Cables:
         for name in members.keys() - own:
             cables, reported = topology.cables(name), name in reporters
             if not cables:
-                if whole:
+                if whole and (named.get(name) or not reported):
                     misplaced[name] = {NO_CABLE}
             elif own.isdisjoint(cables):
                 shared = any(used[switch] > (reported and switch == named[name][0]) for switch in cables)

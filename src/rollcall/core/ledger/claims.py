@@ -90,6 +90,8 @@ class Claims(Reported):
             self._use(source.id, -1, -int(row[4] or 0), -int(row[5] or 0))
         elif table == "ips" and claim.role == "claim":
             self._topology.count_claims(row[0], source.id, -1)
+        elif table == "links":
+            self._topology.plug(row, -1)
 
     def _after(self, table: str, ending: Ending) -> set[Key]:
         """Where to note the key of a row that has ended."""
@@ -198,6 +200,7 @@ class Claims(Reported):
             for row, source_id, now in zip(rows, source.tolist(), current.tolist(), strict=True):
                 if new.table == "links":
                     topology.witness(row[1], switch=row[0])
+                    topology.plug(row, int(now))
                 elif now and new.table == "subnets":
                     topology.report_subnet(sources[source_id], row)
                     if topology.binds(source_id, row[0]):
@@ -278,6 +281,7 @@ class Claims(Reported):
         with native.meanwhile([*self.columns.reindexing(), *map(self._linking, self.children)]):
             self._registered, self._unbound_from = Column("B", len(self.notes.subnet_numbers)), 0
             self._newly_registered = {name for name, sources in self._topology.registrars.items() if sources}
+        self._topology.replug(self.columns.rows("links", np.flatnonzero(view(self.status["links"]) == CURRENT)))
 
     def compact(self) -> None:
         """Free forgotten rows. It changes no answer, so each replica does it when it likes."""

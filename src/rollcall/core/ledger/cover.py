@@ -133,8 +133,7 @@ class Cover:
         hosts = {host for rack in racks for host in cables.cabled_into(rack)}
         if cables.uncabled() and any(map(self._could_hide, racks)):
             hosts.update(cables.uncabled())
-        silent = (host for host in hosts if not ((source := topology.agent(host)) and source.reachable))
-        return sorted(host for host in silent if topology.hosts[host].rack not in racks)
+        return sorted(host for host in hosts if not topology.answers(host) and topology.hosts[host].rack not in racks)
 
     def _could_hide(self, rack: str) -> bool:
         """An operator who attests a whole rack speaks for whatever stands in it."""

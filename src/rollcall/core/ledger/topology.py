@@ -1,5 +1,7 @@
 """Which hosts and subnets exist, and where. Agents' rows outrank the operator's, which outrank the backup's."""
 
+from collections import Counter
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from rollcall.core.ledger.state import Map, Source, State
@@ -47,6 +49,7 @@ class Topology:
         self.rewired_all = True
         self.registrars: dict[str, set[int]] = {}  # By subnet: sources whose own report makes them its registrar.
         self.cabled_switches = {switch for switches in self.map.named_hosts.values() for switch in switches}
+        self._plugged = Counter[Row]()  # How many current rows give each (switch, host).
         self._subnets: dict[str, Subnet | None] = {}
         self._strays: dict[str, int] = {}
         self._empty_racks: tuple[str, ...] | None = None
@@ -69,7 +72,7 @@ class Topology:
     def locate(self, host: str) -> None:
         """Call after any change to what is known of a host."""
         old, new = self.hosts.get(host), self._describe(host)
-        if not new or new.kind == "switch" or (old and old.kind == "switch"):
+        if not new or host in self.cabled_switches or new.kind == "switch" or (old and old.kind == "switch"):
             self.rewired_all = True  # The rack that a switch has on record matters too, wherever it is now.
         if old and (not new or new.rack != old.rack):
             self.dirty_racks.add(old.rack)
@@ -123,8 +126,17 @@ class Topology:
             self.rewired_racks.add(known.rack)
 
     def cables(self, host: str) -> list[str]:
-        """The switches that lead to the host."""
-        return self.map.named_hosts.get(host, [])
+        """The switches that led to the host when they last reported. Retiring one unplugs nothing."""
+        switches = self.map.named_hosts.get(host, ())
+        return [switch for switch in switches if self._plugged[switch, host] or switch in self.map.retired]
+
+    def plug(self, link: Row, change: int) -> None:
+        self._plugged[link[:2]] += change
+        self._rewire(link[1])
+
+    def replug(self, links: Iterable[Row]) -> None:
+        """Start again from these, which are all the current rows."""
+        self._plugged, self.rewired_all = Counter(link[:2] for link in links), True
 
     def report_subnet(self, source: Source, row: Row) -> None:
         rows = self.map.reported_subnets.setdefault(row[0], {})
@@ -230,3 +242,7 @@ class Topology:
         """The host's one source. None if it has none, or is cloned."""
         sources = self.sources.get(host, ())
         return sources[0] if len(sources) == 1 else None
+
+    def answers(self, host: str) -> bool:
+        source = self.agent(host)
+        return bool(source and source.reachable)

@@ -36,6 +36,8 @@ def host_view(world: World, name: str) -> HostView:
             view.detail = "takes no commands until the epoch is renewed"
     if not sources:
         view.detail = f"never heard from; known from the {known.source}"
+    if not world.topology.answers(name) and (doubt := world.cover.misplacement(name)):
+        view.detail = f"{view.detail or view.status}; {doubt}"
     return view
 
 

@@ -14,13 +14,22 @@ class Cables:
                 self._switches[switch.rack].add(switch)
                 if host.kind != "switch" and host.up:
                     self._switches[host.rack].add(switch)
+        removed = [
+            (event["host"], event["remove"].get("links", ())) for event in fleet.files.events if "remove" in event
+        ]
+        pulled = {(switch, row["peer"]) for switch, rows in removed for row in rows}
+        self._lasting = {
+            host: [switch for switch in host.cabled_to if (switch.name, host.name) not in pulled]
+            for host in fleet.hosts.values()
+        }
         troubled = [host for host in fleet.hosts.values() if host.troubled and host.rack and host.kind != "switch"]
-        self._uncabled = [host for host in troubled if not host.cabled_to and self._switches.get(host.rack)]
+        self._uncabled = [host for host in troubled if not self._lasting[host] and self._switches.get(host.rack)]
         self._cabled_away = [host for host in troubled if self._leads_away(host)]
 
     def _leads_away(self, host: Host) -> bool:
-        """Its cables are all to other racks, and its own has a switch or a host that is wired differently."""
-        if not host.cabled_to or any(switch.rack == host.rack for switch in host.cabled_to):
+        """Its lasting cables are all to other racks, and its own has a switch or a host that is wired differently."""
+        away = {switch for switch in host.cabled_to if switch.rack != host.rack}
+        if not away or not away.issuperset(self._lasting[host]):
             return False
         mates = self._fleet.racks[host.rack]
         return any(
@@ -34,11 +43,11 @@ class Cables:
         own = [host for host in hosts if host.kind == "switch"]
         if not switches or not all(map(view.surely_reaches, [*switches, *own])):
             return True
-        return any(host.kind == "hypervisor" and host.up and not host.cabled_to for host in hosts)
+        return any(host.kind == "hypervisor" and host.up and not self._lasting[host] for host in hosts)
 
     def outsiders(self, racks: set[str], view: View) -> list[Host]:
         """Hosts that the store may take to be in one of these racks while they are silent."""
         switches = set[Host]().union(*(self._switches.get(rack, ()) for rack in racks))
         found = [host for host in self._cabled_away if switches.intersection(host.cabled_to)]
-        unheard = [host for host in self._uncabled if view.fresh(host) == -NEVER]
+        unheard = [host for host in self._uncabled if host.cabled_to or view.fresh(host) == -NEVER]
         return found + unheard if unheard and any(self._may_hide(rack, view) for rack in racks) else found
