@@ -43,6 +43,9 @@ class Host:
     troubled: list[Span] = field(default_factory=list)  # It was down, or slow, or about to be.
     vouched: list[Span] = field(default_factory=list)  # An operator attested or retired it.
     delay: float = 0
+    dials: float = 0  # It cannot have connected before this.
+    always_connected: bool = True  # Its agent was never cut off, killed or paused.
+    vouched_by_name: bool = False
     cloned: bool = False  # Two agents have its identity.
     cabled_to: list["Host"] = field(default_factory=list)  # Switches that can tell its rack.
 
@@ -88,7 +91,10 @@ class Fleet:
         self._play_agent_faults()
         self._vouch()
         self.strays: list[Host] = []  # Only a witness names them, so the store may not know their racks.
+        self.newcomers = self._find_newcomers()  # The backup lacks them, and they may connect without saying a rack.
         self._hear_witnesses()
+        for host in self.newcomers:
+            host.expected |= host.always_connected
         self.racks: dict[str, list[Host]] = defaultdict(list)
         for host in self.hosts.values():
             self.racks[host.rack].append(host)
@@ -171,6 +177,10 @@ class Fleet:
         def end(name: str, fault: str, earliest: float, latest: float) -> None:
             if (start := begun.pop((name, fault), None)) is not None:
                 self.hosts[name].troubled.append((start[0], latest))
+                if fault == "cut" and start[0] == 0:
+                    self.hosts[name].dials = earliest
+                if fault not in ("slow", "blind"):
+                    self.hosts[name].always_connected = False
                 if fault != "slow" and start[1] < earliest:
                     self.hosts[name].down.append((start[1], earliest))
 
@@ -202,6 +212,11 @@ class Fleet:
                         host.vouched = [(start, min(end, act.done)) for start, end in host.vouched]
                     else:
                         host.vouched.append((act.at, NEVER))
+                        host.vouched_by_name |= host.name in words
+
+    def _find_newcomers(self) -> list[Host]:
+        hosts = (self.hosts[name] for name in dict.fromkeys(self.agents))
+        return [host for host in hosts if host.troubled and host.dials < NEVER and not (host.expected or host.cloned)]
 
     def _hear_witnesses(self) -> None:
         listed = {name for name, host in self.hosts.items() if host.expected}
@@ -343,6 +358,7 @@ class View:
         )
         # Attesting a rack misses a host not known to be in it.
         in_force = in_force and host not in self.fleet.strays + self.fleet.moved
+        in_force = in_force and (host.vouched_by_name or host not in self._rackless())
         return self.calm and in_force and not pending("attest", self.sent) and not self.may_reach(host)
 
     def excuses(self, host: Host) -> bool:
@@ -359,7 +375,8 @@ class View:
         def told(host: Host) -> bool:
             return host.up_during(0, self.done) if surely else self.fresh(host) > -NEVER
 
-        strays = [host for host in self.fleet.strays if not any(map(told, [host, *host.cabled_to]))]
+        named = self.fleet.strays if surely else self.fleet.strays + self._rackless()
+        strays = [host for host in named if not any(map(told, [host, *host.cabled_to]))]
         return (
             strays if surely else strays + [host for host in self.fleet.moved if not told(host)] + self.fleet.unlisted
         )
@@ -367,7 +384,11 @@ class View:
     def may_be_in_any_reach(self) -> list[Host]:
         """A cable may lead out of its switch's rack, so it need not narrow the subnets that a host could be using."""
         unheard = [host for host in self.fleet.strays + self.fleet.moved if self.fresh(host) == -NEVER]
-        return unheard + self.fleet.unlisted
+        return unheard + self._rackless() + self.fleet.unlisted
+
+    def _rackless(self) -> list[Host]:
+        """Those that the store may know from a connection alone."""
+        return [host for host in self.fleet.newcomers if host.dials <= self.done and self.fresh(host) == -NEVER]
 
     def fresh(self, host: Host) -> float:
         """The store's copy of the host's rows is surely no older than this."""

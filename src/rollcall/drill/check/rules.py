@@ -186,8 +186,7 @@ class Rules:
     def _surely_proven(self, table: str, key: Key, allowed: Allowed, view: View) -> bool:
         """Everyone who could hold it has surely answered."""
         holders = self.subnets.everyone
-        if table == "ips":
-            subnet = self.subnets.get(key[0])
+        if table == "ips" and (subnet := self.subnets.get(key[0])).surely_known(view):
             unbound = not any(life.row["port"] and life.may_be_held(view) for life in allowed.bindings)
             if subnet.registrar and unbound and subnet.surely_has_proof(view):
                 return True

@@ -64,6 +64,8 @@ class Scopes:
             return Promise.OPENED, "the evidence opens it"
         if scope == "cloud":
             doubtful = any(subnet.doubtful for subnet in self.subnets.by_id.values())
+        elif scope.startswith("subnet:"):
+            doubtful |= not self.subnets.get(scope[7:]).surely_known(view)
         # A host whose rack nobody knows could be in any.
         awaited = members + self._racks.get("", []) + self.subnets.cables.outsiders(self._racks_of(scope), view)
         answered = all(map(view.surely_reaches, awaited))

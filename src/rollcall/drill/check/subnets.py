@@ -1,15 +1,16 @@
 """Who could hold an address, and which proofs of its freedom the store may have."""
 
 import ipaddress
+from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
 
 from rollcall.drill.check.cables import Cables
-from rollcall.drill.check.files import Mask, Row, Table
-from rollcall.drill.check.fleet import Host, View
-from rollcall.drill.check.truth import Truth
+from rollcall.drill.check.files import KEYS, Mask, Row, Table
+from rollcall.drill.check.fleet import END, Host, View
+from rollcall.drill.check.truth import Life, Truth
 
 
 @dataclass
@@ -20,6 +21,9 @@ class Subnet:
     cables: Cables
     # The store may not have this definition, or has cause to distrust it. Then no proof is demanded of it or from it.
     doubtful: bool = False
+    shown_by: list[Life] | None = (
+        None  # If set, the store knows of the subnet only once it has seen one of these claims.
+    )
 
     @cached_property
     def racks(self) -> set[str]:
@@ -31,6 +35,9 @@ class Subnet:
 
     def reaches(self, host: Host) -> bool:
         return not self.racks or host.rack in self.racks
+
+    def surely_known(self, view: View) -> bool:
+        return self.shown_by is None or any(life.surely_seen(view) for life in self.shown_by)
 
     def silent_holder(self, view: View) -> Host | None:
         """Someone who could hold its addresses and surely has not answered."""
@@ -54,7 +61,7 @@ class Subnet:
         if self.registrar:
             return not self.doubtful and view.surely_reaches(self.registrar)
         heard = (view.surely_reaches(host) or view.surely_attests(host) for host in self._may_await(view))
-        return not self.doubtful and all(heard)
+        return not self.doubtful and self.surely_known(view) and all(heard)
 
 
 def one_of_each_fate(hosts: list[Host]) -> list[Host]:
@@ -72,10 +79,15 @@ class Subnets:
         rows |= {row["subnet"]: files.row("subnets", row) for row in added}
         self.by_id = {subnet: self.describe(row) for subnet, row in rows.items()}
         self.heard = self._heard_at_once(files.live["ips"])
+        fleeting = self._fleeting(files.live["ips"])
         for name, subnet in self.by_id.items():
             old = in_backup.get(name, {})
             same = all(old.get(column) == subnet.row[column] for column in ("cidr", "racks", "registrar"))
-            subnet.doubtful = not (same or name in self.heard) or ("subnets", (name,)) in truth.changed
+            heard = name in self.heard and not (old and name in fleeting)
+            subnet.doubtful = not (same or heard) or ("subnets", (name,)) in truth.changed
+            subnet.shown_by = None if same else fleeting.get(name)
+        end = View(self.fleet, END, END)
+        self.heard = {name for name in self.heard if self.get(name).surely_known(end)}
         # The store reckons with a rack that a subnet reaches, though no agent is in it. So does every subnet's `reach`
         # that is this same list.
         believed = [*files.live["subnets"].rows(), *(row for name, row in in_backup.items() if name not in self.heard)]
@@ -116,6 +128,26 @@ class Subnets:
         seers += [(name, host) for name, host in self.holders if not self.get(name).registrar]
         live = {row["subnet"] for row in self.truth.files.live["subnets"].rows()}
         return {name for name, host in seers if not host.troubled} & live
+
+    def _fleeting(self, ips: Table) -> dict[str, list[Life]]:
+        """Subnets with no registrar whose every address may have left before an untroubled agent reported it.
+
+        Each comes with the claims that could show it later.
+        """
+        claims: dict[str, list[Life]] = defaultdict(list)
+        changed = [key for table, key in self.truth.changed if table == "ips"]
+        for key in changed:
+            claims[key[0]] += [life for life in self.truth.lives("ips", key) if not life.host.troubled]
+        untroubled = np.array([not self.fleet.host(name).troubled for name in ips.words["host"].texts])
+        stays = untroubled[ips.columns["host"]] & ~np.isin(ips.keys, [ips.code(KEYS["ips"], key) for key in changed])
+        lasting = {ips.words["subnet"].texts[code] for code in np.unique(ips.columns["subnet"][stays]).tolist()}
+        heard = self.heard - lasting
+        return {
+            name: lives
+            for name, lives in claims.items()
+            if name in heard and not self.get(name).registrar
+            if not any(life.sure <= 0 and life.died > self.fleet.settled for life in lives)
+        }
 
     def _doubt_unproven_claims(self, ips: Table) -> None:
         """A claim outside the reach, or on an address that the registrar does not hold, withdraws a proof."""

@@ -1,0 +1,188 @@
+"""What the checker excuses because the store cannot know it, each beside the nearest cases that it must still catch."""
+
+import pytest
+
+from rollcall.drill.check import Promise
+from tests.estate.sample import Sample, fields
+
+FRESH = "fresh,n4,10.7.0.0/24,ra,"
+CLAIM = "fresh,10.7.0.5,p1,a1,false"
+
+
+def fault(s, at, name, host):
+    s.events.append({"at": at, "fault": name, "hosts": [host]})
+
+
+def add_host(s, row, *faults, listed=False):
+    for folder in (s.live, s.after, *[s.backup] * listed):
+        folder["hosts"] = [*folder["hosts"], row]
+    if listed:
+        s.export["hosts"].append(f"{row},unknown,unreachable,backup")
+    for at, name in faults:
+        fault(s, at, name, row.split(",")[0])
+
+
+def cable(s, *links):
+    for folder in (s.live, s.after):
+        folder["links"] = [*folder["links"], *links]
+
+
+def refuse(s, subnet="local", at=30):
+    s.provision(at, {"vm": "x", "subnet": subnet}, "refused")
+
+
+def block_local(s):
+    s.replace("export", "scopes", "local,complete", "local,blocked")
+    s.replace("export", "scopes", "ra,complete", "ra,open")
+    s.replace("export", "ips", ".9,pg,,false,reserved,", ".9,pg,,false,unknown,unconfirmed")
+    refuse(s)
+
+
+def newcomer(s, *faults, rack="rb", listed=False):
+    add_host(s, f"n1,hypervisor,{rack},16,16000", *faults, listed=listed)
+
+
+def fleeting(s, leaves_at=0):
+    """A subnet that is newer than the backup, and loses its only address."""
+    s.live["subnets"] = [*s.live["subnets"], FRESH]
+    s.live["ips"].append(CLAIM)
+    s.events.append({"at": leaves_at, "host": "a1", "remove": {"ips": [fields("ips", CLAIM)]}, "why": "deleted"})
+
+
+def second_address(s, at=None):
+    row = "fresh,10.7.0.6,p1,a1,false"
+    if at is None:
+        s.live["ips"].append(row)
+    else:
+        s.events.append({"at": at, "host": "a1", "add": {"ips": [fields("ips", row)]}})
+    s.after["ips"].append(row)
+    s.export["ips"].append(f"{row},live,,agent:a1")
+
+
+def show_fresh(s):
+    s.export["subnets"].append(f"{FRESH},live,,agent:a1")
+    s.export["scopes"].append("subnet:fresh,complete")
+
+
+def left_out(s, now_in=None):
+    """The backup has a host in rb, whose switch leads to all but it. Rack ra's switch leaves out a2."""
+    switch = "swb,switch,rb,,"
+    add_host(s, switch)
+    s.backup["hosts"] = [*s.backup["hosts"], switch, "lost,hypervisor,rb,16,16000"]
+    s.export["hosts"] += [f"{switch},live,,agent:swb", "lost,hypervisor,rb,16,16000,unknown,unreachable,backup"]
+    cable(s, "swb,b1", "swb,b2")
+    if now_in:
+        add_host(s, f"lost,hypervisor,{now_in},16,16000", (0, "cut"))
+
+
+def attest(s, *words):
+    s.events.append({"at": 10, "operator": ["attest", *words]})
+
+
+RIGHT = {
+    "a newcomer that is blind from the start has no rack": lambda s: (newcomer(s, (0, "blind")), block_local(s)),
+    "nor has one that is killed before the order": lambda s: (newcomer(s, (0, "kill_agent")), block_local(s)),
+    "one that never connected is not waited for": lambda s: (newcomer(s, (0, "cut")), s.grant("local", "10.0.0.50")),
+    "a subnet that no agent saw is not known": lambda s: (fleeting(s), refuse(s, "fresh")),
+    "or may have been seen just in time": lambda s: (fleeting(s, 0.1), show_fresh(s)),
+    "it is not known before its next address": lambda s: (
+        fleeting(s),
+        second_address(s, at=40),
+        show_fresh(s),
+        refuse(s, "fresh"),
+    ),
+    "a host that its rack's cables leave out may be in one that does not list all": lambda s: (
+        left_out(s),
+        block_local(s),
+    ),
+    "and is": lambda s: (left_out(s, now_in="ra"), block_local(s)),
+    "but cannot be known to be in one that seems to": lambda s: (
+        left_out(s, now_in="ra"),
+        cable(s, "sw,a2"),
+        s.grant("local", "10.0.0.50"),
+    ),
+}
+
+SPOILED = {
+    "blocked by a newcomer that never connected": (Promise.GRANTED, lambda s: (newcomer(s, (0, "cut")), refuse(s))),
+    "blocked by a newcomer before it connects": (
+        Promise.GRANTED,
+        lambda s: (newcomer(s, (0, "cut"), (50, "heal")), refuse(s)),
+    ),
+    "blocked by a newcomer that said its rack": (Promise.GRANTED, lambda s: (newcomer(s, (15, "blind")), refuse(s))),
+    "blocked by a newcomer that can see again": (
+        Promise.GRANTED,
+        lambda s: (newcomer(s, (0, "blind"), (5, "unblind")), refuse(s)),
+    ),
+    "blocked by a blind host that the backup has elsewhere": (
+        Promise.GRANTED,
+        lambda s: (newcomer(s, (0, "blind"), listed=True), refuse(s)),
+    ),
+    "blocked by a newcomer attested by name": (
+        Promise.GRANTED,
+        lambda s: (newcomer(s, (0, "kill_agent")), attest(s, "--host", "n1"), refuse(s)),
+    ),
+    "a blind newcomer blocks a registrar's subnet": (
+        Promise.GRANTED,
+        lambda s: (newcomer(s, (0, "blind")), refuse(s, "wide")),
+    ),
+    "granted despite a blind newcomer in reach": (
+        Promise.SAFE_GRANT,
+        lambda s: (newcomer(s, (0, "blind"), rack="ra"), s.grant("local", "10.0.0.50")),
+    ),
+    "complete despite a blind newcomer": (Promise.COMPLETE, lambda s: newcomer(s, (0, "blind"), rack="ra")),
+    "a subnet is forgotten with its last address": (
+        Promise.ONCE,
+        lambda s: (fleeting(s, 15), s.export["ips"].append(f"{CLAIM},reserved,,agent:a1")),
+    ),
+    "and refused then": (Promise.GRANTED, lambda s: (fleeting(s, 15), refuse(s, "fresh"))),
+    "a subnet with another address is left out": (Promise.ONCE, lambda s: (fleeting(s), second_address(s))),
+    "and its scope": (Promise.OUTPUT, lambda s: (fleeting(s), second_address(s))),
+    "a subnet whose address was replaced is refused": (
+        Promise.GRANTED,
+        lambda s: (fleeting(s), second_address(s, at=0), refuse(s, "fresh")),
+    ),
+    "a subnet that gained an address is left out": (Promise.ONCE, lambda s: (fleeting(s), second_address(s, at=15))),
+    "or refused": (Promise.GRANTED, lambda s: (fleeting(s), second_address(s, at=15), refuse(s, "fresh"))),
+    "a subnet that the backup has is refused": (
+        Promise.GRANTED,
+        lambda s: (fleeting(s), s.backup.update(subnets=s.live["subnets"]), refuse(s, "fresh")),
+    ),
+    "a grant out of a fleeting subnet's reach": (
+        Promise.SAFE_GRANT,
+        lambda s: (fleeting(s, 0.1), s.grant("fresh", "10.7.0.50", host="b1")),
+    ),
+    "a scrapped host blocks a rack that lists all": (
+        Promise.GRANTED,
+        lambda s: (left_out(s), cable(s, "sw,a2"), refuse(s)),
+    ),
+    "or keeps it from completing": (Promise.OPENED, lambda s: (left_out(s), cable(s, "sw,a2"), block_local(s))),
+    "a dark host that is cabled at home blocks another rack": (
+        Promise.GRANTED,
+        lambda s: (left_out(s, now_in="rb"), cable(s, "swb,lost"), refuse(s)),
+    ),
+    "a dark rack without cables blocks another": (Promise.GRANTED, refuse),
+    "a host that is left out blocks although attested": (
+        Promise.GRANTED,
+        lambda s: (left_out(s), attest(s, "--host", "lost"), refuse(s)),
+    ),
+    "granted where a host that is left out could be": (
+        Promise.SAFE_GRANT,
+        lambda s: (left_out(s, now_in="ra"), s.grant("local", "10.0.0.50")),
+    ),
+}
+
+
+@pytest.mark.parametrize("case", RIGHT)
+def test_right_output_passes(tmp_path, case):
+    sample = Sample()
+    RIGHT[case](sample)
+    assert sample.broken(tmp_path) == {}
+
+
+@pytest.mark.parametrize("case", SPOILED)
+def test_spoiled_output_fails(tmp_path, case):
+    promise, spoil = SPOILED[case]
+    sample = Sample()
+    spoil(sample)
+    assert promise.value in sample.broken(tmp_path)
