@@ -9,6 +9,7 @@ from unittest.mock import patch
 from rollcall.core.agent import memory, session
 from rollcall.core.ledger import history, lots
 from rollcall.core.queries import diff, queue, status
+from rollcall.core.store import admission
 from rollcall.model import requests
 from rollcall.protocol import agent as wire
 from tests.log.fakes import FakeFolder
@@ -60,6 +61,7 @@ class Chaos:
         ]
         everything = [getattr(self, name) for name in sorted(vars(Chaos)) if name.startswith("fault_")]
         self.faults = shape.sample(everything, shape.randint(3, len(everything)))
+        self.limits.append((admission, "LOT_BYTES", shape.choice([1, 1000, admission.LOT_BYTES])))
         self.calm, self._normal = False, {}
 
     def run(self):

@@ -134,13 +134,13 @@ class Operator(Caller):
         order = requests.Rebuild(generation=generation, backup="b" * bool(parts), parts=len(parts), backup_epoch=epoch)
 
         def upload(state):
-            for number in sorted(state.backup_missing):
+            for number in sorted(state.unsaved_parts):
                 if part_id("b", number) not in self.waiting:
                     self.write(part_id("b", number), entries.BackupPart("b", number, parts[number]), uploaded)
             uploaded(state)
 
         def uploaded(state):
-            self.ordered |= not state.backup_missing
+            self.ordered |= not state.unsaved_parts
 
         self.write("order", entries.Begin("order", "operator", order), upload)
 

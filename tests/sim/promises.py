@@ -186,7 +186,9 @@ class Promises:
             if len(sources) > 1:
                 raise Violation("clone", f"{host} only restarted, but is taken for a clone")
             source = sources[0]
-            if not source.baseline:
+            if source.tickets and source.reachable:
+                raise Violation("freshness", f"{host} counts as reachable while its reports wait in the lobby")
+            if not source.baseline or source.tickets:  # Its rows are checked as soon as they are all admitted.
                 continue
             mark = (source.digest, max(source.session, source.round))
             last_mark, held, number = self._versions.get(host, ((None, 0), None, 0))

@@ -178,11 +178,11 @@ class StoreService:
             raise BadInput(f"No backup has a part {number}.")
         await asyncio.to_thread(lambda: check_backup_part(blocks.unpack(block)))
         state = self._node.world.state
-        if state.backup == backup and number < state.backup_parts and number not in state.backup_missing:
+        if state.backup == backup and number < state.backup_parts and number not in state.unsaved_parts:
             return
         finished = await self._write(part_id(backup, number), entries.BackupPart(backup, number, block), serial)
         state = self._node.world.state
-        if not finished or (state.backup == backup and number in state.backup_missing):
+        if not finished or (state.backup == backup and number in state.unsaved_parts):
             raise self._not_done(serial)
         if state.backup != backup or number >= state.backup_parts:
             raise Refused("That is no part of the backup that the rebuild was ordered with.", code="other-backup")

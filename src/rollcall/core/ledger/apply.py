@@ -1,6 +1,7 @@
 """Applying the log, entry by entry."""
 
-from rollcall.core.ledger import decisions, entries, history, jobs, reports, sessions
+from rollcall.core.ledger import decisions, entries, history, jobs, lobby, reports, sessions
+from rollcall.core.ledger.state import SavedPart
 from rollcall.core.ledger.world import World
 from rollcall.model.views import AuditRecord
 from rollcall.protocol import gateway, log
@@ -17,8 +18,7 @@ def apply(world: World, entry: log.Entry) -> None:
     if entry.kind == "data":
         state.at, content = entries.decode(entry.data)
         _apply(world, content)
-        if world.claims.intake.full or world.backup.intake.full:
-            world.catch_up()
+        world.catch_up_if_full()
     elif entry.kind != "member":
         state.store = state.store or entry.data.hex()
         state.terms.append((entry.index, entry.term, entry.data))
@@ -58,6 +58,10 @@ def _apply(world: World, entry: entries.Entry) -> None:
                 sessions.expire(world, entry.gateway)
         case entries.BackupPart():
             _add_backup_part(world, entry)
+        case entries.Admit():
+            state.paced = True
+            lobby.admit_through(world, entry.through)
+            world.catch_up()
         case entries.Begin():
             decisions.decide(world, entry.id, entry.who, "", lambda: decisions.begin(world, entry.order))
         case entries.Decide(who, decision):
@@ -69,6 +73,7 @@ def _apply(world: World, entry: entries.Entry) -> None:
                 doubted = state.untrusted_registrars if entry.trust == "registrar" else state.untrusted_reaches
                 doubted[entry.subnet] = entry.evidence
         case entries.Forget():
+            lobby.admit_all(world)
             history.forget(world, entry.before)
         case gateway.Turned():
             _audit_turned(world, entry)
@@ -81,11 +86,8 @@ def _audit_turned(world: World, turned: gateway.Turned) -> None:
 
 def _add_backup_part(world: World, part: entries.BackupPart) -> None:
     state = world.state
-    if part.backup == state.backup and part.number in state.backup_missing:
-        state.backup_missing.remove(part.number)
-        world.backup.add(part.block)
-        if not state.backup_missing:
-            world.troubles.backup_changed()
+    if part.backup == state.backup and part.number in state.unsaved_parts:
+        lobby.take_part(world, SavedPart(part.number, part.block))
     world.effects.finished.append(part_id(part.backup, part.number))
 
 

@@ -163,10 +163,10 @@ class Cover:
 
     def awaits_reports(self) -> bool:
         """Whether anyone is pending. In a storm, one agent that still is spares a recount of every rack."""
-        if not (self._awaited and self._awaited.awaited):
+        if not (self._awaited and self._awaited.owes_report):
             sources = reversed(self._state.sources.values())
             self._awaited = (
-                next((source for source in sources if source.awaited), None) if self.everyone().pending else None
+                next((source for source in sources if source.owes_report), None) if self.everyone().pending else None
             )
         return self._awaited is not None
 

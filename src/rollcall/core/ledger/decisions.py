@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from rollcall.core.ledger import jobs, proofs, runs, sessions, verdicts
+from rollcall.core.ledger import jobs, lobby, proofs, runs, sessions, verdicts
 from rollcall.core.ledger.state import Ending, Run, Source, remember
 from rollcall.core.ledger.world import World
 from rollcall.model import requests
@@ -24,6 +24,7 @@ def decide(world: World, id: str, who: str, why: str, act: Callable[[], Result])
     world.effects.finished.append(id)
     if id in state.decided:
         return
+    lobby.admit_all(world)
     world.catch_up()
     try:
         summary, count = act()

@@ -83,7 +83,11 @@ class Forget(Message, frozen=True):
     before: int
 
 
-Planned = Reserve | Refuse | CallRound | Expire | Warm | Withdraw | Forget
+class Admit(Message, frozen=True):
+    through: int  # A ticket of the lobby.
+
+
+Planned = Admit | Reserve | Refuse | CallRound | Expire | Warm | Withdraw | Forget
 Written = Begin | BackupPart | Decide | Ask
 Entry = Written | ByClient | Renew | Batch | Turned | Planned
 

@@ -1,8 +1,8 @@
 """The ledger as bytes.
 
-Format 2 is the line `rollcall ledger 2`, then one zstd stream: an 8-byte little-endian length, a MessagePack `Header`,
+Format 3 is the line `rollcall ledger 3`, then one zstd stream: an 8-byte little-endian length, a MessagePack `Header`,
 each column that the header lists, raw and little-endian, and an XXH3-64 checksum of all that. Hashes and indexes are
-made again on loading. Format 1 also holds columns of hashes, which are skipped.
+made again on loading. Format 2 has no lobby. Format 1 also holds columns of hashes, which are skipped.
 """
 
 import struct
@@ -23,8 +23,8 @@ from rollcall.core.ledger.state import Provenance, State
 from rollcall.core.ledger.world import World
 from rollcall.model.tables import Key
 
-MAGIC = b"rollcall ledger 2\n"
-_READABLE = (b"rollcall ledger 1\n", MAGIC)
+MAGIC = b"rollcall ledger 3\n"
+_READABLE = (b"rollcall ledger 1\n", b"rollcall ledger 2\n", MAGIC)
 _CHUNK_BYTES = 4 << 20
 
 

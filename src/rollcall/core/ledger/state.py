@@ -5,10 +5,11 @@ from typing import Literal, TypeVar
 import msgspec
 
 from rollcall.model import views
+from rollcall.model.blocks import stated_size
 from rollcall.model.requests import Provision
 from rollcall.model.signed import Signed
 from rollcall.model.tables import Row
-from rollcall.protocol.agent import Hello, Order
+from rollcall.protocol.agent import Hello, Order, Report
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -41,6 +42,26 @@ class Ending(msgspec.Struct, frozen=True, array_like=True, gc=False):
     why: str  # A cause from the machine, or: changed (its source has a newer row for the key), retired.
     after: int  # It left after the call with this index.
     at: float
+
+
+class SavedReport(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    report: Report
+    origin: Provenance
+    after: int  # The last call that its source had answered.
+    first: bool  # Of all its source's sessions.
+
+    @property
+    def size(self) -> int:
+        return sum(map(stated_size, self.report.added))
+
+
+class SavedPart(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
+    number: int
+    block: bytes
+
+    @property
+    def size(self) -> int:
+        return stated_size(self.block)
 
 
 class Connection(msgspec.Struct, array_like=True):
@@ -95,10 +116,16 @@ class Source(msgspec.Struct):
     last_report: Provenance | None = None
     tasks: list[Task] = []
     retired: bool = False  # Only its history remains.
+    tickets: list[int] = []  # Of its reports in the lobby.
 
     @property
     def reachable(self) -> bool:
-        return bool(self.baseline) and not self.quiet and max(self.round, self.baseline) >= self.resumed
+        heard = bool(self.baseline) and not self.quiet and not self.tickets
+        return heard and max(self.round, self.baseline) >= self.resumed
+
+    @property
+    def owes_report(self) -> bool:
+        return self.awaited and not (self.tickets and self.baseline)
 
     @property
     def awaited(self) -> bool:
@@ -210,6 +237,16 @@ class State(msgspec.Struct):
     vanished: dict[str, int] = {}  # By subnet: when one of its addresses last left a host, and may have moved.
     written_off: int = 0  # The last time that a host was attested or retired.
     abandoned_ports: dict[str, int] = {}  # Those that migrate with no VM.
+
+    paced: bool = False  # Until the first `Admit`, nothing waits in the lobby.
+    lobby: dict[int, SavedPart | SavedReport] = {}  # By ticket, oldest first.
+    last_ticket: int = 0
+    newcomer_index: int = 0  # The last time that a source's first report came.
+    waiting_parts: set[int] = set()  # Those of `backup_missing` that are saved.
+
+    @property
+    def unsaved_parts(self) -> set[int]:
+        return self.backup_missing - self.waiting_parts
 
     @property
     def term(self) -> int:

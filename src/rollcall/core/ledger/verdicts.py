@@ -70,7 +70,7 @@ def why_not_counting(world: World) -> str:
         return f"this store was rolled back: {state.rolled_back} remembers a later history"
     if not state.ordered:
         return "no rebuild has been ordered"
-    return "the backup is not all saved yet" if state.signed else "the rebuild only observes, which proves nothing"
+    return "the backup is not all in yet" if state.signed else "the rebuild only observes, which proves nothing"
 
 
 def _stems(text: str, table: str, key: Key, found: Trouble) -> str:

@@ -57,6 +57,10 @@ class World:
         self.troubles.refresh()
         self.spoiled = False
 
+    def catch_up_if_full(self) -> None:
+        if self.claims.intake.full or self.backup.intake.full:
+            self.catch_up()
+
     def notify(self, gateway: str, connection: int) -> None:
         if gateway:
             self.effects.gateways.setdefault(gateway, {}).setdefault(connection, None)

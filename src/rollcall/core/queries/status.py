@@ -73,8 +73,8 @@ def _notices(world: World, counts: dict[str, int]) -> list[str]:
             f"{counts['declined']} agents refuse this store (see `rollcall hosts`). If no newer store exists, run "
             "`rollcall epoch advance`."
         )
-    if state.signed and state.backup_missing:
-        notices.append(f"{len(state.backup_missing)} parts of the backup are to come. If it stopped, run it again.")
+    if state.signed and state.unsaved_parts:
+        notices.append(f"{len(state.unsaved_parts)} parts of the backup are to come. If it stopped, run it again.")
     if state.counting and not state.roster and not state.map.backup_hosts:
         notices.append("Nothing lists the hosts. Check `rollcall hosts`, then run `rollcall roster confirm`.")
     if unfenced := world.cover.everyone().unfenced:
@@ -102,7 +102,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         highest_generation=state.highest_generation,
         backup=state.backup,
         backup_parts=state.backup_parts,
-        backup_missing=sorted(state.backup_missing),
+        backup_missing=sorted(state.unsaved_parts),
         hosts=counts,
         rows={table: world.claims.count(table) for table in COLUMNS},
         scopes=scopes,

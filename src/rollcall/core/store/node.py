@@ -64,6 +64,7 @@ class Node:
         self._asked, self._answered, self._asked_at = 0, 0, 0.0
         self._writes: dict[str, _Write] = {}
         self._swept_at = 0.0
+        self._fetches: dict[tuple[int, int], gateway.Fetch] = {}  # Of rows that are still in the lobby.
 
     def on_log(self, message: log.Committed | log.IndexIs | log.LogStatus) -> None:
         if isinstance(message, log.Committed):
@@ -138,6 +139,9 @@ class Node:
         """Call after each lot of input, and every 20 ms or so."""
         effects, self.world.effects = self.world.effects, Effects()
         self._feed(effects, now)
+        fetches, self._fetches = self._fetches, {}
+        for (link, _), fetch in fetches.items():
+            self._fetch(link, fetch)
         for id in effects.finished:
             for done in write.done if (write := self._writes.pop(id, None)) else ():
                 done(True)
@@ -211,6 +215,9 @@ class Node:
         known = state.gateways.get(self._links[link].gateway) if link in self._links else None
         connection = known.connections.get(fetch.connection) if known else None
         if connection and (source := state.sources.get(connection.source)) and source.session == fetch.session:
+            if source.tickets:
+                self._fetches[link, fetch.connection] = fetch
+                return
             self.world.catch_up()
             held = Held(source.session, source.digest, blocks.encode(self.world.claims.rows_of(source)))
             self.to_gateways.append((link, gateway.Fetched(fetch.connection, held)))

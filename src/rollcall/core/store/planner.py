@@ -9,6 +9,7 @@ from typing import Literal
 from rollcall.core.ledger import entries, history
 from rollcall.core.ledger.state import Source
 from rollcall.core.ledger.world import World
+from rollcall.core.store.admission import Admission
 from rollcall.core.store.placement import RETRY_S, Calls, Placement
 
 CALM_S = 0.03  # A roll call of everyone waits this long for further baselines,
@@ -23,7 +24,7 @@ HOSTS_AT_FULL_PACE = 8000  # In a larger fleet a roll call of everyone takes lon
 def is_settled(world: World) -> bool:
     state = world.state
     unplaced = any(not newcomer.quiet for newcomers in world.newcomers.values() for newcomer in newcomers)
-    ready = state.ordered and not state.backup_missing and not state.rolled_back and not unplaced
+    ready = state.ordered and not (state.backup_missing or state.lobby or state.rolled_back or unplaced)
     return ready and not world.cover.awaits_reports() and world.cover.everyone().answered()
 
 
@@ -32,12 +33,14 @@ class Planner:
 
     def __init__(self, random: Random, now: float) -> None:
         self._placement = Placement(random)
+        self._admission = Admission()
         self._began_at = self._chores_at = now
         self._calling: dict[str, tuple[float, int]] = {}
         self._everyone_at = now - REMOVAL_GAP_S
         self._everyone_round = -1  # The ledger's round when that call was proposed.
         self._wanted = (0, now)  # The latest `round_wanted`, and when it appeared.
         self._wanted_since: float | None = None
+        self._newcomer_index = 0
         self._doubts: dict[tuple[str, str, str], int] = {}
 
     def plan(self, world: World, now: float) -> list[entries.Planned]:
@@ -55,7 +58,7 @@ class Planner:
         state = world.state
         if state.counting and not state.warm and state.round > state.round_wanted > 0 and is_settled(world):
             planned.append(entries.Warm(state.generation))
-        return planned + self._rounds(world, now, calls)
+        return planned + self._rounds(world, now, calls) + self._admission.plan(state, now)
 
     def _withdrawals(self, world: World, calls: Calls) -> list[entries.Planned]:
         """Evidence against a registrar or a reach becomes final once both sides have rescanned and it still stands."""
@@ -76,7 +79,7 @@ class Planner:
         planned: list[entries.Planned] = []
         for (trust, name, evidence), sides in found.items():
             since = self._doubts[trust, name, evidence]
-            if all(side.round > since for side in sides):
+            if all(side.round > since and not side.tickets for side in sides):
                 planned.append(entries.Withdraw(state.generation, name, trust, evidence))
             calls.hosts |= {side.host: since for side in sides if side.round <= since}
         return planned
@@ -105,10 +108,10 @@ class Planner:
         if state.round_wanted >= max(state.round, 1):
             if state.round_wanted != self._wanted[0]:
                 self._wanted = (state.round_wanted, now)
-            if self._wanted_since is None:
-                self._wanted_since = now
+            if self._wanted_since is None or state.newcomer_index != self._newcomer_index:  # A storm is not over.
+                self._wanted_since, self._newcomer_index = now, state.newcomer_index
             calm = now >= self._wanted[1] + CALM_S and waited >= ROUND_GAP_S and not world.cover.awaits_reports()
             return calm or now >= self._wanted_since + STRAGGLER_S * slower
         if for_request >= state.round:
             return waited >= ROUND_GAP_S * slower or world.cover.everyone().round >= state.round
-        return state.removed_index >= max(state.round, 1) and waited >= REMOVAL_GAP_S
+        return state.removed_index >= max(state.round, 1) and not state.lobby and waited >= REMOVAL_GAP_S

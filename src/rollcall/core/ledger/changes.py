@@ -1,0 +1,83 @@
+"""What a saved report does to its source's rows. It is the same whether or not the report has waited in the lobby."""
+
+from collections.abc import Collection
+from functools import cache
+
+from rollcall.core.ledger.reported import Claim
+from rollcall.core.ledger.state import Ending, SavedReport, Source
+from rollcall.core.ledger.world import World
+from rollcall.model import blocks
+from rollcall.model.tables import Row, Tables, row_key
+
+
+def change_rows(world: World, saved: SavedReport) -> None:
+    claims, state, report, origin = world.claims, world.state, saved.report, saved.origin
+    source, index = state.sources[origin.source], origin.log_index
+    state.changed_index = state.index
+    departures = [(departure.why, blocks.decode(departure.blocks)) for departure in report.departures]
+    removed = blocks.decode(report.removed)
+    # Only a later report can remove rows, or change what earlier rows mean.
+    arrivals = blocks.decode(report.added) if not saved.first and (removed or _has_subnets(report.added)) else {}
+    subnets = sorted(
+        {row[0] for rows in (removed, arrivals) for row in rows.get("subnets", ()) if row[4] == source.host}
+    )
+    if subnets:
+        claims.merge()
+    was_registrar = {subnet: world.topology.binds(source.id, subnet) for subnet in subnets}
+
+    ending = cache(lambda why: Ending(index, why, saved.after, origin.at))
+    causes = {(table, row): why for why, tables in departures for table, rows in tables.items() for row in rows}
+    for table, rows in removed.items():
+        stays = {row_key(table, row) for row in arrivals.get(table, ())}
+        held: dict[Row, list[Claim]] = {}
+        for claim in claims.own(source, table, rows):
+            if not claim.ending:
+                held.setdefault(claim.row, []).append(claim)
+        for row in rows:
+            why = "changed" if row_key(table, row) in stays else causes.get((table, row), "")
+            for claim in held.pop(row, ()):
+                claims.end(table, claim, ending(why))
+            if why != "changed" or table == "exports":  # A volume that changes clients has left one.
+                state.removed_index = max(state.removed_index, index)
+    for block in report.added:
+        claims.add(block, origin)
+    for row in (row for tables in (removed, *(left for _, left in departures)) for row in tables.get("ips", ())):
+        if causes.get(("ips", row)) != "deleted" and not world.topology.binds(source.id, row[0]):
+            state.vanished[row[0]] = max(state.vanished.get(row[0], 0), index)
+            state.removed_index = max(state.removed_index, index)
+
+    gone = {(table, row) for table, rows in removed.items() for row in rows}
+    told = _told_before(world, source, causes) if origin.sequence == 1 and not saved.first else set()
+    for cause, tables in departures:
+        passed: Tables = {
+            table: [row for row in rows if (table, row) not in gone and _departure(table, row, cause) not in told]
+            for table, rows in tables.items()
+        }
+        if any(passed.values()):
+            claims.add(blocks.pack(blocks.build(passed)), origin, ending(cause))
+            state.removed_index = max(state.removed_index, index)
+
+    if subnets:
+        claims.merge()
+    for subnet in subnets:
+        if world.topology.binds(source.id, subnet) != was_registrar[subnet]:
+            claims.recast(source, subnet)
+
+
+def _has_subnets(added: list[bytes]) -> bool:
+    return any("subnets" in blocks.unpack(block).tables for block in added)
+
+
+def _departure(table: str, row: Row, why: str) -> tuple[str, Row, str]:
+    """A VM's cause is told for every state that it was in, but was recorded only for the last."""
+    return table, row[:1] if table == "vms" else row, why
+
+
+def _told_before(world: World, source: Source, left: Collection[tuple[str, Row]]) -> set[tuple[str, Row, str]]:
+    """A restarted agent repeats what its machine remembers. An old departure must not pass for a new one."""
+    return {
+        _departure(table, claim.row, claim.ending.why)
+        for table in {table for table, _ in left}
+        for claim in world.claims.own(source, table, (row for its, row in left if its == table))
+        if claim.ending
+    }
