@@ -75,7 +75,7 @@ def forget(world: World, before: int) -> None:
         for claim in claims.at(table, old) if table not in JUDGED else ():
             claims.forget(table, claim)
     notes.kept = sum(ending.log_index < before for table in notes.endings.values() for ending in table.values())
-    notes.horizon = before
+    notes.horizon, notes.kept_checked = before, min(notes.kept_checked, notes.kept)
     state.abandoned = {vm: index for vm, index in state.abandoned.items() if claims.find("vms", (vm,))}
     state.abandoned_ports = {port: at for port, at in state.abandoned_ports.items() if claims.find("ports", (port,))}
 

@@ -40,8 +40,8 @@ class Notes(msgspec.Struct):
     subnet_numbers: dict[str, int] = {}
     horizon: int = 0  # Rows that ended before this index are forgotten,
     kept: int = 0  # except for this many that a verdict needs.
-    kept_checked: int = 0  # How many there were,
-    forgot_at: int = 0  # and the index, when the last review of them began.
+    kept_checked: int = 0  # The fewest that there have been since the last review of them began,
+    forgot_at: int = 0  # and the index at which it did.
     review: int = 0  # The index from which that goes on, or 0 once it is over.
     forgotten: int = 0  # Rows that compaction would free.
 
