@@ -9,9 +9,11 @@ import asyncio
 import contextlib
 import json
 import statistics
+import sys
 import tempfile
 import time
 from collections import Counter, deque
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -116,6 +118,7 @@ class Soak:
         self.counts[f"read {reading.state} {reading.reason}".strip()] += 1
         if reading.state != "unknown" and (reading.host if reading.state == "live" else None) != host:
             self.wrong.append(f"{self.now()} s: VM {vm} is on {host}, but reads {reading.state} on {reading.host}")
+            print(self.wrong[-1], file=sys.stderr)
 
     async def release(self):
         await self.client.decide(Release(), "routine")
@@ -176,15 +179,18 @@ class Soak:
                 tasks.create_task(repeat(act, rate))
 
     def summary(self):
-        """The figures saw up and down between compactions, so each quarter of the run gives its median and range."""
+        """The figures saw up and down between compactions, so each quarter of the run gives its median and range.
+
+        The first quarter includes the time before the ledger's history has filled.
+        """
         count = len(self.samples)
         quarters = [self.samples[count * n // 4 : count * (n + 1) // 4] for n in range(4)]
         for replica in (f"replica {number}" for number in range(3)):
             for figure in sorted({name for sample in self.samples for name in sample[replica]} - {"snapshots"}):
                 values = [[sample[replica].get(figure, 0) for sample in quarter] for quarter in quarters if quarter]
                 spans = ", ".join(f"{statistics.median(each):.0f} ({min(each)} to {max(each)})" for each in values)
-                change = statistics.median(values[-1]) - statistics.median(values[0])
-                print(f"{replica} {figure} by quarter: {spans}; change {change:+.0f}")
+                steps = ", ".join(f"{new - old:+.0f}" for old, new in pairwise(map(statistics.median, values)))
+                print(f"{replica} {figure} by quarter: {spans}; steps {steps}")
             print(f"{replica} snapshots: {len({name for s in self.samples for name in s[replica]['snapshots']})}")
         print(json.dumps(self.counts), f"{len(self.wrong)} wrong answers", *self.wrong[:20], sep="\n")
 

@@ -63,8 +63,7 @@ class Claims(Reported):
 
     def add(self, block: bytes, report: Provenance, ending: Ending | None = None) -> None:
         """Queue rows; with `ending`, as history."""
-        number = self.notes.last_report = self.notes.reports.add(report)
-        self.intake.add(block, (number, ending))
+        self.intake.add(block, (self.notes.reports.add(report), ending))
         self._queued_sources.add(report.source)
 
     def own(self, source: Source, table: str, rows: Iterable[Row]) -> list[Claim]:

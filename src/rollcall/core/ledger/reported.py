@@ -35,7 +35,6 @@ class Notes(msgspec.Struct):
     """The part of `Claims` that is not columns."""
 
     reports: Origins = msgspec.field(default_factory=Origins)
-    last_report: int = 0  # Version 0.2.0 numbers reports from here, if it opens the snapshot.
     endings: dict[str, dict[int, Ending]] = msgspec.field(default_factory=lambda: {table: {} for table in COLUMNS})
     subnet_numbers: dict[str, int] = {}
     horizon: int = 0  # Rows that ended before this index are forgotten,
