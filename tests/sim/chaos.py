@@ -31,6 +31,7 @@ class Profile:
     replicas: tuple[int, ...]
     vms: int
     thorough: bool
+    losses: int = 0  # Hypervisors that are destroyed and retired, among slow migrations.
 
 
 PROFILES = {
@@ -38,6 +39,7 @@ PROFILES = {
     "short": Profile(1.2, 5, 0.8, 3, 4, 1, (3,), (3,) * 9 + (5,), 3, thorough=False),
     "medium": Profile(6, 12, 5, 10, 12, 4, (3, 4), (3, 3, 5), 5, thorough=True),
     "long": Profile(30, 30, 12, 25, 40, 12, (3, 5, 7), (3, 5), 8, thorough=True),
+    "losses": Profile(8, 4, 5, 3, 60, 1, (4, 5), (3,), 6, thorough=True, losses=2),
 }
 
 
@@ -53,6 +55,7 @@ class Chaos:
         sim.snapshot_every = shape.choice([60, 200, 600])
         sim.prompt, sim.batch_s = shape.choice([0, 0.5, 1]), shape.choice([0.005, 0.03])
         sim.plane.pace_s = shape.choice([0.02, profile.outage_s / 3])
+        sim.plane.gap_s = profile.outage_s if profile.losses else 0
         self.limits = [
             (history, "KEPT_ROWS", shape.choice([2, 10, 100_000])),
             (history, "_STEP", 2),
@@ -89,6 +92,7 @@ class Chaos:
             (profile.requests, sim.clients.read),
             (profile.changes, sim.plane.stir),
             (profile.decisions, self._decide),
+            (profile.losses, self._doom),
             (profile.decisions * profile.thorough, lambda: sim.clients.look(self._browse)),
         ):
             for _ in range(count):
@@ -172,9 +176,25 @@ class Chaos:
             goal = "resolve" if len(hosts) > 1 else choice(["stop", "delete"])
             operator.plan(requests.Goal(goal=goal, ref=requests.Ref(kind="vm", id=vm), keep=hosts[0]))
 
-    def _idle_hypervisor(self):
+    def _doom(self):
+        """A host falls silent while VMs still come and go. It is destroyed once it has no part in a move."""
         sim = self.sim
-        busy = {box.host for pair in sim.plane.moving.values() for box in pair} | sim.plane.frozen
+        host = self.random.choice([host for host, box in sim.truth.boxes.items() if box.kind == "hypervisor"])
+        self.random.choice([sim.cut, lambda host: None])(host)
+
+        def destroy():
+            if host not in self._busy() and sim.operator.ordered:
+                sim.destroy(host)
+            else:
+                self.clock.after(0.1, lambda: self.calm or destroy())
+
+        self._afterwards(destroy)
+
+    def _busy(self):
+        return {box.host for pair in self.sim.plane.moving.values() for box in pair} | self.sim.plane.frozen
+
+    def _idle_hypervisor(self):
+        sim, busy = self.sim, self._busy()
         hosts = [host for host, box in sim.truth.boxes.items() if box.kind == "hypervisor" and host not in busy]
         return self.random.choice(hosts) if hosts and not sim.plane.frozen else None
 
@@ -183,7 +203,7 @@ class Chaos:
         return leader if leader and self.random.random() < 0.4 else self.random.choice(self.sim.replicas)
 
     def _agent(self):
-        return self.random.choice(list(self.sim.agents.values()))
+        return self.random.choice(self.sim.survivors())
 
     def _anyone(self):
         return self.random.choice([self._replica(), self.random.choice(self.sim.gateways), self._agent()])
@@ -294,7 +314,7 @@ class Chaos:
             self._afterwards(self._restart_agent, agent)
 
     def _restart_agent(self, agent):
-        if agent.life or agent.host in self.sim.off:
+        if agent.life or agent.host in self.sim.off | self.sim.destroyed:
             return
         how = self.random.choice(["kept", "kept", "old", "empty", "corrupt"])
         if how == "corrupt":

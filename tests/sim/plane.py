@@ -15,6 +15,7 @@ class Plane:
         self.forgotten = set()  # VMs of which a machine has lost an event.
         self.forgetful = []  # Machines that lost events while their agent was down.
         self.pace_s = 0.3
+        self.gap_s = 0  # How much longer a cold migration may take.
 
     def settled_vms(self):
         """Each with its machine."""
@@ -66,7 +67,7 @@ class Plane:
             truth.change(source, Change(removed=here, why="migrated"), vm, arriving=True)
             if how == "cold":
                 self.gapped.add(vm)
-                yield
+                yield self.gap_s
                 self._export(here, target)
             truth.change(target, Change(added=there), vm)
         del self.moving[vm]
@@ -129,5 +130,5 @@ class Plane:
             self.truth.change(self.truth.boxes["st1"], Change(removed=exports))
 
     def _play(self, steps):
-        if next(steps, "over") != "over":
-            self.clock.after(self.pace_s * self.random.random(), self._play, steps)
+        if (longer_s := next(steps, "over")) != "over":
+            self.clock.after((self.pace_s + (longer_s or 0)) * self.random.random(), self._play, steps)

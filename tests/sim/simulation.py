@@ -45,7 +45,7 @@ class Simulation:
         self.replicas += [Replica(self, number, replicas, TUNING) for number in range(replicas)]
         self.gateways = [Gateway(self, number) for number in range(gateways)]
         self.agents = {host: Agent(self, box) for host, box in self.truth.boxes.items()}
-        self.clones, self.off = [], set()
+        self.clones, self.off, self.destroyed = [], set(), set()
 
     def start(self):
         for process in (*self.replicas, *self.gateways, *self.agents.values()):
@@ -103,6 +103,21 @@ class Simulation:
         self.excuse(host)
         self.operator.decide((requests.Retire if for_good else requests.Attest)(hosts=[host]))
 
+    def destroy(self, host):
+        """It is gone for good, with all that it holds, and the operator says so. That excuses no answer."""
+        box = self.truth.boxes[host]
+        self.agents[host].kill()
+        self.destroyed.add(host)
+        self.plane.frozen.add(host)
+        self.truth.capacity[host] = 0
+        for vm, *_ in box.table("vms"):
+            self.plane.delete(vm, box)
+        self.counts["hosts destroyed"] += 1
+        self.operator.decide(requests.Retire(hosts=[host]))
+
+    def survivors(self):
+        return [agent for host, agent in self.agents.items() if host not in self.destroyed]
+
     def ask(self, query):
         """A linearizable read, repeated until it is answered."""
         answers = []
@@ -129,7 +144,7 @@ class Simulation:
         for agent in (*self.agents.values(), *self.clones):
             agent.probe = agent.actuator = ""
             agent.disk_full, agent.disk_s, agent.scan_s, agent.act_s = False, 0.004, 0.004, 0.02
-        for process in (*self.gateways, *self.agents.values(), *self.clones):
+        for process in (*self.gateways, *self.survivors(), *self.clones):
             process.slow_s = process.jumped_s = 0.0
             if not process.life:
                 process.start()
@@ -151,7 +166,7 @@ class Simulation:
             world = self.world
             self._repair(world)
             waiting = [*self.clients.waiting, *self.operator.waiting, *world.state.jobs, *self.plane.moving]
-            waiting += [host for host in self.agents if not self._is_ready(world, host)]
+            waiting += [agent.host for agent in self.survivors() if not self._is_ready(world, agent.host)]
             waiting += [plan for plan, run in world.state.runs.items() if run.progress.state == "running"]
             problems[:] = waiting or self.promises.discrepancies(world)
             return not problems and is_settled(world)
@@ -210,14 +225,17 @@ class Simulation:
             return
         sources = [source for each in world.topology.sources.values() for source in each]
         doubled = [host for host, each in world.topology.sources.items() if len(each) > 1 and not self.clones]
-        if state.rolled_back or any(source.trouble_kind == "declined" for source in sources):
-            if not self.promises.era:
-                raise Violation("continuity", f"agents refuse a store that lost nothing: {state.rolled_back}")
+        declining = {source.host for source in sources if source.trouble_kind == "declined"}
+        if (state.rolled_back or declining) and not self.promises.era:
+            raise Violation("continuity", f"agents refuse a store that lost nothing: {state.rolled_back}")
+        if state.rolled_back or declining - self.destroyed:
             operator.decide(requests.Epoch(generation=operator.signed(state, advance=True)))
         elif any(source.reachable and not source.obeys for source in sources):
             operator.decide(requests.Epoch(generation=operator.signed(state, advance=False)))
         elif not state.roster and not self.backup:
             operator.roster()
+        elif gone := sorted(self.destroyed & world.topology.hosts.keys()):
+            operator.decide(requests.Retire(hosts=gone))
         elif state.attested:
             operator.decide(requests.Readmit(hosts=list(state.attested)))
         elif doubled and any(source.reachable for source in world.topology.sources[doubled[0]]):
@@ -228,8 +246,13 @@ class Simulation:
     def abandon_the_untraceable(self, world):
         """A VM whose migration is known reads moving if a machine, or the bound on history, has lost its deletion."""
         for key in sorted(world.troubles.found["vms"]):
-            if ("vms", key) not in self.truth.lives and (self.plane.may_be_untold(*key) or self._trimmed(world, key)):
+            untold = self.plane.may_be_untold(*key) or self._trimmed(world, key) or self._went_with_a_host(*key)
+            if untold and ("vms", key) not in self.truth.lives:
                 return self.operator.decide(requests.Abandon(vm=key[0]))
+
+    def _went_with_a_host(self, vm):
+        journals = (self.truth.boxes[host].journal for host in self.destroyed)
+        return any(name == vm and change.why == "deleted" for journal in journals for name, change in journal)
 
     def _trimmed(self, world, key):
         """A migration that is only repeated is no excuse, unless the store had reason to think it long past."""

@@ -9,7 +9,8 @@ import pytest
 
 from tests.sim import chaos
 
-BATCHES = {"tiny": (1, 20), "short": (6, 20), "medium": (6, 6), "long": (3, 2)}  # How many, and of how many seeds.
+# How many, and of how many seeds.
+BATCHES = {"tiny": (1, 20), "short": (6, 20), "medium": (6, 6), "long": (3, 2), "losses": (3, 4)}
 
 
 @pytest.mark.parametrize(("profile", "batch"), [(name, n) for name in BATCHES for n in range(BATCHES[name][0])])
