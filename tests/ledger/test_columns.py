@@ -67,12 +67,16 @@ def test_the_index_finds_what_a_dict_does(sample):
     wanted = np.array([hash_key("ips", key) for key in by_key], np.uint64)
     assert list(map(index.find, wanted.tolist())) == list(by_key.values())
     assert index.newest(wanted).tolist() == [numbers[-1] if numbers else -1 for numbers in by_key.values()]
+    rows, met = index.match(wanted, (np.arange(len(wanted)) % 2).astype(np.uint8), skip=0)
+    assert rows.tolist() == [row if n % 2 else -1 for n, row in enumerate(index.newest(wanted).tolist())]
+    assert set(np.flatnonzero(met).tolist()) == set(rows[1::2].tolist()) - {-1}
     assert index.before(slice(None)).tolist() == before
     counts = [[sum(n % 3 == mark for n in numbers) for mark in (1, 2)] for numbers in by_key.values()]
     tallies = {
         key: (a > 0) | (b > 0) << 1 | (a > 1) << 4 | (b > 1) << 5 for key, (a, b) in zip(by_key, counts, strict=True)
     }
-    assert index.tally((np.arange(len(listed)) % 3).astype(np.uint8)).tolist() == [tallies[row[:2]] for row in listed]
+    found = index.tally((np.arange(len(listed)) % 3).astype(np.uint8), plain=1)
+    assert found.tolist() == [1 if n % 3 == 1 else tallies[row[:2]] for n, row in enumerate(listed)]
     few = set(wanted[:500].tolist())
     assert among(view(index.keys), few).tolist() == [n for n, key in enumerate(index.keys.cells) if key in few]
 
@@ -80,9 +84,9 @@ def test_the_index_finds_what_a_dict_does(sample):
 def test_rows_are_compared_by_text_and_no_row_equals_none(sample):
     (columns, listed), (other, its) = sample, filled(1, 50_000)
     random = np.random.default_rng(1)
-    ours = random.integers(-1, 50_000, 60_000)
+    ours = random.integers(0, 50_000, 60_000)
     theirs = np.where(random.random(60_000) < 0.5, ours, random.integers(-1, 50_000, 60_000))
-    expected = [min(a, b) >= 0 and listed[a][0:3:2] == its[b][0:3:2] for a, b in zip(ours, theirs, strict=True)]
+    expected = [b >= 0 and listed[a][0:3:2] == its[b][0:3:2] for a, b in zip(ours, theirs, strict=True)]
     assert columns.same("ips", [0, 2], ours, other, theirs).tolist() == expected
     assert 25_000 < sum(expected) < 35_000
     assert not columns.same("ips", [0], ours, Columns(), np.full(60_000, -1)).any()

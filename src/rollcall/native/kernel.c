@@ -232,9 +232,9 @@ void find_distinct(const void *argument, size_t from, size_t to) {
 }
 
 typedef struct {
-    Cells ours, theirs;         /* The first column to compare. */
-    uint64_t columns;           /* A bit for each column to compare, from that one on. */
-    const int64_t *one, *other; /* An item is a pair of rows. -1 is no row, and equals none. */
+    Cells ours, theirs;   /* The first column to compare. */
+    uint64_t columns;     /* A bit for each column to compare, from that one on. */
+    const int32_t *other; /* An item is one of our rows, and this is its pair. -1 is no row, and equals none. */
     uint8_t *same;
 } Compare;
 
@@ -246,16 +246,21 @@ static inline const uint32_t *row_of(Cells cells, int64_t row) {
 void compare_rows(const void *argument, size_t from, size_t to) {
     const Compare job = *(const Compare *)argument;
     const Strings ours = job.ours.strings, theirs = job.theirs.strings;
+    uint64_t equal[64]; /* By column, the last pair of codes that had the same text. */
+    memset(equal, 0xFF, sizeof equal);
     for (size_t at = from; at < to; at++) {
         if (at + 3 * AHEAD < to) {
             __builtin_prefetch(row_of(job.theirs, job.other[at + 3 * AHEAD]));
             __builtin_prefetch(theirs.offsets + *row_of(job.theirs, job.other[at + 2 * AHEAD]));
             __builtin_prefetch(theirs.pool + theirs.offsets[*row_of(job.theirs, job.other[at + AHEAD])]);
         }
-        const uint32_t *one = row_of(job.ours, job.one[at]), *other = row_of(job.theirs, job.other[at]);
-        int same = job.one[at] >= 0 && job.other[at] >= 0;
-        for (unsigned column = 0; same && job.columns >> column; column++)
-            if (job.columns >> column & 1) same = same_text(ours, one[column], theirs, other[column]);
+        const uint32_t *one = row_of(job.ours, at), *other = row_of(job.theirs, job.other[at]);
+        int same = job.other[at] >= 0;
+        for (unsigned column = 0; same && job.columns >> column; column++) {
+            uint64_t pair = (uint64_t)one[column] << 32 | other[column];
+            if (!(job.columns >> column & 1) || pair == equal[column]) continue;
+            if ((same = same_text(ours, one[column], theirs, other[column]))) equal[column] = pair;
+        }
         job.same[at] = same;
     }
 }
@@ -341,6 +346,7 @@ void find_rows(const void *argument, size_t from, size_t to) {
 typedef struct {
     Search search;
     const uint8_t *marks; /* By row; four bits. */
+    uint64_t plain;       /* A row with just this mark is not looked up, and keeps it. */
     uint8_t *tallies;     /* Out: the marks that the key's rows have, and four bits higher those that two of them have. */
 } Tally;
 
@@ -349,6 +355,10 @@ typedef struct {
 void tally_marks(const void *argument, size_t from, size_t to) {
     const Tally job = *(const Tally *)argument;
     for (size_t at = from; at < to; at++) {
+        if (job.marks[at] == job.plain) {
+            job.tallies[at] = job.plain;
+            continue;
+        }
         unsigned tally = 0, rows = 0;
         for (uint32_t link = first_match(&job.search, at, to); link && ++rows < CROWD;) {
             tally |= job.marks[link - 1] | (tally & job.marks[link - 1]) << 4;
@@ -356,4 +366,32 @@ void tally_marks(const void *argument, size_t from, size_t to) {
         }
         job.tallies[at] = rows < CROWD ? tally : UINT8_MAX;
     }
+}
+
+typedef struct {
+    Search search;
+    const uint8_t *marks; /* By item. */
+    uint64_t skip;        /* An item with this mark finds nothing. */
+    int32_t *rows;        /* Out: the first row with the key, or -1. */
+    atomic_uchar *met;    /* Out, by row, over zeros: 1 if an item found it. */
+} Match;
+
+void match_rows(const void *argument, size_t from, size_t to) {
+    const Match job = *(const Match *)argument;
+    for (size_t at = from; at < to; at++) {
+        int32_t row = job.marks[at] == job.skip ? -1 : (int32_t)first_match(&job.search, at, to) - 1;
+        if (row >= 0) atomic_store_explicit(job.met + row, 1, memory_order_relaxed);
+        job.rows[at] = row;
+    }
+}
+
+typedef struct {
+    const uint8_t *values;      /* By byte, then by four bits. */
+    const uint8_t *bytes, *low; /* An item is a cell of each. */
+    uint8_t *found;
+} LookUpPairs;
+
+void look_up_pairs(const void *argument, size_t from, size_t to) {
+    const LookUpPairs job = *(const LookUpPairs *)argument;
+    for (size_t at = from; at < to; at++) job.found[at] = job.values[job.bytes[at] << 4 | (job.low[at] & 15)];
 }

@@ -135,15 +135,17 @@ class Columns:
             errand.add("mix_hashes", len(codes), *self._cells(codes), hashes, not place)
         return errand
 
-    def same(self, table: str, columns: list[int], rows: Numbers, other: "Columns", its: Numbers) -> NDArray[np.bool_]:
-        """Whether each of `rows` has the same text in these columns as that row of `other`. -1 is no row."""
-        ours, theirs = self.matrix(table)[:, min(columns)], other.matrix(table)[:, min(columns)]
-        if len(rows) != len(its) or rows.max(initial=-1) >= len(ours) or its.max(initial=-1) >= len(theirs):
+    def same(
+        self, table: str, columns: list[int], rows: Rows, other: "Columns", its: NDArray[np.integer]
+    ) -> NDArray[np.bool_]:
+        """Whether each of `rows` has the same text in these columns as that row of `other`, where -1 is no row."""
+        ours, theirs = self.matrix(table)[rows][:, min(columns)], other.matrix(table)[:, min(columns)]
+        if len(ours) != len(its) or its.max(initial=-1) >= len(theirs):
             raise IndexError(f"rows to compare that {table} lacks")
-        bits, same = sum(1 << column - min(columns) for column in columns), np.zeros(len(rows), np.bool_)
-        pairs = (np.ascontiguousarray(numbers, np.int64) for numbers in (rows, its))
+        bits, same = sum(1 << column - min(columns) for column in columns), np.zeros(len(its), np.bool_)
         if len(theirs):
-            native.run("compare_rows", len(rows), *self._cells(ours), *other._cells(theirs), bits, *pairs, same)
+            its = np.ascontiguousarray(its, np.int32)
+            native.run("compare_rows", len(its), *self._cells(ours), *other._cells(theirs), bits, its, same)
         return same
 
     def scan(self, table: str, column: int, text: str) -> Numbers:

@@ -62,13 +62,23 @@ class Index:
         """For each row the one before it with the same key, or -1."""
         return self._find(view(self.keys)[rows], view(self._links)[rows])
 
-    def tally(self, marks: NDArray[np.uint8]) -> NDArray[np.uint8]:
-        """For each row the marks of all with its key, and four bits higher those that two have. A crowd gets 255."""
+    def tally(self, marks: NDArray[np.uint8], plain: int) -> NDArray[np.uint8]:
+        """For each row the marks of all with its key, and four bits higher those that two have. A crowd gets 255.
+        A row whose mark is `plain` counts for the others, and gets only its own."""
         if marks.shape != (len(self.keys),):
             raise ValueError(f"{marks.shape} marks for {len(self.keys)} rows")
         marks, tallies = np.ascontiguousarray(marks, np.uint8), np.empty(len(marks), np.uint8)
-        native.run("tally_marks", len(marks), *self._chains(), self.keys.address, 0, marks, tallies)
+        native.run("tally_marks", len(marks), *self._chains(), self.keys.address, 0, marks, plain, tallies)
         return tallies
+
+    def match(self, wanted: Hashes, marks: NDArray[np.uint8], skip: int) -> tuple[NDArray[np.int32], NDArray[np.bool_]]:
+        """As `newest`, and for each row whether it was found. A key whose mark is `skip` finds nothing."""
+        if marks.shape != wanted.shape:
+            raise ValueError(f"{marks.shape} marks for {wanted.shape} keys")
+        wanted, marks = np.ascontiguousarray(wanted, np.uint64), np.ascontiguousarray(marks, np.uint8)
+        rows, met = np.empty(len(wanted), np.int32), np.zeros(len(self.keys), np.bool_)
+        native.run("match_rows", len(wanted), *self._chains(), wanted, 0, marks, skip, rows, met)
+        return rows, met
 
     def _find(self, wanted: Hashes, starts: NDArray[np.uint32] | int) -> Numbers:
         rows = np.empty(len(wanted), np.int64)

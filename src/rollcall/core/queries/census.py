@@ -4,6 +4,7 @@ Resources that differ in nothing that `judge` reads fall into one class, and one
 rules stand only in `verdicts`, and what is here must merely never put two unlike resources together.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -16,18 +17,24 @@ from rollcall.core.ledger.hashing import BLANK, hash_texts
 from rollcall.core.ledger.index import Index
 from rollcall.core.ledger.reported import BINDING, CURRENT, ENDED
 from rollcall.core.ledger.world import World
+from rollcall.core.queries import pairs
+from rollcall.core.queries.pairs import Bytes
 from rollcall.model.tables import Key, row_key
 
 LABELS = [("live", ""), ("absent", ""), ("reserved", "")] + [
     ("unknown", reason) for reason in ("conflict", "moving", "unreachable", "unconfirmed")
 ]
 LIVE, ABSENT, RESERVED, CONFLICT, MOVING, UNREACHABLE, UNCONFIRMED = range(len(LABELS))
+NO_ENTRY = len(LABELS)
 Flags = NDArray[np.bool_]
 Labels = NDArray[np.uint8]
 
 # What an agent's row is, for `Index.tally`. A record is a binding or a witness's row.
-_CLAIM, _RECORD, _HISTORY = np.uint8(1), np.uint8(2), np.uint8(4)
-_SEVERAL = (_CLAIM | _RECORD) << 4
+_CLAIM, _RECORD, _HISTORY, _IN_DOUBT = np.uint8(1), np.uint8(2), np.uint8(4), np.uint8(8)
+# All that `judge` reads of a claim's source.
+_UNREACHABLE, _CLONED = 1, 2
+# How a row is judged. Below these are the plain claims, by that standing.
+_PASSED_OVER, _RECORDED, _SPECIAL = 4, 5, 6
 
 
 @dataclass(slots=True)
@@ -44,88 +51,138 @@ class Census:
         side, number = (world.claims, claim) if claim >= 0 else (world.backup, backup)
         return row_key(self.table, side.columns.row(self.table, number))
 
-    def where(self, world: World, column: int, text: str) -> Flags:
-        """The entries whose shown row has this text in a column."""
-        ours, listed = (side.columns.scan(self.table, column, text) for side in (world.claims, world.backup))
-        return np.where(self.claim >= 0, np.isin(self.claim, ours), np.isin(self.backup, listed))
-
-    def only(self, entries: NDArray[np.integer]) -> "Census":
+    def only(self, entries: NDArray[np.integer] | Flags) -> "Census":
         return Census(self.table, self.claim[entries], self.backup[entries], self.label[entries])
 
 
-def joined(parts: list[Census]) -> Census:
+@dataclass(slots=True)
+class Survey:
+    """The census before it is listed. Most entries are one row of an agent's, and take a byte until they are wanted."""
+
+    label: Labels  # For each of the agents' rows, or NO_ENTRY.
+    backup: NDArray[np.int32]  # For each of them, the backup's row for the same resource, or -1.
+    rest: Census  # What only the backup has, and what was judged alone.
+
+    def census(self, rows: Numbers, rest: Flags) -> Census:
+        """The entries of these rows, and then these of the rest."""
+        first = Census(self.rest.table, rows, self.backup[rows].astype(np.int64), self.label[rows])
+        return _joined([first, self.rest.only(rest)])
+
+
+def _joined(parts: list[Census]) -> Census:
     columns = zip(*((part.claim, part.backup, part.label) for part in parts), strict=True)
     return Census(parts[0].table, *map(np.concatenate, columns))
 
 
-def take(world: World, table: str) -> Census:
-    return joined(survey(world, table))
+def labelled(labels: Labels, wanted: Sequence[int]) -> Flags:
+    return pairs.apply(lambda label, _: np.isin(label, wanted), labels, labels).view(np.bool_)
 
 
-def survey(world: World, table: str) -> list[Census]:
-    """The census in parts: what one claim holds, what one record holds, what only the backup has, and the rest."""
-    ours, listed = (_by_resource(side.columns, table) for side in (world.claims, world.backup))
-    marks = _marks(world, table)
-    tallies, backup = ours.tally(marks), listed.newest(view(ours.keys))
-    unclaimed = tallies & _CLAIM == 0
-    lone = np.ones(len(listed.keys) + 1, np.bool_)  # Backup rows that no agent's row matches, and a place for -1.
-    lone[backup if marks.all() else backup[marks != 0]] = lone[-1] = False
+def at_rows(flags: Flags, rows: Numbers) -> Flags:
+    """False for -1, which is no row."""
+    return np.asarray(flags[rows] & (rows >= 0)) if len(flags) else np.zeros(len(rows), np.bool_)
 
-    # Special resources are judged one by one.
-    special = (tallies & _SEVERAL != 0) | (unclaimed & (tallies & _HISTORY != 0))
-    noted = {*map(hash_texts, world.troubles.found[table])}
+
+def take(world: World, table: str, *labels: int) -> Census:
+    """With labels, only the entries that have one of them."""
+    found, wanted = survey(world, table, standings(world)), labels or range(len(LABELS))
+    return found.census(np.flatnonzero(labelled(found.label, wanted)), labelled(found.rest.label, wanted))
+
+
+def standings(world: World) -> Bytes:
+    """By source."""
+    standing = bytearray(world.state.last_source + 1)
+    for sources in world.topology.sources.values():
+        for source in sources:
+            standing[source.id] = _UNREACHABLE * (not source.reachable) + _CLONED * (len(sources) > 1)
+    return np.frombuffer(standing, np.uint8)
+
+
+def survey(world: World, table: str, standings: Bytes) -> Survey:
+    claims = world.claims
+    ours, listed = (_by_resource(side.columns, table) for side in (claims, world.backup))
+    standing = claims.source[table].look_up(standings)
+    marks = pairs.apply(_mark_doubt, _marks(world, table), standing)
+    ways = pairs.apply(_way, ours.tally(marks, plain=int(_CLAIM)), marks)
+    unusual = np.flatnonzero(ways > _PASSED_OVER)
+    noted = {*view(ours.keys)[unusual[ways[unusual] == _SPECIAL]].tolist()}
+    noted.update(map(hash_texts, world.troubles.found[table]))
     noted.update(map(hash_texts, world.state.released if table == "ips" else ()))
-    noted.update(view(listed.keys)[listed.before(slice(None)) >= 0].tolist())
-    special[[number for hashed in noted for number in ours.find(hashed)]] = True
-    lone[twins := [number for hashed in noted for number in listed.find(hashed)]] = False
-    rows = world.claims.columns.rows(table, np.flatnonzero(special & (marks != 0)))
-    named = {row_key(table, row) for row in rows + world.backup.columns.listed(table, twins)}
+    special = [number for hashed in noted for number in ours.find(hashed) if marks[number]]
+    ways[special] = _SPECIAL
+    recorded = unusual[ways[unusual] == _RECORDED]
 
-    claimed, recorded = (np.flatnonzero(rows & ~special) for rows in (marks == _CLAIM, (marks == _RECORD) & unclaimed))
-    old = np.flatnonzero(lone)
-    return [
-        _judge_classes(world, table, claimed, backup[claimed], _claimed_classes(world, table, claimed)),
-        _judge_classes(world, table, recorded, backup[recorded], _recorded_classes(world, recorded)),
-        _judge_classes(world, table, np.full(len(old), -1), old, _listed_classes(world, table, old)),
-        _judge_each(world, table, sorted(named), listed),
-    ]
+    backup, met = listed.match(view(ours.keys), ways, skip=_PASSED_OVER)
+    old, special_old = _listed_only(listed, met, noted)
+    rows = claims.columns.listed(table, special) + world.backup.columns.listed(table, special_old)
+    named = {row_key(table, row) for row in rows}
+
+    label = _judge_claims(world, table, pairs.apply(lambda way, of: np.where(way, way, of), ways, standing))
+    label[recorded] = _judge_classes(world, table, claims.columns, recorded, _recorded_classes(world, recorded))
+    of_old = _judge_classes(world, table, world.backup.columns, old, _listed_classes(world, table, old))
+    rest = [Census(table, np.full(len(old), -1), old, of_old), _judge_each(world, table, sorted(named), listed)]
+    return Survey(label, backup, _joined(rest))
+
+
+def _listed_only(listed: Index, met: Flags, noted: set[int]) -> tuple[Numbers, list[int]]:
+    """The backup's rows that no agent's row met: the plain ones, and those that are noted or have a twin."""
+    old = np.flatnonzero(~met)
+    keys = view(listed.keys)[old]
+    newest = listed.newest(keys)  # Only the newest of twins can be met, and it stands for them all.
+    twins = keys[(newest != old) & ~met[newest]].tolist()
+    special = [number for hashed in noted.union(twins) for number in listed.find(hashed)]
+    met[special] = True
+    return old[~met[newest]], special
 
 
 def _by_resource(columns: Columns, table: str) -> Index:
     return Index.of(columns.hashes(table, (0, 1))) if table == "attachments" else columns.index[table]
 
 
-def _marks(world: World, table: str) -> NDArray[np.uint8]:
+def _marks(world: World, table: str) -> Bytes:
+    def mark(status: Bytes, role: Bytes) -> Bytes:
+        current = np.where((role >= BINDING) & (table == "ips"), _RECORD, _CLAIM)
+        return np.asarray((status == CURRENT) * current | (status == ENDED) * _HISTORY)
+
     status = view(world.claims.status[table])
-    marks = (status == CURRENT).view(np.uint8)
-    if table == "ips":
-        marks <<= (view(world.claims.role) >= BINDING).view(np.uint8)
-    marks |= (status == ENDED) * _HISTORY
-    return np.asarray(marks)
+    return pairs.apply(mark, status, view(world.claims.role) if table == "ips" else status)
+
+
+def _mark_doubt(mark: Bytes, standing: Bytes) -> Bytes:
+    return np.asarray(mark | ((mark == _CLAIM) & (standing != 0)) * _IN_DOUBT)
+
+
+def _way(tally: Bytes, mark: Bytes) -> NDArray[np.integer]:
+    """0 for a plain claim. Claims that share a resource with no trouble are each shown, just as if they were alone."""
+    twice, claimed = tally >> 4, tally & _CLAIM != 0
+    special = np.where(claimed, (twice & _CLAIM != 0) & (tally & _IN_DOUBT != 0), tally & _HISTORY | twice & _RECORD)
+    cases = [mark == 0, special != 0, mark & _CLAIM != 0, claimed]
+    return np.select(cases, [_PASSED_OVER, _SPECIAL, 0, _PASSED_OVER], _RECORDED)
 
 
 def _label(verdict: verdicts.Verdict) -> int:
     return LABELS.index((verdict.state, verdict.reason))
 
 
-def _judge_classes(world: World, table: str, claim: Numbers, backup: Numbers, classes: NDArray[np.integer]) -> Census:
+def _judge_row(world: World, table: str, columns: Columns, row: int) -> int:
+    return _label(verdicts.judge(world, table, row_key(table, columns.row(table, row))))
+
+
+def _judge_claims(world: World, table: str, ways: Bytes) -> Labels:
+    """The plain ones, by their source's standing."""
+    labels = np.full(256, NO_ENTRY, np.uint8)
+    for standing in range(_PASSED_OVER):
+        if (members := ways == standing).any():
+            labels[standing] = _judge_row(world, table, world.claims.columns, int(members.argmax()))
+    return pairs.apply(lambda way, _: labels[way], ways, ways)
+
+
+def _judge_classes(world: World, table: str, columns: Columns, rows: Numbers, classes: Numbers) -> Labels:
     """Classes are small numbers."""
-    labels = np.zeros(int(classes.max(initial=0)) + 1, np.uint8)
-    census, member = Census(table, claim, backup, labels), np.full(len(labels), -1)
-    member[classes] = np.arange(len(classes))
-    for each in np.flatnonzero(member >= 0).tolist():
-        labels[each] = _label(verdicts.judge(world, table, census.key(world, member[each])))
-    census.label = labels[classes]
-    return census
-
-
-def _claimed_classes(world: World, table: str, rows: Numbers) -> NDArray[np.uint8]:
-    """By whether the source is reachable, and whether it is cloned."""
-    standing = np.zeros(world.state.last_source + 1, np.uint8)
-    for sources in world.topology.sources.values():
-        for source in sources:
-            standing[source.id] = source.reachable + 2 * (len(sources) > 1)
-    return world.claims.source[table].look_up(standing)[rows]
+    member = np.full(int(classes.max(initial=0)) + 1, -1)
+    member[classes] = rows
+    labels = [_judge_row(world, table, columns, row) if row >= 0 else NO_ENTRY for row in member.tolist()]
+    return np.array(labels, np.uint8)[classes]
 
 
 def _recorded_classes(world: World, rows: Numbers) -> Numbers:

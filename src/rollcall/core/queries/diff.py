@@ -1,7 +1,9 @@
 """What has changed since the backup, by project."""
 
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from typing import Literal
+from itertools import compress, count
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,7 +14,7 @@ from rollcall.core.ledger.hashing import hash_text
 from rollcall.core.ledger.reported import CURRENT, FORGOTTEN, JUDGED
 from rollcall.core.ledger.troubles import PARENT_TABLE, unseen_columns
 from rollcall.core.ledger.world import World
-from rollcall.core.queries import census, readings
+from rollcall.core.queries import census, pairs, readings
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields, row_key
 from rollcall.model.views import Diff, Difference
 
@@ -26,15 +28,21 @@ def _compared(table: str) -> list[int]:
     return [at for at in columns if (table, COLUMNS[table][at]) != ("ips", "host")]
 
 
-def _suspects(world: World, found: census.Census) -> census.Census:
+def _suspects(world: World, found: census.Survey) -> census.Census:
     """Entries that are not plainly as the backup has them."""
-    table, claim, label = found.table, found.claim, found.label
+    table, claim, label = found.rest.table, found.rest.claim, found.rest.label
     if table == "ips":  # Of some reserved addresses only the history is left, which must not pass for a holder.
         reserved = np.flatnonzero((label == census.RESERVED) & (claim >= 0))
         claim[reserved[view(world.claims.status[table])[claim[reserved]] != CURRENT]] = -1
-    same = world.claims.columns.same(table, _compared(table), claim, world.backup.columns, found.backup)
-    entries = np.flatnonzero(~(same & ((label == census.LIVE) | (label == census.RESERVED))))
-    return found.only(entries[(found.backup[entries] >= 0) | (label[entries] != census.ABSENT)])
+    same = world.claims.columns.same(table, _compared(table), slice(None), world.backup.columns, found.backup)
+    rows = np.flatnonzero(pairs.apply(_is_suspect, found.label, same.view(np.uint8)).view(np.bool_))
+    return found.census(rows, _is_suspect(label, census.at_rows(same, claim)))
+
+
+def _is_suspect(label: census.Labels, same: NDArray[np.uint8] | census.Flags) -> census.Flags:
+    return np.asarray(
+        (label != census.NO_ENTRY) & ((same == 0) | ((label != census.LIVE) & (label != census.RESERVED)))
+    )
 
 
 class _Projects:
@@ -53,8 +61,8 @@ class _Projects:
         owner, present = np.zeros(len(rows), np.int64), np.flatnonzero(rows >= 0)
         if table not in PARENT_TABLE:
             names, places = columns.values(table, COLUMNS[table].index("project"), rows[present])
-            numbers = [self.numbers.setdefault(name, len(self.numbers)) for name in names]
-            owner[present] = np.array(numbers, np.int64)[places]
+            self.numbers.update(zip([name for name in names if name not in self.numbers], count(len(self.numbers))))
+            owner[present] = np.array(list(map(self.numbers.get, names)), np.int64)[places]
         elif len(present):
             above, parents = PARENT_TABLE[table], columns.hashes(table, PARENT_COLUMN[table], rows[present])
             owner[present] = self._of_keys(above, parents)
@@ -83,50 +91,85 @@ def _differing(table: str, row: Row | None, old: Row | None) -> list[int]:
 def _rows(world: World, table: str, claim: int, listed: int) -> tuple[Row | None, Row | None]:
     row = world.claims.columns.row(table, claim) if claim >= 0 else None
     old = world.backup.columns.row(table, listed) if listed >= 0 else None
-    if table == "ips" and row and old and row[4] == "true":
-        old = next((each for each in world.backup.find(table, row[:2]) if each[2] == row[2]), old)
     return row, old
 
 
-def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: NDArray[np.uint8]) -> Numbers:
+def _counterparts(world: World, found: census.Census) -> Numbers:
+    """The backup's row to compare each with. For a shared address, that is the one with the same port, if any."""
+    ours, theirs, listed = world.claims.columns, world.backup.columns, found.backup.copy()
+    if found.table == "ips":
+        at = np.flatnonzero((found.claim >= 0) & (listed >= 0))
+        at = at[ours.hashes("ips", 4, found.claim[at]) == np.uint64(hash_text("true"))]
+        rows = listed[at]
+        while len(at):
+            match = ours.same("ips", [2], found.claim[at], theirs, rows)
+            listed[at[match]] = rows[match]
+            rows = np.where(match, -1, theirs.index["ips"].before(rows))
+            at, rows = at[rows >= 0], rows[rows >= 0]
+    return listed
+
+
+def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: census.Labels) -> NDArray[np.int8]:
     """For each suspect, its place in `CHANGES`, or -1 if it has not changed after all."""
-    cases = [label >= census.CONFLICT, (label == census.ABSENT) | (claim < 0), listed < 0]
-    changes = np.select(
-        cases, [CHANGES.index(name) for name in ("unknown", "gone", "created")], CHANGES.index("changed")
+    changes = np.full(len(claim), CHANGES.index("changed"), np.int8)
+    changes[listed < 0] = CHANGES.index("created")
+    changes[(label == census.ABSENT) | (claim < 0)] = CHANGES.index("gone")
+    changes[label >= census.CONFLICT] = CHANGES.index("unknown")
+    changes[(listed < 0) & ((claim < 0) | (label == census.ABSENT))] = -1
+    changed, ours, theirs = (
+        np.flatnonzero(changes == CHANGES.index("changed")),
+        world.claims.columns,
+        world.backup.columns,
     )
-    changed, columns = np.flatnonzero(changes == CHANGES.index("changed")), world.claims.columns
-    # A suspect differs in some column. That may not count if the agent cannot see it, or the address is shared.
-    attributes, places = columns.values(table, len(COLUMNS[table]), claim[changed])
-    doubtful = np.array([bool(unseen_columns((text,))) for text in attributes], np.bool_)[places]
-    if table == "ips":
-        doubtful |= columns.hashes(table, 4, claim[changed]) == np.uint64(hash_text("true"))
-    for at in changed[doubtful].tolist():
-        if not _differing(table, *_rows(world, table, int(claim[at]), int(listed[at]))):
-            changes[at] = -1
+    attributes, places = ours.values(table, len(COLUMNS[table]), claim[changed])
+    unseen, differs = [unseen_columns((text,)) for text in attributes], np.zeros(len(changed), np.bool_)
+    for column in _compared(table):
+        seen = np.array([COLUMNS[table][column] not in names for names in unseen], np.bool_)[places]
+        differs |= seen & ~ours.same(table, [column], claim[changed], theirs, listed[changed])
+    changes[changed[~differs]] = -1
     return changes
 
 
+class _Found(NamedTuple):
+    """What has changed in one table."""
+
+    entries: census.Census
+    changes: NDArray[np.int8]  # Into `CHANGES`.
+    owners: Numbers  # Into `projects`.
+    projects: list[str]
+
+
+def _find(world: World, table: str, standings: NDArray[np.uint8], project: str) -> _Found:
+    found, projects = _suspects(world, census.survey(world, table, standings)), _Projects(world)
+    owners = projects.of(table, found.claim, found.backup)
+    found.backup = _counterparts(world, found)
+    changes = _changes(world, table, found.claim, found.backup, found.label)
+    wanted = changes >= 0
+    if project:
+        wanted &= owners == projects.numbers.get(project, -1)
+    return _Found(found.only(wanted), changes[wanted], owners[wanted], list(projects.numbers))
+
+
 def diff(world: World, project: str, limit: int) -> Diff:
-    result, projects = Diff(index=world.state.index, totals={}, projects={}, differences=[]), _Projects(world)
+    result, standings = Diff(index=world.state.index, totals={}, projects={}, differences=[]), census.standings(world)
+    by_project: defaultdict[str, dict[str, int]] = defaultdict(dict)
     world.cover.everyone()  # Brings its summaries up to date, which only one thread may do.
     with ThreadPoolExecutor(len(JUDGED)) as pool:
-        surveyed = list(pool.map(lambda table: [_suspects(world, c) for c in census.survey(world, table)], JUDGED))
-    for found in map(census.joined, surveyed):
-        table, kind = found.table, readings.KIND[found.table]
-        claim, listed, label = found.claim, found.backup, found.label
-        changes, owners = _changes(world, table, claim, listed, label), projects.of(table, claim, listed)
-        wanted = (changes >= 0) & ((claim >= 0) | (listed >= 0))
-        if project:
-            wanted &= owners == projects.numbers.get(project, -1)
-        names, totals = list(projects.numbers), result.totals.setdefault(kind, {})
-        pairs, counts = np.unique((owners * len(CHANGES) + changes)[wanted], return_counts=True)
-        found_in = [(names[pair // len(CHANGES)], CHANGES[pair % len(CHANGES)]) for pair in pairs.tolist()]
-        for (owner, change), count in sorted(zip(found_in, counts.tolist(), strict=True)):
-            totals[change] = totals.get(change, 0) + count
-            result.projects.setdefault(owner, {})[f"{kind} {change}"] = count
-        for at in np.flatnonzero(wanted)[: max(limit - len(result.differences), 0)].tolist():
-            row, old = _rows(world, table, int(claim[at]), int(listed[at]))
-            result.differences.append(_difference(table, names[owners[at]], CHANGES[changes[at]], row, old))
+        largest_first = sorted(JUDGED, key=lambda table: -len(world.claims.status[table]))
+        futures = {table: pool.submit(_find, world, table, standings, project) for table in largest_first}
+        for table in JUDGED:
+            (entries, changes, owners, projects), kind = futures[table].result(), readings.KIND[table]
+            totals = result.totals[kind] = {}
+            for change in sorted(CHANGES):
+                counts, name = np.bincount(owners[changes == CHANGES.index(change)]), f"{kind} {change}"
+                if len(counts):
+                    totals[change] = int(counts.sum())
+                for owner, many in compress(zip(projects, counts.tolist(), strict=False), counts.tolist()):
+                    by_project[owner][name] = many
+            for at in range(min(limit - len(result.differences), len(changes))):
+                row, old = _rows(world, table, int(entries.claim[at]), int(entries.backup[at]))
+                result.differences.append(_difference(table, projects[owners[at]], CHANGES[changes[at]], row, old))
+    result.projects = {name: by_project[name] for name in sorted(by_project)}
     return result
 
 

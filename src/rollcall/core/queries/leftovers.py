@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from rollcall.core.ledger import verdicts
 from rollcall.core.ledger.column import Hashes, Numbers, view
 from rollcall.core.ledger.hashing import BLANK
+from rollcall.core.ledger.index import Index
 from rollcall.core.ledger.reported import BINDING, CURRENT, Claim
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census
@@ -40,7 +41,7 @@ def bindings(world: World, addresses: census.Census) -> list[Claim]:
 def exports(world: World) -> list[Claim]:
     """Those to a client that has answered a roll call since, without the volume attached."""
     (_, attached), (rows, exported) = _volume_and_client(world, "attachments"), _volume_and_client(world, "exports")
-    unused = world.claims.at("exports", rows[~np.isin(exported, attached)].tolist())
+    unused = world.claims.at("exports", rows[Index.of(attached).newest(exported) < 0].tolist())
     return [export for export in unused if _is_left_over(world, export)]
 
 

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 import numpy as np
 
+from rollcall.core.ledger.columns import Columns
 from rollcall.core.ledger.world import World
 from rollcall.core.queries import census, readings
 from rollcall.core.queries.scopes import Scopes
@@ -31,14 +32,25 @@ def listing(world: World, wanted: Filter) -> Listing:
     if wanted.kind not in readings.TABLE:
         return _list_few(world, wanted)
     table = readings.TABLE[wanted.kind]
-    found = census.take(world, table)
-    chosen = np.array([not wanted.state or wanted.state in label for label in census.LABELS])[found.label]
+    found = census.survey(world, table, census.standings(world))
+    labels = [at for at, label in enumerate(census.LABELS) if not wanted.state or wanted.state in label]
+    rows, rest = census.labelled(found.label, labels), census.labelled(found.rest.label, labels)
     for name in ("host", "project", "subnet"):
         if text := getattr(wanted, name):
-            chosen &= found.where(world, COLUMNS[table].index(name), text)
-    entries = np.flatnonzero(chosen)
-    keys = sorted({found.key(world, entry) for entry in entries[: wanted.limit].tolist()})
-    return Listing(total=len(entries), readings=[readings.read(world, readings.ref_of(table, key)) for key in keys])
+            ours, listed = (_having(side.columns, table, name, text) for side in (world.claims, world.backup))
+            claim, backup = found.rest.claim, found.rest.backup
+            rows &= ours
+            rest &= np.where(claim >= 0, census.at_rows(ours, claim), census.at_rows(listed, backup))
+    total = int(np.count_nonzero(rows) + np.count_nonzero(rest))
+    first = found.census(np.flatnonzero(rows)[: wanted.limit], rest)
+    keys = sorted({first.key(world, entry) for entry in range(min(total, wanted.limit))})
+    return Listing(total=total, readings=[readings.read(world, readings.ref_of(table, key)) for key in keys])
+
+
+def _having(columns: Columns, table: str, column: str, text: str) -> census.Flags:
+    found = np.zeros(len(columns.keys[table]), np.bool_)
+    found[columns.scan(table, COLUMNS[table].index(column), text)] = True
+    return found
 
 
 def _list_few(world: World, wanted: Filter) -> Listing:

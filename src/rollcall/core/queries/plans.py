@@ -166,7 +166,7 @@ def _legacy(world: World, goal: Goal) -> Plan:
 def leftovers(world: World, goal: Goal) -> Plan:
     """At most `MAX_STEPS` at a time. This takes a census, so it is slow."""
     subnet = goal.ref.id if goal.ref else ""
-    bindings = [b for b in left.bindings(world, census.take(world, "ips")) if subnet in ("", b.row[0])]
+    bindings = [b for b in left.bindings(world, census.take(world, "ips", census.RESERVED)) if subnet in ("", b.row[0])]
     exports = [] if subnet else [e for e in left.exports(world) if not _follows_clients(world, e.row[0])]
     steps = [_take_address(world, claim) for claim in sorted(bindings, key=lambda claim: claim.row)[:MAX_STEPS]]
     steps += [_unexport(world, claim) for claim in sorted(exports, key=lambda claim: claim.row)[:MAX_STEPS]]

@@ -287,7 +287,7 @@ def _subnets(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
 
 
 def _leftovers(world: World) -> Iterator[QueueItem]:
-    addresses = census.take(world, "ips")
+    addresses = census.take(world, "ips", census.RESERVED)
     if count := leftovers.releasable(world, addresses):
         evidence = [
             "The backup or a vanished port had them, and no live port or registrar does.",
