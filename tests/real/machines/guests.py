@@ -68,6 +68,13 @@ def daemon(node, name):
     return next(each for each in node.services[name].children(recursive=True) if each.name() == name)
 
 
+def wait_until_ended(node, name):
+    """For a daemon that was killed. Until it has ended it holds its pid file, and a new one would give up."""
+    nsenter = node.services[name]
+    nsenter.resume()  # It stops itself when its child is suspended, and then collects nothing.
+    nsenter.wait(60)
+
+
 def clear(node):
     for name in virsh(node, "list", "--name").split():
         virsh(node, "destroy", name)

@@ -1,5 +1,7 @@
 """A real store and real `rollcall agent` processes, in charge of real domains."""
 
+import contextlib
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,10 +16,10 @@ from rollcall.protocol.agent import Order
 from tests.machines.samples import SUBNET, Guest, create_order
 from tests.real.lab.ceph import start_ceph
 from tests.real.lab.hypervisor import start_libvirt
-from tests.real.lab.nodes import wait_for
+from tests.real.lab.nodes import DEADLINE_S, wait_for
 from tests.real.machines import rival
 from tests.real.machines.cluster import Site
-from tests.real.machines.guests import boot, daemon, qemu_pids, start_daemon, virsh
+from tests.real.machines.guests import boot, daemon, qemu_pids, start_daemon, virsh, wait_until_ended
 
 A, B, C = Guest(11), Guest(12), Guest(13)
 
@@ -123,15 +125,17 @@ def faults(site, hv1, hv2):
     """Each with its repair."""
 
     def restart_libvirt():
-        (old := daemon(hv1, "libvirtd")).kill()
-        old.wait(60)  # It holds the lock on its pid file until it has ended, and a new one would give up.
+        daemon(hv1, "libvirtd").kill()
+        wait_until_ended(hv1, "libvirtd")
         start_libvirt(hv1)
 
     def replace_agent_under_a_hung_libvirt():
-        hv2.stop("agent")
-        site.start_agent(hv2)
-        time.sleep(2)
-        daemon(hv2, "libvirtd").resume()
+        try:
+            hv2.stop("agent")
+            site.start_agent(hv2)
+            time.sleep(2)
+        finally:  # Clearing the node afterwards would wait for it.
+            daemon(hv2, "libvirtd").resume()
 
     yield lambda: hv1.stop("agent"), lambda: site.start_agent(hv1)
     yield lambda: daemon(hv2, "libvirtd").suspend(), replace_agent_under_a_hung_libvirt
@@ -141,16 +145,27 @@ def faults(site, hv1, hv2):
     yield lambda: site.controller.stop("replica-0"), lambda: site.start_replica(0)
 
 
+@contextlib.contextmanager
+def callers(count):
+    """A pool, and an event that tells its threads to give up. Leaving waits for them, also after a failure."""
+    over = threading.Event()
+    with ThreadPoolExecutor(count) as pool:
+        try:
+            yield pool, over
+        finally:
+            over.set()
+
+
 def test_every_answer_matches_the_domains_when_things_fail_under_load(hv1, hv2):
     boot(hv1, A)
     boot(hv2, B)
     guests = qemu_pids(A.vm), qemu_pids(B.vm)
     answers = {}
-    with Site({hv1: hypervisor(), hv2: hypervisor()}) as site, site.client() as client, ThreadPoolExecutor(6) as pool:
+    with Site({hv1: hypervisor(), hv2: hypervisor()}) as site, site.client() as client, callers(6) as (pool, over):
 
         def provision(vm):
             request = Provision(request=vm, vm=vm, vcpus=1, ram_mb=16, subnet=SUBNET)
-            while vm not in answers or answers[vm].outcome == "uncertain":
+            while not over.is_set() and (vm not in answers or answers[vm].outcome == "uncertain"):
                 try:
                     answers[vm] = client.provision(request)
                 except Unavailable:
@@ -163,7 +178,7 @@ def test_every_answer_matches_the_domains_when_things_fail_under_load(hv1, hv2):
             time.sleep(6)  # Longer than a lease.
             repair()
             for request in requests:
-                request.result()
+                request.result(DEADLINE_S)
             site.wait_until_covered()
 
         created = {vm: answer for vm, answer in answers.items() if answer.outcome == "created"}

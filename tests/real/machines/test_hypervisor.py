@@ -11,7 +11,7 @@ from rollcall.model.machine import ActionFailed, Blind
 from tests.machines.samples import NETWORK, SUBNET, Guest, addresses, causes, create_order, find, one, some_uuid
 from tests.real.lab.hypervisor import start_libvirt
 from tests.real.lab.nodes import wait_for
-from tests.real.machines.guests import allow, boot, daemon, migrate, plug, qemu_pids, virsh
+from tests.real.machines.guests import allow, boot, daemon, migrate, plug, qemu_pids, virsh, wait_until_ended
 from tests.real.machines.remote import RemoteMachine
 
 A, B, C = Guest(11), Guest(12), Guest(13)
@@ -180,6 +180,7 @@ def test_a_hung_or_dead_libvirt_is_blind_and_its_return_is_a_new_baseline(hv1):
         libvirtd.kill()
         with pytest.raises(Blind):
             machine.scan()
+        wait_until_ended(hv1, "libvirtd")
         start_libvirt(hv1)
         scan = machine.scan()
     assert (scan.whole, scan.lost_events) == (whole, True)
@@ -187,8 +188,8 @@ def test_a_hung_or_dead_libvirt_is_blind_and_its_return_is_a_new_baseline(hv1):
 
 def test_a_libvirt_that_has_forgotten_a_running_guest_is_blind(hv1):
     boot(hv1, A)
-    (old := daemon(hv1, "libvirtd")).kill()
-    old.wait(60)  # Or the next one cannot take the pid file.
+    daemon(hv1, "libvirtd").kill()
+    wait_until_ended(hv1, "libvirtd")
     hv1.path(f"/run/libvirt/qemu/{A.name}.xml").unlink()
     start_libvirt(hv1)
     assert virsh(hv1, "domstate", A.name).strip() == "shut off"
