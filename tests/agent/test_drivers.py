@@ -190,6 +190,20 @@ def test_agents_in_one_process_report_obey_and_die_one_by_one(play):
     play(script)
 
 
+def test_a_store_that_refuses_or_takes_a_knock_counts_as_reachable(play):
+    async def script(site):
+        with socket.create_server(("127.0.0.1", 0)) as hung:
+            stores = [site.store_address, free_address(), f"127.0.0.1:{hung.getsockname()[1]}"]
+            gateway, _ = site.start_gateway(stores)
+            await until(lambda: gateway.core.uplink.registered)
+            answered = set()
+            gateway.core.knock_answered = answered.add
+            site.store.handle = lambda message: []
+            await until(lambda: answered == set(stores))
+
+    play(script)
+
+
 def test_a_restarted_agent_recalls_what_the_store_holds(play):
     async def script(site):
         machine, recorder = Machine("hv", bindings(30_000)), Recorder()

@@ -11,8 +11,9 @@ from rollcall.core.agent.effects import Dial, Save
 from rollcall.core.agent.line import Line
 from rollcall.core.gateway import checks, slots
 from rollcall.core.gateway.core import MAX_UNAPPLIED
-from rollcall.core.gateway.effects import DialStore, Drop
-from rollcall.core.gateway.outbox import BATCH_BYTES, TICKED_WINDOW, Outbox
+from rollcall.core.gateway.effects import DialStore, Drop, Knock
+from rollcall.core.gateway.outbox import BATCH_BYTES, MOST_HALVINGS, SLOW_RENEWAL_S, TICKED_WINDOW, Outbox
+from rollcall.core.gateway.uplink import Uplink
 from rollcall.model import blocks
 from rollcall.protocol.agent import (
     MAX_REPORT_BYTES,
@@ -23,14 +24,15 @@ from rollcall.protocol.agent import (
     Offer,
     Order,
     Ping,
+    Position,
     Proof,
     Report,
     Reset,
     Slot,
 )
-from rollcall.protocol.gateway import Answered, Batch, Closed, NoQuorum, Opened, Quiet, Renew, Turned
+from rollcall.protocol.gateway import Answered, Batch, Closed, Feed, NoQuorum, Opened, Quiet, Renew, Turned
 from tests.agent.fakes import Store, bindings, guest
-from tests.agent.world import World
+from tests.agent.world import GatewayNode, World
 
 CREATE = Order("make", "create", "new", guest("new"))
 
@@ -193,6 +195,97 @@ def test_without_a_store_agents_leases_end_first_then_it_drops_them_and_returns_
     assert core.uplink.id != old_id and world.store.of().gateway == core.uplink.id and world.store.of().saved == 1
 
 
+def among_five():
+    """An agent at the gateway of replica "a", one of five. It also knows a gateway at "e"."""
+    world = World()
+    world.stores = dict.fromkeys("abcde", world.store)
+    world.gateway = GatewayNode(world, list("abcde"))
+    world.gateways = {"gw": world.gateway}
+    agent = world.add_agent(addresses=("gw", "other"))
+    world.run(1.5)
+    world.add_gateway("other", world.store)
+    world.run()
+    return world, agent
+
+
+def stall(world, agent, *, leaderless, unreachable="", hung=""):
+    """From now on the gateway waits for a batch. Stores that are not named go on working."""
+    for addresses, answer in ((leaderless, [NoQuorum()]), (hung, [])):
+        for address in addresses:
+            world.stores[address] = Store()
+            world.stores[address].handle = lambda message, answer=answer: answer
+    world.silent = set(unreachable)
+    agent.machine.change(added=guest("new"))
+    agent.core.machine_changed(world.now)
+
+
+def mend(world):
+    world.stores |= dict.fromkeys("abcde", world.store)
+    world.silent = set()
+
+
+@pytest.mark.parametrize(("leaderless", "unreachable"), [("a", "bcde"), ("ab", "cde"), ("ad", "bce")])
+def test_a_gateway_on_the_small_side_of_a_partition_lets_its_agents_go_early(leaderless, unreachable):
+    world, agent = among_five()
+    core = world.gateway.core
+    old_id = core.uplink.id
+    stall(world, agent, leaderless=leaderless, unreachable=unreachable)
+    world.run(2.4)
+    assert agent.wires[0].gateway is world.gateway
+    world.run(0.4)
+    assert agent.wires[0].gateway is world.gateways["other"] and world.store.rows["hv"] == agent.machine.rows
+    assert not core.accepting
+    mend(world)
+    world.run(4)
+    assert core.accepting and core.uplink.id != old_id
+
+
+@pytest.mark.parametrize(
+    "stores",
+    [
+        pytest.param({"leaderless": "abcde"}, id="a long election, or a cold start"),
+        pytest.param({"leaderless": "ade", "unreachable": "bc"}, id="the same with two machines off"),
+        pytest.param({"leaderless": "a", "hung": "bcde"}, id="the others are busy or replaying"),
+        pytest.param({"leaderless": "", "hung": "a", "unreachable": "bcde"}, id="the only store in reach is busy"),
+        pytest.param({"leaderless": "", "unreachable": "abcde"}, id="no store is in reach"),
+    ],
+)
+def test_any_other_stall_within_the_lease_costs_no_agent_its_connection(stores):
+    world, agent = among_five()
+    dials = len(agent.did(Dial))
+    stall(world, agent, **stores)
+    world.run(3.5)
+    mend(world)
+    world.run(10)
+    assert world.store.rows["hv"] == agent.machine.rows
+    assert len(agent.did(Dial)) == dials and len(agent.sent(Hello)) == 1
+
+
+def test_a_gateway_that_can_only_ever_reach_one_store_sits_out_an_election():
+    world, agent = among_five()
+    stall(world, agent, leaderless="a", unreachable="bcde")
+    world.run(2.2)
+    world.stores["a"] = world.store
+    world.run(10)
+    assert not world.gateway.did(Drop) and world.store.rows["hv"] == agent.machine.rows
+
+
+def test_a_move_passes_over_stores_that_cannot_be_reached():
+    world, agent = among_five()
+    stall(world, agent, leaderless="a", unreachable="bc")
+    world.run(1.7)
+    assert world.gateway.address == "d" and world.store.rows["hv"] == agent.machine.rows
+
+
+def test_it_knocks_only_while_stalled_and_only_until_answered():
+    world, agent = among_five()
+    world.run(10)
+    assert not world.gateway.did(Knock)
+    stall(world, agent, leaderless="abcde")
+    world.run(4)
+    assert [knock.address for knock in world.gateway.did(Knock)] == list("abcde")
+
+
 def restarted(answer):
     """A new gateway with one agent. Its stores take its calls, and give only `answer`."""
     store = Store()
@@ -314,6 +407,60 @@ def test_gateways_share_one_window(gateways, mib):
     while outbox.can_send:
         outbox.next_batch()
     assert len(outbox.in_flight) * BATCH_BYTES == mib << 20
+
+
+def window(outbox):
+    """How many full batches it sends with none acknowledged."""
+    for connection in range(200):
+        outbox.add(Closed(connection), BATCH_BYTES)
+    while outbox.can_send:
+        outbox.next_batch()
+    sent = outbox.in_flight
+    outbox.acknowledge(sent[-1].sequence)
+    return len(sent)
+
+
+SLOW, MIDDLING, QUICK = 1.1 * SLOW_RENEWAL_S, 0.5 * SLOW_RENEWAL_S, 0.01
+
+
+@pytest.mark.parametrize(
+    ("renewals", "halvings"),
+    [
+        ([SLOW], 1),
+        ([SLOW, SLOW], 2),
+        ([SLOW_RENEWAL_S], 0),
+        ([SLOW, MIDDLING, MIDDLING], 1),
+        ([SLOW, SLOW, QUICK], 1),
+        ([SLOW, QUICK, QUICK], 0),
+        ([QUICK] * 20 + [SLOW], 1),
+        ([SLOW] * 20, MOST_HALVINGS),
+        ([SLOW] * 20 + [QUICK], MOST_HALVINGS - 1),
+    ],
+)
+def test_a_slow_renewal_halves_the_window_and_a_quick_one_doubles_it_again(renewals, halvings):
+    outbox = Outbox("gateway")
+    outbox.share(1)
+    whole = window(outbox)
+    for seconds in renewals:
+        outbox.pace(seconds)
+    assert window(outbox) == whole >> halvings
+
+
+def test_the_narrowest_window_still_lets_a_batch_through():
+    outbox = Outbox("gateway")
+    outbox.share(10_000)
+    for _ in range(20):
+        outbox.pace(SLOW)
+    assert window(outbox) == 1
+
+
+def test_a_gateway_narrows_its_window_by_how_long_its_renewal_took():
+    uplink = Uplink(["a"], Random(0), [], 0.0)
+    uplink.on_connected(0.0)
+    uplink.on_feed(Feed(uplink.id, Position(), 1, None, 1, 0, 0, [], gateways=1), SLOW)
+    unpaced = Outbox("gateway")
+    unpaced.share(1)
+    assert window(uplink.outbox) == window(unpaced) // 2
 
 
 def test_overload_waits_at_the_agents_and_renewals_go_on(monkeypatch):

@@ -168,6 +168,8 @@ class GatewayNode:
                     self.core.store_connected(world.time)
             case gateway.ProbeStore(address) if address not in world.silent:
                 self.core.probed(world.time)
+            case gateway.Knock(address) if address not in world.silent:
+                self.core.knock_answered(address)
             case gateway.Submit(message) if self.address not in world.silent and not self.loses(message):
                 self.inbox += world.stores[self.address].handle(message)
 

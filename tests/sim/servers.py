@@ -201,6 +201,8 @@ class Gateway(Process):
                     self.later(0.003, self._connect, effect, self.sim.replicas[int(address)])
                 case effects.ProbeStore(address):
                     self.later(0.003, self._probe, self.sim.replicas[int(address)])
+                case effects.Knock(address):
+                    self.later(0.003, self._knock, address)
 
     def _connect(self, dial, replica):
         if dial is not self._dial:
@@ -217,3 +219,7 @@ class Gateway(Process):
     def _probe(self, replica):
         if replica.store and answers(self, replica):
             self.core.probed(self.steady)
+
+    def _knock(self, address):
+        if not self.sim.network.cut & {(self.name, int(address)), (int(address), self.name)}:
+            self.core.knock_answered(address)

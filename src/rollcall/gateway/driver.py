@@ -11,7 +11,7 @@ import structlog
 
 from rollcall.config import GatewayConfig, split_address
 from rollcall.core.gateway.core import TICK_S, GatewayCore
-from rollcall.core.gateway.effects import Accept, DialStore, Drop, Effect, Limit, ProbeStore, Submit, Tell
+from rollcall.core.gateway.effects import Accept, DialStore, Drop, Effect, Knock, Limit, ProbeStore, Submit, Tell
 from rollcall.model.errors import BadInput
 from rollcall.net import tls
 from rollcall.net.link import Link, frame
@@ -49,6 +49,7 @@ class Gateway:
         self._backed_up: set[int] = set()
         self._store: Link[ToGateway] | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._knocks: set[asyncio.Task[None]] = set()  # They overlap, or a slow link would never answer one.
         self._turn_due = False
         self._attached = False
         self._stopped = asyncio.Event()
@@ -70,7 +71,7 @@ class Gateway:
         self._timer.cancel()
         self._listener.close()
         self._leave_store()
-        for task in self._tasks.values():
+        for task in (*self._tasks.values(), *self._knocks):
             task.cancel()
         while self._agents:
             self._agents.popitem()[1].close()
@@ -144,6 +145,9 @@ class Gateway:
                 self._spawn("dial", self._loop.create_task(self._dial(address)))
             case ProbeStore(address):
                 self._spawn("probe", self._loop.create_task(self._probe(address)))
+            case Knock(address):
+                self._knocks.add(knock := self._loop.create_task(self._knock(address)))
+                knock.add_done_callback(self._knocks.remove)
 
     def _write(self, peer: int, data: bytearray) -> None:
         link = self._agents.get(peer)
@@ -217,6 +221,17 @@ class Gateway:
             return
         transport.close()
         self._input(self.core.probed, _now())
+
+    async def _knock(self, address: str) -> None:
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                transport, _ = await self._loop.create_connection(asyncio.Protocol, *split_address(address))
+            transport.close()
+        except ConnectionRefusedError:
+            pass
+        except OSError:
+            return
+        self._input(self.core.knock_answered, address)
 
     def _on_store_open(self, link: Link[ToGateway]) -> None:
         if link is not self._store:

@@ -145,6 +145,9 @@ class GatewayCore:
     def probed(self, now: float) -> None:
         self.uplink.on_probed(now)
 
+    def knock_answered(self, address: str) -> None:
+        self.uplink.reach.on_answer(address)
+
     def from_store(self, message: store.ToGateway, now: float) -> None:
         self._check_lease(now)
         match message:
@@ -333,13 +336,18 @@ class GatewayCore:
 
     def _check_lease(self, now: float) -> None:
         """Agents stop obeying when the lease runs out. They are dropped only if the log has stopped as well: behind a
-        store that is merely slow, their reconnecting would be a second storm."""
-        if now >= max(self.uplink.lease_until, self.uplink.progress_at + store.LEASE_S):
+        store that is merely slow, their reconnecting would be a second storm.
+
+        A gateway that is cut off does not wait for that, since the other side needs its agents. To them and to the
+        store this is the same as its being killed, which is safe at any moment.
+        """
+        cut_off = self.uplink.is_cut_off(now)
+        if cut_off or now >= max(self.uplink.lease_until, self.uplink.progress_at + store.LEASE_S):
             if self.accepting:
                 self._accept(False)
             for peer in list(self.peers.values()):
                 self._drop(peer, "")
-            self._start_again(now, "no lease")
+            self._start_again(now, "cut off from most stores" if cut_off else "no lease")
 
     def _start_again(self, now: float, reason: str) -> None:
         self._round = 0

@@ -51,10 +51,17 @@ class ProbeStore:
 
 
 @dataclass(frozen=True, slots=True)
+class Knock:
+    """Open a plain TCP connection to this store and close it. If it is accepted or refused, call `knock_answered`."""
+
+    address: str
+
+
+@dataclass(frozen=True, slots=True)
 class Submit:
     """Send this to the store."""
 
     message: FromGateway
 
 
-Effect = Tell | Limit | Drop | Accept | DialStore | ProbeStore | Submit
+Effect = Tell | Limit | Drop | Accept | DialStore | ProbeStore | Knock | Submit

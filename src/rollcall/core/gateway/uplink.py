@@ -5,6 +5,7 @@ from random import Random
 
 from rollcall.core.gateway.effects import DialStore, Effect, ProbeStore, Submit
 from rollcall.core.gateway.outbox import Outbox
+from rollcall.core.gateway.reach import Reach
 from rollcall.model.signed import Signed
 from rollcall.protocol.agent import Position
 from rollcall.protocol.gateway import LEASE_S, RENEW_EVERY_S, Attach, Feed, Renew
@@ -16,6 +17,7 @@ EAGER_RENEW_S = 0.2  # While there is no leader or no lease, so that the first o
 RESEND_AFTER_S, LONGEST_RESEND_AFTER_S = 1.0, 4.0
 HOME_AFTER_S, LONGEST_HOME_AFTER_S = 3.0, 60.0
 REPLAYING_AFTER_S, LONGEST_REPLAY_S = 1.0, 60.0
+CUT_OFF_AFTER_S = 2.5  # An election is over by then.
 
 
 class Uplink:
@@ -44,11 +46,17 @@ class Uplink:
         self._renewed_at = self._confirmed_sent_at = -inf
         self._batches_at, self._resend_after_s = now, RESEND_AFTER_S
         self._leaderless = False
+        self.reach = Reach(self._stores, self._effects)
         self._dial(now, reason)
 
     @property
     def can_send(self) -> bool:
         return self.connected and self.registered and self.outbox.can_send
+
+    def is_cut_off(self, now: float) -> bool:
+        """It is on the small side of a partition: a store here has no quorum, and most cannot be reached."""
+        outnumbered = self._leaderless and 2 * len(self.reach.silent) > len(self._stores)
+        return outnumbered and now >= self.reach.stalled_since + CUT_OFF_AFTER_S
 
     def on_connected(self, now: float) -> None:
         self.connected, self._leaderless, self._connected_at = True, False, now
@@ -96,6 +104,8 @@ class Uplink:
         self.outbox.tick()
         if self._awaits_replay(now):
             self.progress_at = now
+        if self.registered:
+            self.reach.tick(self._waiting_since, now)
         patience_s = MOVE_AFTER_S if self._moves < len(self._stores) else LONGEST_MOVE_AFTER_S
         patience_s += self.outbox.sent_bytes / SLOWEST_BYTES_PER_S
         if self._dial_at <= now:
@@ -156,11 +166,13 @@ class Uplink:
         if self._store == 0:
             self._home_after_s = HOME_AFTER_S
         self._moves, self._on_trial = 0, False
+        self.reach = Reach(self._stores, self._effects)
 
     def _choose_next(self) -> None:
         if self._on_trial:
             self._on_trial, self._home_after_s = False, min(2 * self._home_after_s, LONGEST_HOME_AFTER_S)
-        self._store = (self._store + 1) % len(self._stores)
+        in_turn = [(self._store + step + 1) % len(self._stores) for step in range(len(self._stores))]
+        self._store = next((store for store in in_turn if self._stores[store] not in self.reach.silent), in_turn[0])
         self._moves += 1
 
     def _dial(self, now: float, reason: str) -> None:
