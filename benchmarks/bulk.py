@@ -36,6 +36,7 @@ from rollcall.drill.replicas import Replicas, free_addresses
 from rollcall.model.requests import Filter
 from rollcall.server import layout
 
+QUERIES = ("diff", "queue", "list")  # So short that they run three times a round.
 FORMATS = ("csv", "spreadsheet", "jsonl", "sqlite", "postgres")
 PAUSE_S = 0.5  # For the last child to be torn down.
 
@@ -109,19 +110,18 @@ def measure(options: argparse.Namespace, url: str, scratch: Path, client: Client
         "postgres-url": partial(command, "export", "--format", "postgres", "--url", url),
     }
     runs: dict[str, list[float]] = {name: [] for name in works if name in (options.only or works)}
-    for _ in range(options.repeats):
-        for name, seconds in runs.items():
-            start = time.perf_counter()
-            works[name]()
-            seconds.append(time.perf_counter() - start)
-            tidy()
-    rows = ((name, f"{statistics.median(s):.2f}", " ".join(f"{each:.2f}" for each in s)) for name, s in runs.items())
+    for name in options.repeats * [each for each in runs for _ in range(3 if each in QUERIES else 1)]:
+        start = time.perf_counter()
+        works[name]()
+        runs[name].append(time.perf_counter() - start)
+        tidy()
+    rows = ((name, f"{statistics.median(s):.3f}", " ".join(f"{each:.2f}" for each in s)) for name, s in runs.items())
     print_table(("what", "median s", "runs"), rows)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--only", nargs="+", choices=("diff", "queue", "list", "report", *FORMATS, "postgres-url"))
+    parser.add_argument("--only", nargs="+", choices=(*QUERIES, "report", *FORMATS, "postgres-url"))
     parser.add_argument("--bin", type=Path, action="append", default=[], help="a folder that holds postgres")
     parser.add_argument("--estate", type=Path, help="use this one instead of generating one")
     parser.add_argument("--preset", choices=generate.PRESETS, default="larkspur")
