@@ -14,7 +14,7 @@ from pathlib import Path
 import pyarrow as pa
 
 from rollcall.backup.text import join, text_bytes
-from rollcall.export.tables import convert, json_text, typed
+from rollcall.export.tables import Table, json_text, typed
 
 
 def opened(path, columns, connect=sqlite3.connect):
@@ -48,7 +48,8 @@ def adbc(path, columns):
 
 
 def main():
-    batches = list(convert(Path(sys.argv[1]), "ips", partial(typed, "ips")))
+    with Path(sys.argv[1], "ips.csv").open("rb") as file:
+        batches = list(Table("ips", file).convert(partial(typed, "ips")))
     pools = {
         "1 thread": partial(ThreadPoolExecutor, 1),
         "8 threads": partial(ThreadPoolExecutor, 8),

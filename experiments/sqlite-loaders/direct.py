@@ -10,9 +10,9 @@ import pyarrow as pa
 from adbc_driver_sqlite import dbapi as adbc
 
 from rollcall.export import schema
-from rollcall.export.archive import TABLES, read_manifest
+from rollcall.export.archive import Archive
 from rollcall.export.staging import staged_file
-from rollcall.export.tables import convert, typed
+from rollcall.export.tables import tables_of, typed
 from rollcall.model.errors import BadInput
 
 _APPLICATION_ID = b"RCAL"  # At offset 68 of the file, it tells our export from somebody's own database.
@@ -22,13 +22,14 @@ _UNSAFE = ("PRAGMA journal_mode = OFF", "PRAGMA synchronous = OFF")
 _SORTING = ("PRAGMA threads = 8", "PRAGMA cache_size = -16000")
 
 
-def write_sqlite(export: Path, out: Path) -> None:
+def write_sqlite(export: Archive, out: Path) -> None:
     header = ("PRAGMA page_size = 16384", f"PRAGMA application_id = {int.from_bytes(_APPLICATION_ID)}")
     with staged_file(out, _APPLICATION_ID, offset=68) as staged:
         try:
-            _run(staged, [*header, *schema.create_tables(read_manifest(export), {})])
+            _run(staged, [*header, *schema.create_tables({})])
             _load(export, staged)
-            _run(staged, [*_SORTING, *schema.RECHECKS])
+            indexes = [statement for table in schema.INDEXES.values() for statement in table]
+            _run(staged, [*_SORTING, schema.insert_manifest(export.manifest), *indexes, *schema.RECHECKS])
         except sqlite3.IntegrityError as error:
             raise schema.recheck_failed(error) from error
         except (sqlite3.Error, adbc.Error) as error:
@@ -41,12 +42,12 @@ def _run(path: Path, statements: Iterable[str]) -> None:
             database.execute(statement)
 
 
-def _load(export: Path, path: Path) -> None:
+def _load(export: Archive, path: Path) -> None:
     """Arrow's driver makes no Python object of a value. It is a second copy of SQLite, so `_run` must not overlap."""
     with adbc.connect(path.as_uri(), autocommit=True) as database, database.cursor() as cursor:
         for statement in _UNSAFE:
             cursor.execute(statement)
             cursor.fetchall()
-        for table in TABLES:
-            for columns in convert(export, table, partial(typed, table)):
-                cursor.adbc_ingest(table, pa.table(columns), mode="append")
+        for table in tables_of(export):
+            for columns in table.convert(partial(typed, table.name)):
+                cursor.adbc_ingest(table.name, pa.table(columns), mode="append")

@@ -7,15 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from rollcall.export import unpack
-from tests.export import sample
-
-
-@pytest.fixture
-def export(tmp_path):
-    unpack([sample.archive()], tmp_path / "export")
-    return tmp_path / "export"
-
 
 @pytest.fixture(scope="session")
 def postgres_bin():

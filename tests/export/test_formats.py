@@ -1,28 +1,38 @@
 import csv
+import io
 import json
 import resource
 import sqlite3
 import subprocess
+import threading
 import uuid
 from contextlib import closing
+from itertools import chain
 from types import SimpleNamespace
 
 import pytest
 import typer
+import zstandard
 from typer.testing import CliRunner
 
 from rollcall.backup import read_backup
 from rollcall.cli import export as command
 from rollcall.export import files, postgres, unpack
+from rollcall.export.archive import Archive
 from rollcall.export.sqlite import write_sqlite
-from rollcall.export.tables import convert
-from rollcall.model.errors import BadInput, Refused, RollcallError
+from rollcall.export.tables import tables_of
+from rollcall.export.threads import read_ahead
+from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 from tests.export import sample
 from tests.export.sample import NASTY, ODD_ATTRIBUTE, live
 
 
-def test_json_lines_are_typed_and_exact(export, tmp_path):
-    files.write_jsonl(export, tmp_path / "out")
+def arriving(content=None):
+    return Archive([sample.archive(content)])
+
+
+def test_json_lines_are_typed_and_exact(tmp_path):
+    files.write_jsonl(arriving(), tmp_path / "out")
     vms = [json.loads(line) for line in (tmp_path / "out/vms.jsonl").read_bytes().splitlines()]
     assert [vm["name"] for vm in vms[: len(NASTY)]] == NASTY
     assert vms[0] == {
@@ -43,16 +53,17 @@ def test_json_lines_are_typed_and_exact(export, tmp_path):
     assert json.loads((tmp_path / "out/volumes.jsonl").read_bytes().splitlines()[0])["multiattach"] is True
 
 
-def test_no_spreadsheet_cell_is_a_formula_and_the_result_is_no_backup(export, tmp_path):
-    files.write_spreadsheet(export, tmp_path / "out")
+def test_no_spreadsheet_cell_is_a_formula_and_the_result_is_no_backup(tmp_path):
+    files.write_spreadsheet(arriving(), tmp_path / "out")
     with (tmp_path / "out/vms.csv").open(encoding="utf-8-sig", newline="") as file:
         rows = list(csv.DictReader(file))
     assert [row["name"] for row in rows[: len(NASTY)]] == ["'=1+1", "'+x", "'-x", "'@x", *NASTY[4:]]
     assert rows[0][f"'{ODD_ATTRIBUTE}"] == "'=2"
     with pytest.raises(BadInput, match="for spreadsheets"):
         read_backup([tmp_path / "out"])
+    unpack([sample.archive()], tmp_path / "exact")
     with pytest.raises(BadInput, match="another format"):
-        files.write_spreadsheet(export, export)
+        files.write_spreadsheet(arriving(), tmp_path / "exact")
 
 
 @pytest.fixture(params=["sqlite", "postgres-url", "postgres-script"])
@@ -83,9 +94,9 @@ def database(request, tmp_path):
     ), query
 
 
-def test_sql_holds_every_row_with_its_provenance(export, database):
+def test_sql_holds_every_row_with_its_provenance(database):
     load, query = database
-    load(export)
+    load(arriving())
     names = dict(query("SELECT vm, name FROM vms"))
     assert [names[f"v{n}"] for n in range(len(NASTY))] == NASTY
     for table, rows in sample.tables().items():
@@ -99,17 +110,9 @@ def test_sql_holds_every_row_with_its_provenance(export, database):
     assert query("SELECT log_index, generation FROM manifest") == [(9, 12)]
 
 
-def test_an_empty_cloud_loads(tmp_path, database):
+def test_an_empty_cloud_loads(database):
     load, query = database
-    unpack(
-        [
-            sample.archive(
-                {table: [] for table in sample.tables()} | {"scopes": [{"scope": "cloud", "state": "blocked"}]}
-            )
-        ],
-        tmp_path / "e",
-    )
-    load(tmp_path / "e")
+    load(arriving({table: [] for table in sample.tables()} | {"scopes": [{"scope": "cloud", "state": "blocked"}]}))
     assert query("SELECT count(*) FROM vms") == [(0,)]
 
 
@@ -125,40 +128,39 @@ def test_an_empty_cloud_loads(tmp_path, database):
         ("attachments", live(volume="many", vm="v1")),
     ],
 )
-def test_something_live_twice_fails_the_whole_load(tmp_path, database, table, row):
+def test_something_live_twice_fails_the_whole_load(database, table, row):
     load, query = database
     content = sample.tables()
     content[table].append(row)
-    unpack([sample.archive(content)], tmp_path / "spoiled")
     with pytest.raises(RollcallError, match="live twice"):
-        load(tmp_path / "spoiled")
+        load(arriving(content))
     with pytest.raises(Exception, match=r"no such table|does not exist"):
         query("SELECT * FROM hosts")
 
 
-def test_postgres_tables_are_never_replaced(export, postgres_url):
+def test_postgres_tables_are_never_replaced(postgres_url):
     pytest.importorskip("psycopg")
-    postgres.load(export, postgres_url, "public")
+    postgres.load(arriving(), postgres_url, "public")
     with pytest.raises(Refused, match="already exists"):
-        postgres.load(export, postgres_url, "public")
+        postgres.load(arriving(), postgres_url, "public")
     with pytest.raises(BadInput, match="lower-case"):
-        postgres.load(export, postgres_url, 'a"b')
+        postgres.load(arriving(), postgres_url, 'a"b')
     with pytest.raises(BadInput) as refusal:
-        postgres.load(export, "user:secret@host", "public")
+        postgres.load(arriving(), "user:secret@host", "public")
     assert "secret" not in refusal.value.message
 
 
-def test_only_an_earlier_export_file_is_replaced(export, tmp_path):
+def test_only_an_earlier_export_file_is_replaced(tmp_path):
     for _ in range(2):
-        write_sqlite(export, tmp_path / "ours.db")
-        postgres.write_script(export, tmp_path / "ours.sql", "rollcall")
+        write_sqlite(arriving(), tmp_path / "ours.db")
+        postgres.write_script(arriving(), tmp_path / "ours.sql", "rollcall")
     with closing(sqlite3.connect(tmp_path / "mine.db")) as connection:
         connection.execute("CREATE TABLE mine (a)")
     (tmp_path / "dump.sql").write_text("-- the only dump")
     with pytest.raises(BadInput, match="not an export"):
-        write_sqlite(export, tmp_path / "mine.db")
+        write_sqlite(arriving(), tmp_path / "mine.db")
     with pytest.raises(BadInput, match="not an export"):
-        postgres.write_script(export, tmp_path / "dump.sql", "rollcall")
+        postgres.write_script(arriving(), tmp_path / "dump.sql", "rollcall")
 
 
 @pytest.mark.parametrize(
@@ -192,26 +194,79 @@ def run_command(monkeypatch, *arguments):
 def test_sqlite_with_too_little_room_says_so_and_writes_nothing(tmp_path, room):
     content = sample.tables()
     content["vms"] += [live(vm=f"{number:0100}", host="hv1") for number in range(10_000)]
-    unpack([sample.archive(content)], tmp_path / "e")
     before = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (room, before[1]))
     try:
         with pytest.raises(BadInput, match="cannot write"):
-            write_sqlite(tmp_path / "e", tmp_path / "odd ?name#%41.db")
+            write_sqlite(arriving(content), tmp_path / "odd ?name#%41.db")
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, before)
-    assert [path.name for path in tmp_path.iterdir()] == ["e"]
-    write_sqlite(tmp_path / "e", tmp_path / "odd ?name#%41.db")
+    assert not list(tmp_path.iterdir())
+    write_sqlite(arriving(content), tmp_path / "odd ?name#%41.db")
     with closing(sqlite3.connect(tmp_path / "odd ?name#%41.db")) as database:
         assert database.execute("SELECT count(*) FROM vms").fetchall() == [(len(content["vms"]),)]
 
 
 @pytest.mark.parametrize("size", [1, 2, 3, 50, 333])
-def test_a_table_is_cut_only_between_rows(tmp_path, monkeypatch, size):
+def test_a_table_is_cut_only_between_rows(monkeypatch, size):
     content = sample.tables()
     content["vms"] += [live(vm=f"\ufeff{name}", name=f'"\n{name}\r\n"') | {'a\n"b': name} for name in NASTY]
-    unpack([sample.archive(content)], tmp_path / "e")
     monkeypatch.setattr("rollcall.export.tables.BATCH_BYTES", size)
-    found = [row for rows in convert(tmp_path / "e", "vms", lambda batch: batch.to_pylist()) for row in rows]
-    with (tmp_path / "e/vms.csv").open(encoding="utf-8", newline="") as file:
-        assert found == list(csv.DictReader(file))
+    tables = tables_of(arriving(content))
+    found = {table.name: list(chain(*table.convert(lambda batch: batch.to_pylist()))) for table in tables}
+    assert found["vms"] == list(csv.DictReader(io.StringIO(sample.members(content)["vms.csv"].decode(), newline="")))
+
+
+def broken_streams():
+    """Each goes wrong only after rows have been converted."""
+    members, whole = sample.members(), sample.archive()
+    plain = sample.tar(members)
+    checked = zstandard.ZstdCompressor(write_checksum=True).compress(plain)
+
+    def cut_connection():
+        yield whole[:-1]
+        raise Unavailable("the export broke off")
+
+    yield read_ahead(cut_connection())
+    yield [checked[:-1] + bytes([checked[-1] ^ 1])]
+    for text in (b"10.0.0.9", b"epoch.txt", b'"generation"'):
+        yield [zstandard.compress(plain[: plain.index(text) + 3])]
+
+
+def test_a_stream_that_breaks_late_leaves_nothing_in_a_database(database):
+    load, query = database
+    for chunks in broken_streams():
+        with pytest.raises(Unavailable, match="broke off"):
+            load(Archive(chunks))
+    with pytest.raises(BadInput, match="format 2"):
+        newer = sample.members() | {"manifest.json": b'{"format": 2, "index": 1, "generation": 1}'}
+        load(Archive([zstandard.compress(sample.tar(newer))]))
+    with pytest.raises(Exception, match=r"no such table|does not exist"):
+        query("SELECT * FROM hosts")
+
+
+@pytest.mark.parametrize("write", [files.write_jsonl, files.write_spreadsheet])
+def test_a_stream_that_breaks_late_leaves_no_files(tmp_path, write):
+    for chunks in broken_streams():
+        with pytest.raises(Unavailable, match="broke off"):
+            write(Archive(chunks), tmp_path / "out")
+    assert not list(tmp_path.iterdir())
+
+
+def test_the_store_never_waits_for_a_slow_reader():
+    sent = threading.Event()
+
+    def chunks():
+        yield from (bytes([n]) for n in range(100))
+        sent.set()
+
+    ahead = read_ahead(chunks())
+    assert next(ahead) == bytes(1) and sent.wait(30)
+    assert b"".join(ahead) == bytes(range(1, 100))
+
+
+def test_postgres_loads_where_transactions_are_serializable(postgres_url):
+    psycopg = pytest.importorskip("psycopg")
+    postgres.load(arriving(), f"{postgres_url}&options=-c%20default_transaction_isolation%3Dserializable", "strict")
+    with psycopg.connect(postgres_url) as connection:
+        assert connection.execute("SELECT count(*) FROM strict.vms").fetchall() == [(len(sample.tables()["vms"]),)]

@@ -3,12 +3,15 @@
 import tempfile
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, say
 from rollcall.model.errors import BadInput
+
+if TYPE_CHECKING:
+    from rollcall.export.archive import Archive
 
 
 class Format(StrEnum):
@@ -35,23 +38,21 @@ def export(
     as_json: JsonOption = False,
 ) -> None:
     """Write the rebuilt database, with provenance, from one log position."""
-    from rollcall.export import archive
+    from rollcall.export.archive import Archive, unpack
+    from rollcall.export.threads import read_ahead
 
     _check(form, out, url, dumps or [])
-    client = connect(config)
+    chunks = read_ahead(connect(config).export())
+    archive = Archive(chunks)
     repair: dict[str, int] = {}
     if form is Format.CSV and out:
-        archive.unpack(client.export(), out)
-        manifest = archive.read_manifest(out)
+        manifest = unpack(chunks, out)
     else:
-        with tempfile.TemporaryDirectory(prefix="rollcall-export-") as scratch:
-            manifest = archive.extract(client.export(), Path(scratch))
-            if dumps and out:
-                from rollcall.openstack import write_repair
-
-                repair = write_repair(Path(scratch), dumps, out)
-            else:
-                _convert(Path(scratch), form, out, url, schema)
+        if dumps and out:
+            repair = _repair(archive, dumps, out)
+        else:
+            _convert(archive, form, out, url, schema)
+        manifest = archive.manifest
     where = str(out) if out else f"schema {schema}"
     if as_json:
         done = {"format": form.value, "out": where, "index": manifest.index, "generation": manifest.generation}
@@ -73,7 +74,15 @@ def _check(form: Format, out: Path | None, url: str, dumps: list[Path]) -> None:
         raise BadInput("--format openstack needs --dump FILE for each dump to repair, and no other format takes one")
 
 
-def _convert(source: Path, form: Format, out: Path | None, url: str, schema: str) -> None:
+def _repair(source: "Archive", dumps: list[Path], out: Path) -> dict[str, int]:
+    from rollcall.openstack import write_repair
+
+    with tempfile.TemporaryDirectory(prefix="rollcall-export-") as scratch:
+        source.extract(Path(scratch))
+        return write_repair(Path(scratch), dumps, out)
+
+
+def _convert(source: "Archive", form: Format, out: Path | None, url: str, schema: str) -> None:
     from rollcall.export import files, postgres
 
     if out is None:

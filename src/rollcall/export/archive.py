@@ -1,11 +1,11 @@
-"""Unpacking the archive that the store streams: a zstd-compressed tar whose last member is the manifest."""
+"""Reading the archive that the store streams: a zstd-compressed tar whose last member is the manifest."""
 
 import io
 import shutil
 import tarfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import msgspec
 import zstandard
@@ -26,41 +26,63 @@ class Manifest(msgspec.Struct):
     generation: int
 
 
-def unpack(chunks: Iterable[bytes], directory: Path) -> None:
-    """Write the export to `directory`, replacing an earlier one only once the new one is whole and on disk."""
-    with staged_folder(directory) as staged:
-        extract(chunks, staged)
+class Archive:
+    """Read once, as it arrives. Nothing shows that it is whole until all has been read, so commit nothing before."""
 
+    def __init__(self, chunks: Iterable[bytes]) -> None:
+        self._chunks = chunks
+        self.manifest_text = b""
 
-def extract(chunks: Iterable[bytes], directory: Path) -> Manifest:
-    """Unpack into an existing scratch folder. A stream that broke off raises, and may leave some files there."""
-    missing = set(MEMBERS)
-    stream = io.BufferedReader(_Reader(_decompress(chunks)), _COPY_BYTES)
-    try:
-        with tarfile.open(fileobj=stream, mode="r|", bufsize=_COPY_BYTES) as archive:
-            for member in archive:
-                if member.name not in missing or not member.isfile() or not (source := archive.extractfile(member)):
-                    raise BadInput(f"the export holds {member.name[:80]!r}, which this version does not expect")
-                with (directory / member.name).open("wb") as file:
-                    shutil.copyfileobj(source, file, _COPY_BYTES)
-                missing.remove(member.name)
+    @property
+    def manifest(self) -> Manifest:
+        """Known once the last table has been read."""
+        try:
+            manifest = msgspec.json.decode(self.manifest_text, type=Manifest)
+        except msgspec.DecodeError as error:
+            raise BadInput(f"the export's manifest is malformed: {error}") from error
+        if manifest.format != 1:
+            raise BadInput(f"export format {manifest.format} is not one that this version reads")
+        return manifest
+
+    def members(self) -> Iterator[tuple[str, BinaryIO]]:
+        """Each can be read until the next is asked for."""
+        missing, stream = set(MEMBERS), io.BufferedReader(_Stream(_decompress(self._chunks)))
+        try:
+            with tarfile.open(
+                fileobj=stream, mode="r:"
+            ) as archive:  # Its mode for streams copies each byte five times.
+                for member in archive:
+                    if member.name not in missing or not member.isfile():
+                        raise BadInput(f"the export holds {member.name[:80]!r}, which this version does not expect")
+                    missing.remove(member.name)
+                    file: BinaryIO = io.BufferedReader(_Member(stream, member.size))
+                    if member.name == MANIFEST:
+                        self.manifest_text = file.read()
+                        file = io.BytesIO(self.manifest_text)
+                    yield member.name, file
+        except tarfile.TarError as error:
+            raise _broken(str(error)) from error
         while stream.read(_COPY_BYTES):  # The frame's checksum comes last.
             pass
-    except (tarfile.TarError, zstandard.ZstdError) as error:
-        raise _broken(str(error)) from error
-    if missing:
-        raise _broken(f"it lacks {', '.join(sorted(missing))}")
-    return read_manifest(directory)
+        if missing:
+            raise _broken(f"it lacks {', '.join(sorted(missing))}")
+        _ = self.manifest
+
+    def tables(self) -> Iterator[tuple[str, BinaryIO]]:
+        return ((name.removesuffix(".csv"), file) for name, file in self.members() if name.endswith(".csv"))
+
+    def extract(self, directory: Path) -> None:
+        """Into an existing scratch folder. A stream that broke off raises, and may leave some files there."""
+        for name, source in self.members():
+            with (directory / name).open("wb") as file:
+                shutil.copyfileobj(source, file, _COPY_BYTES)
 
 
-def read_manifest(directory: Path) -> Manifest:
-    try:
-        manifest = msgspec.json.decode((directory / MANIFEST).read_bytes(), type=Manifest)
-    except msgspec.DecodeError as error:
-        raise BadInput(f"the export's manifest is malformed: {error}") from error
-    if manifest.format != 1:
-        raise BadInput(f"export format {manifest.format} is not one that this version reads")
-    return manifest
+def unpack(chunks: Iterable[bytes], directory: Path) -> Manifest:
+    """Write the export to `directory`, replacing an earlier one only once the new one is whole and on disk."""
+    with staged_folder(directory) as staged:
+        (archive := Archive(chunks)).extract(staged)
+    return archive.manifest
 
 
 def _broken(cause: str) -> Unavailable:
@@ -79,22 +101,60 @@ def _decompress(chunks: Iterable[bytes]) -> Iterator[bytes]:
         while chunk:
             if frame.eof:
                 frame = decompressor.decompressobj()
-            yield frame.decompress(chunk)
+            try:
+                yield frame.decompress(chunk)
+            except zstandard.ZstdError as error:
+                raise _broken(str(error)) from error
             chunk = frame.unused_data if frame.eof else b""
     if not frame.eof:
         raise _broken("the stream ends early")
 
 
-class _Reader(io.RawIOBase):
+class _Stream(io.RawIOBase):
+    """It seeks only forwards, which is all that `tarfile` needs to list the members in order."""
+
     def __init__(self, chunks: Iterator[bytes]) -> None:
         self._chunks = filter(None, chunks)
-        self._rest = memoryview(b"")
+        self._rest, self._at = memoryview(b""), 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._at
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        offset += self._at if whence == io.SEEK_CUR else 0
+        if whence == io.SEEK_END or offset < self._at:
+            raise _broken("a member lies before the last one")
+        while self._at < offset and self._take(offset - self._at):
+            pass
+        return self._at
+
+    def readinto(self, buffer: Any) -> int:
+        taken = self._take(len(buffer))
+        buffer[: len(taken)] = taken
+        return len(taken)
+
+    def _take(self, most: int) -> memoryview:
+        rest = self._rest or memoryview(next(self._chunks, b""))
+        self._rest, self._at = rest[most:], self._at + min(most, len(rest))
+        return rest[:most]
+
+
+class _Member(io.RawIOBase):
+    def __init__(self, stream: io.BufferedIOBase, size: int) -> None:
+        self._stream, self._left = stream, size
 
     def readable(self) -> bool:
         return True
 
     def readinto(self, buffer: Any) -> int:
-        rest = self._rest or memoryview(next(self._chunks, b""))
-        size = min(len(buffer), len(rest))
-        buffer[:size], self._rest = rest[:size], rest[size:]
-        return size
+        wanted = memoryview(buffer)[: self._left]
+        if self._stream.readinto(wanted) < len(wanted):
+            raise _broken("a member ends early")
+        self._left -= len(wanted)
+        return len(wanted)

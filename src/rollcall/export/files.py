@@ -1,7 +1,6 @@
 """The export as JSON Lines, and as CSV for spreadsheets."""
 
 import codecs
-import shutil
 from functools import partial
 from pathlib import Path
 
@@ -10,9 +9,9 @@ import pyarrow.compute as pc
 
 from rollcall.backup.folder import MANIFEST, SPREADSHEET_MARK
 from rollcall.backup.text import join, text, text_bytes
-from rollcall.export.archive import TABLES
+from rollcall.export.archive import Archive
 from rollcall.export.staging import staged_folder
-from rollcall.export.tables import ATTRIBUTES, convert, header_of, json_objects, json_text, typed
+from rollcall.export.tables import ATTRIBUTES, json_objects, json_text, tables_of, typed
 
 _FORMULA = r"\A(\s*[=+\-@]|[\t\r\n])"
 _WARNING = (
@@ -21,23 +20,22 @@ _WARNING = (
 )
 
 
-def write_jsonl(export: Path, out: Path) -> None:
+def write_jsonl(archive: Archive, out: Path) -> None:
     with staged_folder(out) as staged:
-        for table in TABLES:
-            with (staged / f"{table}.jsonl").open("wb") as file:
-                file.writelines(convert(export, table, partial(_json_lines, table)))
-        shutil.copyfile(export / MANIFEST, staged / MANIFEST)
+        for table in tables_of(archive):
+            with (staged / f"{table.name}.jsonl").open("wb") as file:
+                file.writelines(table.convert(partial(_json_lines, table.name)))
+        (staged / MANIFEST).write_bytes(archive.manifest_text)
 
 
-def write_spreadsheet(export: Path, out: Path) -> None:
+def write_spreadsheet(archive: Archive, out: Path) -> None:
     with staged_folder(out) as staged:
-        for table in TABLES:
-            names = header_of(export, table)
-            with (staged / f"{table}.csv").open("wb") as file:
+        for table in tables_of(archive):
+            with (staged / f"{table.name}.csv").open("wb") as file:
                 file.write(codecs.BOM_UTF8)  # Without it, Excel reads the text in a legacy code page.
-                file.write(_inert_lines(pa.record_batch([[name] for name in names], names)))
-                file.writelines(convert(export, table, _inert_lines))
-        shutil.copyfile(export / MANIFEST, staged / MANIFEST)
+                file.write(_inert_lines(pa.record_batch([[name] for name in table.names], table.names)))
+                file.writelines(table.convert(_inert_lines))
+        (staged / MANIFEST).write_bytes(archive.manifest_text)
         (staged / SPREADSHEET_MARK).write_text(_WARNING, "utf-8")
 
 

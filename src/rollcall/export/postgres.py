@@ -14,14 +14,17 @@ import pyarrow.compute as pc
 
 from rollcall.backup.text import text_bytes
 from rollcall.export import schema
-from rollcall.export.archive import TABLES, read_manifest
+from rollcall.export.archive import Archive
 from rollcall.export.files import lines
 from rollcall.export.staging import staged_file
-from rollcall.export.tables import ATTRIBUTES, convert, typed
+from rollcall.export.tables import ATTRIBUTES, tables_of, typed
 from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 
 _TYPES = {"ip": "inet", "cidr": "cidr", ATTRIBUTES: "jsonb"}
 _ESCAPES = {"\\": "\\\\", "\t": "\\t", "\n": "\\n", "\r": "\\r"}  # The backslash comes first.
+# For this transaction only. A large index is then sorted in memory by several workers, and ANALYZE takes the small
+# sample that is enough to plan the rechecks.
+_SETTINGS = {"maintenance_work_mem": "'256MB'", "max_parallel_maintenance_workers": 4, "default_statistics_target": 10}
 _SCRIPT_HEAD = b"-- A Rollcall export. Load it with: psql -f FILE DATABASE\n"
 
 
@@ -31,10 +34,10 @@ class Step:
     rows: Iterator[bytes] | None = None  # For a COPY, in its text format.
 
 
-def write_script(export: Path, out: Path, schema_name: str) -> None:
+def write_script(archive: Archive, out: Path, schema_name: str) -> None:
     with staged_file(out, _SCRIPT_HEAD) as staged, staged.open("wb") as file:
         file.write(_SCRIPT_HEAD + b"\\set ON_ERROR_STOP on\nSET client_encoding = 'UTF8';\nBEGIN;\n")
-        for step in _steps(export, schema_name):
+        for step in _steps(archive, schema_name):
             file.write(f"{step.statement};\n".encode())
             if step.rows is not None:
                 file.writelines(step.rows)
@@ -42,7 +45,7 @@ def write_script(export: Path, out: Path, schema_name: str) -> None:
         file.write(b"COMMIT;\n")
 
 
-def load(export: Path, url: str, schema_name: str) -> None:
+def load(archive: Archive, url: str, schema_name: str) -> None:
     try:
         import psycopg
     except ImportError:
@@ -54,7 +57,7 @@ def load(export: Path, url: str, schema_name: str) -> None:
         raise BadInput("--url is not a PostgreSQL URL such as postgresql://USER@HOST/DATABASE") from None
     try:
         with psycopg.connect(url, client_encoding="UTF8", connect_timeout=timeout) as database:
-            for step in _steps(export, schema_name):
+            for step in _steps(archive, schema_name):
                 if step.rows is None:
                     database.execute(step.statement.encode())
                     continue
@@ -73,7 +76,7 @@ def load(export: Path, url: str, schema_name: str) -> None:
         ) from error
 
 
-def _steps(export: Path, schema_name: str) -> Iterator[Step]:
+def _steps(archive: Archive, schema_name: str) -> Iterator[Step]:
     if not re.fullmatch(r"[a-z_][a-z0-9_]{0,62}", schema_name):
         raise BadInput(f"the schema {schema_name!r} must be at most 63 lower-case letters, digits and underscores")
     # Even IF NOT EXISTS needs the right to create schemas, which the owner of an existing one may lack.
@@ -82,11 +85,13 @@ def _steps(export: Path, schema_name: str) -> Iterator[Step]:
         f' THEN CREATE SCHEMA "{schema_name}"; END IF; END $$'
     )
     yield Step(f'SET LOCAL search_path = "{schema_name}"')
-    yield from map(Step, schema.create_tables(read_manifest(export), _TYPES))
-    for table in TABLES:
-        yield Step(f"COPY {table} FROM STDIN", convert(export, table, partial(_copy_rows, table)))
-    yield Step(f"ANALYZE {', '.join(TABLES)}")
-    yield from map(Step, schema.RECHECKS)
+    yield from (Step(f"SET LOCAL {name} = {value}") for name, value in _SETTINGS.items())
+    yield from map(Step, schema.create_tables(_TYPES))
+    for table in tables_of(archive):
+        # Frozen rows need no check of their visibility by each index, and no rewriting by the first vacuum.
+        yield Step(f"COPY {table.name} FROM STDIN (FREEZE)", table.convert(partial(_copy_rows, table.name)))
+        yield from map(Step, (f"ANALYZE {table.name}", *schema.INDEXES[table.name]))
+    yield from map(Step, (schema.insert_manifest(archive.manifest), *schema.RECHECKS))
 
 
 def _copy_rows(table: str, batch: pa.RecordBatch) -> bytes:

@@ -10,16 +10,21 @@ from rollcall.model.tables import KEY_WIDTH
 
 _TYPES = dict.fromkeys(COUNTS, "bigint") | dict.fromkeys(FLAGS, "boolean")
 
-# "Exactly once", checked again by a program that shares no code with the ledger. Run these after loading.
-RECHECKS = (
-    *(
-        f"CREATE UNIQUE INDEX {table}_live_once ON {table} ({columns_of(table)[0]}) WHERE state = 'live'"
-        for table in TABLES
-        if KEY_WIDTH.get(table) == 1
+# "Exactly once", checked again by a program that shares no code with the ledger. Run these after loading each table,
+INDEXES: dict[str, tuple[str, ...]] = {
+    table: (f"CREATE UNIQUE INDEX {table}_live_once ON {table} ({columns_of(table)[0]}) WHERE state = 'live'",)
+    for table in TABLES
+    if KEY_WIDTH.get(table) == 1
+} | {
+    "scopes": ("CREATE UNIQUE INDEX scopes_once ON scopes (scope)",),
+    "ips": (
+        "CREATE UNIQUE INDEX ips_live_once ON ips (subnet, ip) WHERE state = 'live' AND NOT shared",
+        "CREATE UNIQUE INDEX ips_shared_once_a_port ON ips (subnet, ip, port) WHERE state = 'live' AND shared",
     ),
-    "CREATE UNIQUE INDEX scopes_once ON scopes (scope)",
-    "CREATE UNIQUE INDEX ips_live_once ON ips (subnet, ip) WHERE state = 'live' AND NOT shared",
-    "CREATE UNIQUE INDEX ips_shared_once_a_port ON ips (subnet, ip, port) WHERE state = 'live' AND shared",
+    "attachments": (),
+}
+# and these after the last.
+RECHECKS = (
     # An index sees one table only, so each attachment gets a copy of its volume's flag.
     "ALTER TABLE attachments ADD COLUMN multiattach boolean",
     "UPDATE attachments SET multiattach = volume IN (SELECT volume FROM volumes WHERE multiattach)"
@@ -41,12 +46,13 @@ def create_table(table: str, special_types: Mapping[str, str]) -> str:
     return f"CREATE TABLE {table} ({', '.join(columns)})"
 
 
-def create_tables(manifest: Manifest, special_types: Mapping[str, str]) -> list[str]:
-    return [
-        "CREATE TABLE manifest (format bigint, log_index bigint, generation bigint)",
-        f"INSERT INTO manifest VALUES ({manifest.format:d}, {manifest.index:d}, {manifest.generation:d})",
-        *(create_table(table, special_types) for table in TABLES),
-    ]
+def create_tables(special_types: Mapping[str, str]) -> list[str]:
+    manifest = "CREATE TABLE manifest (format bigint, log_index bigint, generation bigint)"
+    return [manifest, *(create_table(table, special_types) for table in TABLES)]
+
+
+def insert_manifest(manifest: Manifest) -> str:
+    return f"INSERT INTO manifest VALUES ({manifest.format:d}, {manifest.index:d}, {manifest.generation:d})"
 
 
 def recheck_failed(cause: object) -> RollcallError:

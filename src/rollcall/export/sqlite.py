@@ -15,9 +15,9 @@ import pyarrow as pa
 from adbc_driver_sqlite import dbapi as adbc
 
 from rollcall.export import schema
-from rollcall.export.archive import TABLES, read_manifest
+from rollcall.export.archive import Archive
 from rollcall.export.staging import staged_file
-from rollcall.export.tables import convert, typed
+from rollcall.export.tables import tables_of, typed
 from rollcall.model.errors import BadInput
 
 _APPLICATION_ID = b"RCAL"  # At offset 68 of the file, it tells our export from somebody's own database.
@@ -27,29 +27,30 @@ _SETTINGS = ("PRAGMA page_size = 16384", "PRAGMA journal_mode = OFF", "PRAGMA sy
 _SORTING = ("PRAGMA threads = 8", "PRAGMA cache_size = -16000")
 
 
-def write_sqlite(export: Path, out: Path) -> None:
+def write_sqlite(archive: Archive, out: Path) -> None:
     with staged_file(out, _APPLICATION_ID, offset=68) as staged:
         try:
             with closing(sqlite3.connect(staged, isolation_level=None)) as database:
-                _load(export, database, staged.parent)
+                _load(archive, database, staged.parent)
         except sqlite3.IntegrityError as error:
             raise schema.recheck_failed(error) from error
         except (sqlite3.Error, adbc.Error) as error:
             raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
 
 
-def _load(export: Path, database: sqlite3.Connection, scratch: Path) -> None:
-    mark = f"PRAGMA application_id = {int.from_bytes(_APPLICATION_ID)}"
-    for statement in (*_SETTINGS, *_SORTING, mark, *schema.create_tables(read_manifest(export), {})):
-        database.execute(statement)
-    for table in TABLES:
-        for part in convert(export, table, partial(_write_part, table, scratch)):
+def _load(archive: Archive, database: sqlite3.Connection, scratch: Path) -> None:
+    def run(*statements: str) -> None:
+        for statement in statements:
+            database.execute(statement)
+
+    run(*_SETTINGS, *_SORTING, f"PRAGMA application_id = {int.from_bytes(_APPLICATION_ID)}", *schema.create_tables({}))
+    for table in tables_of(archive):
+        for part in table.convert(partial(_write_part, table.name, scratch)):
             database.execute("ATTACH ? AS part", [os.fsencode(part)])
-            database.execute(f"INSERT INTO main.{table} SELECT * FROM part.{table}")
-            database.execute("DETACH part")
+            run(f"INSERT INTO main.{table.name} SELECT * FROM part.{table.name}", "DETACH part")
             part.unlink()
-    for statement in schema.RECHECKS:
-        database.execute(statement)
+        run(*schema.INDEXES[table.name])
+    run(schema.insert_manifest(archive.manifest), *schema.RECHECKS)
 
 
 def _write_part(table: str, scratch: Path, batch: pa.RecordBatch) -> Path:

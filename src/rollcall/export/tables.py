@@ -1,9 +1,9 @@
-"""An unpacked export as batches of typed columns, which every other format is written from."""
+"""An export's tables as batches of typed columns, which every other format is written from."""
 
 import csv
+import io
 from collections.abc import Callable, Iterator
-from itertools import chain
-from pathlib import Path
+from itertools import chain, starmap
 from typing import BinaryIO, TypeVar
 
 import msgspec
@@ -14,6 +14,7 @@ import pyarrow.csv
 from rollcall.backup.leftovers import PROVENANCE
 from rollcall.backup.sheet import COUNTS
 from rollcall.backup.text import EMPTY, join, text_bytes
+from rollcall.export.archive import Archive
 from rollcall.export.threads import map_ahead
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS
@@ -32,35 +33,38 @@ def columns_of(table: str) -> tuple[str, ...]:
     return (*COLUMNS[table], *(name for name in PROVENANCE if name != "proof" or table == "subnets"))
 
 
-def header_of(export: Path, table: str) -> list[str]:
-    with (export / f"{table}.csv").open(encoding="utf-8", newline="") as file:
-        return next(csv.reader(file), [])
+class Table:
+    """One CSV file, which can be read once."""
+
+    def __init__(self, name: str, file: BinaryIO) -> None:
+        self.name, self._file = name, file
+        self._header = b"".join(_rest_of_row(file, b""))
+        self.names = next(csv.reader(io.StringIO(self._header.decode(errors="replace"), newline="")), [])
+
+    def convert(self, function: Callable[[pa.RecordBatch], T]) -> Iterator[T]:
+        """Apply `function` to the batches of text, a few at a time, and yield the results in order."""
+        as_text = pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(self.names, pa.string()))
+
+        def parse_and_apply(text: bytes) -> list[T]:
+            whole = pyarrow.csv.ReadOptions(use_threads=False, block_size=len(text) + 1)
+            parsing = pyarrow.csv.ParseOptions(newlines_in_values=True)
+            rows = pyarrow.csv.read_csv(pa.py_buffer(text), whole, parsing, as_text)
+            return [function(batch) for batch in rows.to_batches() if len(batch)]
+
+        try:
+            yield from chain.from_iterable(map_ahead(parse_and_apply, self._pieces()))
+        except pa.ArrowInvalid as error:
+            raise BadInput(f"the export's {self.name}.csv is malformed: {error}") from error
+
+    def _pieces(self) -> Iterator[bytes]:
+        """Whole rows, each lot under the header. Arrow's own streaming reader parses on one thread."""
+        yield self._header  # So that an empty file is refused.
+        while start := self._file.read(BATCH_BYTES):
+            yield b"".join([self._header, start, *_rest_of_row(self._file, start)])
 
 
-def convert(export: Path, table: str, function: Callable[[pa.RecordBatch], T]) -> Iterator[T]:
-    """Apply `function` to the table's batches of text, a few at a time, and yield the results in order."""
-    as_text = pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(header_of(export, table), pa.string()))
-
-    def parse_and_apply(text: bytes) -> list[T]:
-        whole = pyarrow.csv.ReadOptions(use_threads=False, block_size=len(text) + 1)
-        rows = pyarrow.csv.read_csv(
-            pa.py_buffer(text), whole, pyarrow.csv.ParseOptions(newlines_in_values=True), as_text
-        )
-        return [function(batch) for batch in rows.to_batches() if len(batch)]
-
-    try:
-        yield from chain.from_iterable(map_ahead(parse_and_apply, _pieces(export / f"{table}.csv")))
-    except pa.ArrowInvalid as error:
-        raise BadInput(f"the export's {table}.csv is malformed: {error}") from error
-
-
-def _pieces(path: Path) -> Iterator[bytes]:
-    """Whole rows, each lot under the header. Arrow's own streaming reader parses on one thread."""
-    with path.open("rb") as file:
-        header = b"".join(_rest_of_row(file, b""))
-        yield header  # So that an empty file is refused.
-        while start := file.read(BATCH_BYTES):
-            yield b"".join([header, start, *_rest_of_row(file, start)])
+def tables_of(archive: Archive) -> Iterator[Table]:
+    return starmap(Table, archive.tables())
 
 
 def _rest_of_row(file: BinaryIO, start: bytes) -> Iterator[bytes]:

@@ -1,8 +1,10 @@
-"""Work spread over threads, for code that spends its time in Arrow or numpy."""
+"""Work spread over threads, for code that spends its time in Arrow, numpy or a socket."""
 
+import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from queue import SimpleQueue
 from typing import TypeVar
 
 THREADS = 8
@@ -21,3 +23,28 @@ def map_ahead(function: Callable[[A], T], items: Iterable[A]) -> Iterator[T]:
                 yield waiting.popleft().result()
         while waiting:
             yield waiting.popleft().result()
+
+
+def read_ahead(chunks: Iterable[bytes]) -> Iterator[bytes]:
+    """Takes the chunks as fast as they come, so that their sender never waits for a slow reader."""
+    arrived: SimpleQueue[bytes | Exception | None] = SimpleQueue()
+    abandoned = threading.Event()
+
+    def fetch() -> None:
+        try:
+            for chunk in chunks:
+                if abandoned.is_set():
+                    break
+                arrived.put(chunk)
+            arrived.put(None)
+        except Exception as error:
+            arrived.put(error)
+
+    threading.Thread(target=fetch, daemon=True).start()
+    try:
+        while (item := arrived.get()) is not None:
+            if isinstance(item, Exception):
+                raise item
+            yield item
+    finally:
+        abandoned.set()

@@ -1,14 +1,13 @@
-"""Counts over an unpacked export, a batch at a time."""
+"""Counts over an export's tables, a batch at a time."""
 
 from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
-from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rollcall.export.tables import convert
+from rollcall.export.tables import Table
 
 MAX_LISTED = 10_000
 # Columns that a running machine usually knows, but that nothing forces it to.
@@ -46,9 +45,9 @@ def _count_batch(table: str, batch: pa.RecordBatch) -> Counts:
     return counts
 
 
-def count(export: Path, table: str) -> Counts:
+def count(table: Table) -> Counts:
     total = Counts()
-    for counts in convert(export, table, partial(_count_batch, table)):
+    for counts in table.convert(partial(_count_batch, table.name)):
         total.states += counts.states
         total.reasons += counts.reasons
         total.backup_only += counts.backup_only

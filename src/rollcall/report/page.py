@@ -1,6 +1,5 @@
 """Asks the store for what the report needs, and fills in the template."""
 
-import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -11,8 +10,10 @@ import jinja2
 
 from rollcall.client import Client
 from rollcall.display import clock, plain
-from rollcall.export import archive
+from rollcall.export.archive import Archive
 from rollcall.export.staging import staged_file
+from rollcall.export.tables import tables_of
+from rollcall.export.threads import read_ahead
 from rollcall.model.errors import Refused
 from rollcall.model.views import AuditRecord, Diff
 from rollcall.report.counts import Counts, count
@@ -39,9 +40,9 @@ def write(client: Client, out: Path) -> int:
 
 
 def _count_export(client: Client) -> tuple[int, dict[str, Counts]]:
-    with tempfile.TemporaryDirectory(prefix="rollcall-report-") as scratch:
-        manifest = archive.extract(client.export(), Path(scratch))
-        return manifest.index, {table: count(Path(scratch), table) for table in NOUNS}
+    archive = Archive(read_ahead(client.export()))
+    counts = {table.name: count(table) for table in tables_of(archive) if table.name in NOUNS}
+    return archive.manifest.index, counts
 
 
 def _gather(client: Client) -> dict[str, Any]:
