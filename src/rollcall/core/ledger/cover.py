@@ -5,9 +5,9 @@ VM can move from a host read late to a host read early. Windows that overlap are
 whatever came and went. In log positions: everyone has answered a call later than everyone's baseline.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
-from itertools import chain
+from itertools import chain, compress
 from typing import NamedTuple
 
 from rollcall.core.ledger.cables import Cables
@@ -43,10 +43,14 @@ class Windows(NamedTuple):
         return self.covered(after) and not self.attested
 
 
+_NOBODY = Windows()
+_LISTS = Windows._fields.index("baseline")  # The fields before it are lists of names.
+
+
 def join(parts: Iterable[Windows]) -> Windows:
-    missing, attested, unfenced, fresh, unheard, baselines, rounds, pending = zip(Windows(), *parts, strict=True)
-    names = [tuple(chain.from_iterable(lists)) for lists in (missing, attested, unfenced, fresh, unheard)]
-    return Windows(names[0], names[1], names[2], names[3], names[4], max(baselines), min(rounds), sum(pending))
+    *lists, baselines, rounds, pending = zip(_NOBODY, *parts, strict=True)
+    names = [tuple(chain.from_iterable(each)) if any(each) else () for each in lists]
+    return Windows._make((*names, max(baselines), min(rounds), sum(pending)))
 
 
 def host_status(sources: list[Source]) -> HostStatus:
@@ -63,68 +67,116 @@ def is_fenced(sources: list[Source]) -> bool:
     return bool(sources) and all(source.reachable and not source.legacy for source in sources)
 
 
+class _Least:
+    """The least of many numbers that come and go."""
+
+    def __init__(self, at_most: int) -> None:
+        self._counts, self._least = {at_most: 1}, at_most
+
+    def add(self, number: int) -> None:
+        self._counts[number] = self._counts.get(number, 0) + 1
+        if number < self._least:
+            self._least = number
+
+    def remove(self, number: int) -> None:
+        if left := self._counts.pop(number) - 1:
+            self._counts[number] = left
+
+    def get(self) -> int:
+        if self._least not in self._counts:
+            self._least = min(self._counts)
+        return self._least
+
+
+class _Tally:
+    """The `join` of many hosts' windows, kept up to date one host at a time."""
+
+    def __init__(self) -> None:
+        self._names: list[dict[str, None]] = [{} for _ in range(_LISTS)]
+        self._baselines, self._rounds, self.pending = _Least(0), _Least(NEVER), 0  # Baselines are negated.
+        self._joined: Windows | None = None
+
+    def add(self, host: str, windows: Windows) -> None:
+        if any(lists := windows[:_LISTS]):
+            for names in compress(self._names, lists):
+                names[host] = None
+        self._baselines.add(-windows.baseline)
+        self._rounds.add(windows.round)
+        self.pending += windows.pending
+        self._joined = None
+
+    def remove(self, host: str, windows: Windows) -> None:
+        if any(lists := windows[:_LISTS]):
+            for names in compress(self._names, lists):
+                del names[host]
+        self._baselines.remove(-windows.baseline)
+        self._rounds.remove(windows.round)
+        self.pending -= windows.pending
+        self._joined = None
+
+    def joined(self) -> Windows:
+        if self._joined is None:
+            numbers = -self._baselines.get(), self._rounds.get(), self.pending
+            self._joined = Windows._make((*map(tuple, self._names), *numbers))
+        return self._joined
+
+
 class Cover:
-    """Summaries are kept by rack and kind, so a flapping host costs one rack's worth of work."""
+    """A host that changes or answers costs the same in a fleet of any size. A rack is joined only when asked for."""
 
     def __init__(self, state: State, topology: Topology) -> None:
         self._state, self._topology = state, topology
-        self._groups: dict[str, dict[str, Windows]] = {}
+        self._counted: dict[str, tuple[str, str, Windows]] = {}  # By host: its kind, its rack and its own windows.
+        self._kinds = defaultdict[str, _Tally](_Tally)
+        self._racks: dict[str, Windows] = {}
         self._joined: dict[tuple[str, ...], Windows] = {}
-        self._statuses: dict[str, dict[str, int]] = {}
+        self._statuses: dict[str, tuple[str, ...]] = {}  # By host: where it is counted in `_status_counts`.
+        self._status_counts = Counter[str]()
+        self._unsure_statuses: set[str] = set()
         self._cables = Cables(topology)
-        self._awaited: Source | None = None
-        topology.dirty_racks.update(topology.racks)
+        topology.dirty_hosts.update(dict.fromkeys(topology.hosts))
 
     def host(self, name: str) -> Windows:
-        return self.hosts((name,))
+        sources = self._topology.sources.get(name, ())
+        source, named = sources[0] if len(sources) == 1 else None, (name,)
+        if source and source.reachable:
+            unfenced, fresh = named if source.legacy else (), () if source.counted else named
+            return Windows((), (), unfenced, fresh, (), source.baseline, source.round)
+        pending = sum(each.owes_report for each in sources)
+        if self._state.attested.get(name):
+            return Windows(attested=named, pending=pending)
+        if name in self._topology.map.retired:
+            return Windows(pending=pending)
+        unheard = () if source and source.counted else named
+        return Windows(named, fresh=unheard if source and source.awaited else (), unheard=unheard, pending=pending)
 
     def hosts(self, names: Iterable[str]) -> Windows:
-        topology, excused = self._topology, self._state.attested
-        missing, attested, unfenced, fresh, unheard = [], [], [], [], []
-        baseline, round, pending = 0, NEVER, 0
-        for name in names:
-            sources = topology.sources.get(name, ())
-            source = sources[0] if len(sources) == 1 else None
-            if source and source.reachable:
-                if source.baseline > baseline:
-                    baseline = source.baseline
-                if source.round < round:
-                    round = source.round
-                if source.legacy:
-                    unfenced.append(name)
-                if not source.counted:
-                    fresh.append(name)
-                continue
-            awaited = source.awaited if source else sum(each.awaited for each in sources)
-            pending += awaited
-            if excused.get(name):
-                attested.append(name)
-            elif name not in topology.map.retired:
-                missing.append(name)
-                if not (source and source.counted):
-                    unheard.append(name)
-                    if source and awaited:
-                        fresh.append(name)
-        return Windows((*missing,), (*attested,), (*unfenced,), (*fresh,), (*unheard,), baseline, round, pending)
+        return join(map(self.host, names))
 
     def statuses(self) -> Counter[str]:
         """How many hosts have each status, and how many are fenced."""
         self._refresh()
-        topology, total = self._topology, Counter[str]()
-        for rack, hosts in topology.racks.items():
-            if (counts := self._statuses.get(rack)) is None:
-                sources = [topology.sources.get(host, []) for host in hosts]
-                counts = self._statuses[rack] = dict(Counter(map(host_status, sources)))
-                counts["fenced"] = sum(map(is_fenced, sources))
-            for status, count in counts.items():
-                total[status] += count
-        return total
+        topology, counts = self._topology, self._status_counts
+        for host in self._unsure_statuses:
+            for status in self._statuses.pop(host, ()):
+                counts[status] -= 1
+            if host in topology.hosts:
+                sources = topology.sources.get(host, [])
+                self._statuses[host] = (host_status(sources), *("fenced",) * is_fenced(sources))
+                for status in self._statuses[host]:
+                    counts[status] += 1
+        self._unsure_statuses.clear()
+        return +counts
 
     def racks(self, racks: tuple[str, ...]) -> Windows:
         self._refresh_cables()
         if (found := self._joined.get(key := ("racks", *racks))) is None:
-            parts = (windows for rack in racks for windows in self._groups.get(rack, {}).values())
-            found = self._joined[key] = join((*parts, self.hosts(self._outsiders(racks))))
+            found = self._joined[key] = join((*map(self._rack, racks), *map(self.host, self._outsiders(racks))))
+        return found
+
+    def _rack(self, rack: str) -> Windows:
+        if (found := self._racks.get(rack)) is None:
+            found = self._racks[rack] = join([self._counted[host][2] for host in self._topology.racks.get(rack, ())])
         return found
 
     def _outsiders(self, racks: tuple[str, ...]) -> list[str]:
@@ -154,21 +206,15 @@ class Cover:
         """All known hosts of these kinds. The kind "" holds those that have never said."""
         self._refresh()
         if (found := self._joined.get(key := ("kinds", *kinds))) is None:
-            parts = (group[kind] for group in self._groups.values() for kind in kinds if kind in group)
-            found = self._joined[key] = join(parts)
+            found = self._joined[key] = join([self._kinds[kind].joined() for kind in kinds])
         return found
 
     def everyone(self) -> Windows:
         return self.kinds("", *KINDS)
 
     def awaits_reports(self) -> bool:
-        """Whether anyone is pending. In a storm, one agent that still is spares a recount of every rack."""
-        if not (self._awaited and self._awaited.owes_report):
-            sources = reversed(self._state.sources.values())
-            self._awaited = (
-                next((source for source in sources if source.owes_report), None) if self.everyone().pending else None
-            )
-        return self._awaited is not None
+        self._refresh()
+        return any(tally.pending for tally in self._kinds.values())
 
     def anywhere(self, *kinds: str) -> Windows:
         """Whoever could hold a thing that lives on these kinds of host, including hosts that we cannot name."""
@@ -222,15 +268,21 @@ class Cover:
 
     def _refresh(self) -> None:
         topology = self._topology
-        if not topology.dirty_racks:
+        if not topology.dirty_hosts:
             return
-        for rack in sorted(topology.dirty_racks):
-            self._statuses.pop(rack, None)
-            by_kind: dict[str, list[str]] = {}
-            for host in topology.racks.get(rack, ()):
-                by_kind.setdefault(topology.hosts[host].row[1], []).append(host)
-            group = {kind: self.hosts(hosts) for kind, hosts in by_kind.items()}
-            if group != self._groups.get(rack):
-                self._joined.clear()
-            self._groups[rack] = group
-        topology.dirty_racks.clear()
+        for host in topology.dirty_hosts:
+            old, known = self._counted.get(host), topology.hosts.get(host)
+            new = (known.row[1], known.row[2], self.host(host)) if known else None
+            if new == old:
+                continue
+            self._joined.clear()
+            if old:
+                kind, rack, windows = self._counted.pop(host)
+                self._kinds[kind].remove(host, windows)
+                self._racks.pop(rack, None)
+            if new:
+                kind, rack, windows = self._counted[host] = new
+                self._kinds[kind].add(host, windows)
+                self._racks.pop(rack, None)
+        self._unsure_statuses.update(topology.dirty_hosts)
+        topology.dirty_hosts.clear()

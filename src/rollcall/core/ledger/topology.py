@@ -44,7 +44,7 @@ class Topology:
         self.sources: dict[str, list[Source]] = {}
         self.hosts: dict[str, Host] = {}
         self.racks: dict[str, dict[str, None]] = {}  # "" holds hosts with no known rack.
-        self.dirty_racks: set[str] = set()  # For `Cover`, which empties it.
+        self.dirty_hosts: dict[str, None] = {}  # For `Cover`, which empties it.
         self.rewired_racks: set[str] = set()  # For `Cables`, likewise.
         self.rewired_all = True
         self.registrars: dict[str, set[int]] = {}  # By subnet: sources whose own report makes them its registrar.
@@ -66,16 +66,15 @@ class Topology:
 
     def touch(self, host: str) -> None:
         """Something that cover depends on has changed for this host."""
-        if known := self.hosts.get(host):
-            self.dirty_racks.add(known.rack)
+        self.dirty_hosts[host] = None
 
     def locate(self, host: str) -> None:
         """Call after any change to what is known of a host."""
         old, new = self.hosts.get(host), self._describe(host)
+        self.touch(host)
         if not new or host in self.cabled_switches or new.kind == "switch" or (old and old.kind == "switch"):
             self.rewired_all = True  # The rack that a switch has on record matters too, wherever it is now.
         if old and (not new or new.rack != old.rack):
-            self.dirty_racks.add(old.rack)
             self.rewired_racks.add(old.rack)
             del self.racks[old.rack][host], self.hosts[host]
             if not self.racks[old.rack]:
@@ -88,7 +87,6 @@ class Topology:
             if new.rack not in self.racks:
                 self._empty_racks = None
             self.racks.setdefault(new.rack, {})[host] = None
-            self.dirty_racks.add(new.rack)
             self.rewired_racks.add(new.rack)
 
     def _describe(self, host: str) -> Host | None:
