@@ -172,6 +172,8 @@ class Driver:
             return
         self._tell_revoked()
         self._chores_at = now
+        if node.world.state.warm:
+            node.world.cover.prepare()
         if node.applied_bytes > self._bytes_seen + (2 << 20):
             self._busy_at = now
         self._bytes_seen = node.applied_bytes

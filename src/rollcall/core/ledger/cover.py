@@ -44,6 +44,7 @@ class Windows(NamedTuple):
 
 
 _NOBODY = Windows()
+_UNKNOWN = ("", "", _NOBODY)
 _LISTS = Windows._fields.index("baseline")  # The fields before it are lists of names.
 
 
@@ -68,19 +69,19 @@ def is_fenced(sources: list[Source]) -> bool:
 
 
 class _Least:
-    """The least of many numbers that come and go."""
+    """The least of many numbers. Each is `at_most` until it is replaced."""
 
     def __init__(self, at_most: int) -> None:
-        self._counts, self._least = {at_most: 1}, at_most
+        self._counts, self._least = {at_most: NEVER}, at_most
 
-    def add(self, number: int) -> None:
-        self._counts[number] = self._counts.get(number, 0) + 1
-        if number < self._least:
-            self._least = number
-
-    def remove(self, number: int) -> None:
-        if left := self._counts.pop(number) - 1:
-            self._counts[number] = left
+    def replace(self, old: int, new: int) -> None:
+        counts = self._counts
+        counts[new] = counts.get(new, 0) + 1
+        counts[old] -= 1
+        if not counts[old]:
+            del counts[old]
+        if new < self._least:
+            self._least = new
 
     def get(self) -> int:
         if self._least not in self._counts:
@@ -96,22 +97,16 @@ class _Tally:
         self._baselines, self._rounds, self.pending = _Least(0), _Least(NEVER), 0  # Baselines are negated.
         self._joined: Windows | None = None
 
-    def add(self, host: str, windows: Windows) -> None:
-        if any(lists := windows[:_LISTS]):
-            for names in compress(self._names, lists):
-                names[host] = None
-        self._baselines.add(-windows.baseline)
-        self._rounds.add(windows.round)
-        self.pending += windows.pending
-        self._joined = None
-
-    def remove(self, host: str, windows: Windows) -> None:
-        if any(lists := windows[:_LISTS]):
-            for names in compress(self._names, lists):
+    def replace(self, host: str, old: Windows, new: Windows) -> None:
+        if (before := old[:_LISTS]) != (after := new[:_LISTS]):
+            for names in compress(self._names, before):
                 del names[host]
-        self._baselines.remove(-windows.baseline)
-        self._rounds.remove(windows.round)
-        self.pending -= windows.pending
+            for names in compress(self._names, after):
+                names[host] = None
+        if old.baseline != new.baseline:
+            self._baselines.replace(-old.baseline, -new.baseline)
+        self._rounds.replace(old.round, new.round)
+        self.pending += new.pending - old.pending
         self._joined = None
 
     def joined(self) -> Windows:
@@ -176,7 +171,8 @@ class Cover:
 
     def _rack(self, rack: str) -> Windows:
         if (found := self._racks.get(rack)) is None:
-            found = self._racks[rack] = join([self._counted[host][2] for host in self._topology.racks.get(rack, ())])
+            hosts = self._topology.racks.get(rack, ())
+            found = self._racks[rack] = join([self._counted[host][2] for host in hosts])
         return found
 
     def _outsiders(self, racks: tuple[str, ...]) -> list[str]:
@@ -261,6 +257,11 @@ class Cover:
         narrow = subnet.racks and subnet.name not in self._state.untrusted_reaches
         return bool(narrow) and not self._topology.stray(subnet)
 
+    def prepare(self) -> None:
+        """Do now what the first question after a roll call or a rebuild would have to wait for."""
+        self._refresh_cables()
+        self._topology.empty_racks()
+
     def _refresh_cables(self) -> None:
         self._refresh()
         if self._cables.refresh():
@@ -271,18 +272,18 @@ class Cover:
         if not topology.dirty_hosts:
             return
         for host in topology.dirty_hosts:
-            old, known = self._counted.get(host), topology.hosts.get(host)
-            new = (known.row[1], known.row[2], self.host(host)) if known else None
+            old, known = self._counted.get(host, _UNKNOWN), topology.hosts.get(host)
+            new = (known.row[1], known.row[2], self.host(host)) if known else _UNKNOWN
             if new == old:
                 continue
+            (old_kind, old_rack, before), (kind, rack, after) = old, new
+            if kind != old_kind:
+                self._kinds[old_kind].replace(host, before, _NOBODY)
+                before = _NOBODY
+            self._kinds[kind].replace(host, before, after)
+            self._counted[host] = new
+            self._racks.pop(old_rack, None)
+            self._racks.pop(rack, None)
             self._joined.clear()
-            if old:
-                kind, rack, windows = self._counted.pop(host)
-                self._kinds[kind].remove(host, windows)
-                self._racks.pop(rack, None)
-            if new:
-                kind, rack, windows = self._counted[host] = new
-                self._kinds[kind].add(host, windows)
-                self._racks.pop(rack, None)
         self._unsure_statuses.update(topology.dirty_hosts)
         topology.dirty_hosts.clear()
