@@ -122,10 +122,14 @@ class Drawing:
                 self.estate.provision(at, "any", f"n{number}", subnet, **self.random.choice(terms))
 
 
-if __name__ == "__main__":
+def main(drawing):
     first, failed = int(sys.argv[1]), False
     for seed in range(first, first + int(sys.argv[2])):
-        faults = Drawing(seed).estate.run(Path(sys.argv[3]) / str(seed))
+        faults = drawing(seed).estate.run(Path(sys.argv[3]) / str(seed))
         print(f"seed {seed}:", "\n".join(faults) or "ok", flush=True)
         failed |= bool(faults)
     sys.exit(failed)
+
+
+if __name__ == "__main__":
+    main(Drawing)
