@@ -31,6 +31,8 @@ def _kernel(name: str) -> int:
 class Errand:
     """Kernels to run in order. Until they have, no column whose address they were given may grow."""
 
+    __slots__ = ("_alive", "_steps", "items")
+
     def __init__(self) -> None:
         self.items = 0
         self._steps = array("Q", [0])
@@ -40,13 +42,15 @@ class Errand:
         """`count` items of the job with these fields."""
         if count:
             job = [field if isinstance(field, int) else field.ctypes.data for field in fields]
-            self._steps[-1:] = array("Q", [_kernel(kernel), count, max(grain, 1), len(job), *job, 0])
+            self._steps.pop()
+            self._steps.fromlist([_kernel(kernel), count, grain or 1, len(job), *job, 0])
             self._alive.append(fields)
             self.items += count
         return self
 
     def perform(self) -> None:
-        _perform(self._steps.buffer_info()[0])
+        if self.items:
+            _perform(self._steps.buffer_info()[0])
 
     def begin(self) -> int:
         thread: int = _begin(self._steps.buffer_info()[0])

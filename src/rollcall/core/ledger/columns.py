@@ -1,6 +1,8 @@
 """Rows as dictionary-coded columns over one growing pool of strings. There is never an object per row."""
 
 from collections.abc import Callable, Sequence
+from functools import lru_cache
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
@@ -25,7 +27,7 @@ _FEW_CELLS = 48  # Python spells out this many in the time that it takes to call
 _ALL = slice(None)
 _FIRST_OFFSET = 8  # As snapshots have it.
 _BYTES_PER_GRAIN = 256 << 10
-_BYTES, _SIZE, _STRINGS, _FIRST_CODE, _AT = range(5)  # The kernel's `Piece`.
+_STRINGS, _FIRST_CODE = 2, 3  # In the kernel's `Piece`: address, size, these two, and where it goes.
 
 
 class Added(NamedTuple):
@@ -40,18 +42,9 @@ class Added(NamedTuple):
         return slice(self.first, None)
 
 
+@lru_cache(maxsize=64)  # A key is looked up among the claims, and then in the backup.
 def hash_key(table: str, key: Key) -> int:
     return hash_texts(key[: len(INDEXED[table])])
-
-
-def _pieces(buffers: list[memoryview]) -> Numbers:
-    pieces = np.zeros((len(buffers), 5), np.int64)
-    pieces[:, _BYTES], pieces[:, _SIZE] = list(map(native.address, buffers)), list(map(len, buffers))
-    return pieces
-
-
-def _starts(sizes: Numbers, first: int) -> Numbers:
-    return np.asarray(sizes.cumsum() - sizes + first)
 
 
 class Columns:
@@ -109,6 +102,10 @@ class Columns:
     def grouping(self, table: str, column: int, rows: Rows) -> tuple[native.Errand, Callable[[], Values]]:
         """`values` as an errand, and what to call once that is done."""
         codes = self.matrix(table)[rows, column]
+        if len(codes) < _FEW_CELLS // 4:
+            texts: dict[str, int] = {}
+            numbered = [texts.setdefault(text, len(texts)) for text in self._texts(codes.tolist())]
+            return native.Errand(), lambda: (list(texts), np.array(numbered, np.int64))
         count, bits = len(codes), (2 * len(codes) + 1).bit_length()
         slots, found, places = np.zeros(1 << bits, np.uint32), np.empty(count + 1, np.uint32), np.empty(count, np.int64)
         found[0], errand = 0, native.Errand()
@@ -159,34 +156,45 @@ class Columns:
 
     def append(self, lot: list[Opened]) -> list[Added]:
         """Each table then needs `indexing`."""
-        pools = _pieces([block.pool for block in lot])
-        size = int(pools[:, _SIZE].sum())
+        sizes = [len(block.pool) for block in lot]
+        places = accumulate(sizes[:-1], initial=self.pool.grow(size := sum(sizes)))
+        pools = np.array([(native.address(b.pool), len(b.pool), 0, 0, at) for b, at in zip(lot, places, strict=True)])
         grain = len(lot) * _BYTES_PER_GRAIN // (size + 1)
         native.run("count_strings", len(lot), pools, grain=4 * grain)
-        pools[:, _FIRST_CODE] = _starts(pools[:, _STRINGS], self.offsets.grow(int(pools[:, _STRINGS].sum())) - 1)
-        pools[:, _AT] = _starts(pools[:, _SIZE], self.pool.grow(size))
+        strings = pools[:, _STRINGS].tolist()
+        pools[:, _FIRST_CODE] = first_codes = [*accumulate(strings[:-1], initial=self.offsets.grow(sum(strings)) - 1)]
         native.run("copy_pools", len(lot), pools, self.pool.address, self.offsets.address, grain=grain)
-        holders: dict[str, list[int]] = {table: [] for table in COLUMNS}
+        return self._append_codes(lot, strings, first_codes)
+
+    def _append_codes(self, lot: list[Opened], strings: list[int], first_codes: list[int]) -> list[Added]:
+        holders: dict[str, list[tuple[int, memoryview]]] = {table: [] for table in COLUMNS}
         for number, block in enumerate(lot):
             for table, codes in block.tables.items():
                 if codes:
-                    holders[table].append(number)
-        return [self._append_table(table, lot, numbers, pools) for table, numbers in holders.items() if numbers]
-
-    def _append_table(self, table: str, lot: list[Opened], holders: list[int], pools: Numbers) -> Added:
-        pieces, codes = _pieces([lot[number].tables[table] for number in holders]), self.codes[table]
-        counts = np.zeros(len(lot), np.int64)
-        counts[holders], rest = np.divmod(pieces[:, _SIZE], 4 * _WIDTHS[table])
-        if rest.any():
-            raise ValueError(f"a block holds part of a row of {table}")
-        size = int(pieces[:, _SIZE].sum())
-        first = codes.grow(size // 4)
-        pieces[:, _STRINGS:_AT] = pools[holders, _STRINGS:_AT]
-        pieces[:, _AT] = _starts(pieces[:, _SIZE], codes.address_of(first))
-        native.run("copy_codes", len(pieces), pieces, grain=len(pieces) * _BYTES_PER_GRAIN // size)
-        if not pieces[:, _STRINGS].all():
-            raise ValueError(f"a row of {table} refers to a string that its block lacks")
-        return Added(table, first // _WIDTHS[table], counts)
+                    holders[table].append((number, codes))
+        added, pieces, tables, size = [], [], [], 0
+        for table, held in holders.items():
+            if not held:
+                continue
+            counts, row_bytes = [0] * len(lot), 4 * _WIDTHS[table]
+            for number, codes in held:
+                counts[number], rest = divmod(len(codes), row_bytes)
+                if rest:
+                    raise ValueError(f"a block holds part of a row of {table}")
+            first = self.codes[table].grow(sum(counts) * _WIDTHS[table])
+            at = self.codes[table].address_of(first)
+            for number, codes in held:
+                pieces.append((native.address(codes), len(codes), strings[number], first_codes[number], at))
+                at += len(codes)
+            size += sum(counts) * row_bytes
+            tables += [table] * len(held)
+            added.append(Added(table, first // _WIDTHS[table], np.array(counts)))
+        if pieces:
+            copied = np.array(pieces)
+            native.run("copy_codes", len(pieces), copied, grain=len(pieces) * _BYTES_PER_GRAIN // size)
+            if not all(left := copied[:, _STRINGS].tolist()):
+                raise ValueError(f"a row of {tables[left.index(0)]} refers to a string that its block lacks")
+        return added
 
     def reindexing(self) -> list[native.Errand]:
         for index in self.index.values():

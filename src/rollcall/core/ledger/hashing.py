@@ -10,6 +10,7 @@ from rollcall.native import hash_bytes
 
 _ODD = 0x9E3779B97F4A7C15
 _MASK = (1 << 64) - 1
+_WORTH_A_SIEVE = 256
 
 
 def hash_text(text: str) -> int:
@@ -28,6 +29,8 @@ def hash_texts(texts: Key) -> int:
 
 def among(hashes: Hashes, few: Set[int]) -> Numbers:
     """The places of `hashes` that are in `few`. A sieve on the top bits leaves Python little to look at."""
+    if len(hashes) < _WORTH_A_SIEVE:
+        return np.array([place for place, hashed in enumerate(hashes.tolist()) if hashed in few], np.int64)
     sieve = np.zeros(1 << 16, np.bool_)
     sieve[np.fromiter(few, np.uint64, len(few)).view(np.uint16)[3::4]] = True
     likely = np.flatnonzero(sieve[hashes.view(np.uint16)[3::4]])
