@@ -32,6 +32,29 @@ restart.
 surely came before a migration only if it was logged before a call that the migration's source answered while it still
 had the VM. A VM is moving if that holds for all its other departures. Otherwise a roll call decides.
 
+**What does a retirement say of a migration?** Nothing: a departure does not name its destination. Twice we patched the
+rule that a retired host's row ends any migration that may have brought the VM there, and it was still wrong. These two
+histories give the same reports. In both, B reports the VM, A reports that it migrated, B falls silent and is retired.
+
+1. It went from A to B, and was lost with B.
+2. It went from A to B and back, B fell silent before it could say so, and it is now on its way from A to C.
+
+| Option | Wrong `absent` | Left to the operator |
+| --- | --- | --- |
+| The row ends any migration that it may have followed (0.2.0) | In 2 of 500 `losses` seeds, and 8 of 8 written histories | Nothing |
+| The row never ends one (not built) | None | Every VM in history that ever migrated to that host, even if it has been `live` there for hours |
+| The row ends one if the host saw the VM come, and still had it at a roll call after the departure was logged | None in those | A VM that moved about a second before the host fell silent, or while its agent was away |
+
+We chose the last. The roll call rules out history 2. "Saw it come" rules out a second copy that was there all along: the row
+must be in a difference, not a baseline, and logged after the departure, unless the two hosts were seen as a migration's pair.
+It is worked out from the rows when they are judged, not noted at the retirement, so that a replica which loads an older
+snapshot agrees with one that replays the log. For that, trimming keeps the superseded rows that follow a kept migration.
+A VM last seen `migrating-out` on the retired host is `moving` too. A port with no VM follows the same rule, so `abandon` now
+takes one.
+
+What no rule can see: a departure that the retired host never reported, and a second copy that first appears on a host just
+while the other is between hosts. That copy reads `live`, so the migration looks finished.
+
 **Clones wait.** If a second process with a host's identity got a session at once, its first difference would erase the
 other's rows. So it gets none until the first goes silent (a restart) or both answer a challenge (clones). A killed
 process's connection resets at once, so a plain restart does not wait.

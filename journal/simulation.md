@@ -47,6 +47,7 @@ everything.
 | short | 5 in 1.2 s, each at most 0.8 s; they overlap the first storm | 6 | 3; 5 in a tenth |
 | medium | 12 in 6 s, each at most 5 s | 6 or 7 | 3; 5 in a third |
 | long | 30 in 30 s, each at most 12 s | 6, 8 or 10 | 3 or 5 |
+| losses | 4 in 8 s; 60 changes, cold moves of 5 s or so; up to two hypervisors destroyed and retired | 7 or 8 | 3 |
 
 `short` is too short for a gateway's lease to expire while faults last. A profile of it is flat: about a third is the log,
 and a sixth each the ledger and the audit. So it is cheap only because it is small. A fake log would have been cheaper, and
@@ -102,6 +103,9 @@ so the tests are the few entries that matter, not the seeds.
 | short 70661 | **A rack read complete** with no backup or roster, before its switch and one hypervisor had connected | With no list of hosts, only a switch's cables cover a rack. The test is in `tests/ledger/test_rules.py`. The drill's checker had demanded `complete` of a rack with no cables, and no longer does |
 | Reading that trace | Caused by the fix for trimming: with no roll call, nothing was ever trimmed | Trimming asks for one |
 | medium 3100010, 3101146 | A deleted VM read `moving` for good. Trimming had dropped an earlier migration, its agent told that again to a new generation, and it passed for later than the deletion. The first, wide excuse for stuck moves would have hidden this | A live VM's migrations are kept for 120 s, twice as long as a running agent keeps them. Treating every migration in a baseline as old was rejected: it could call a VM absent that is between two hosts |
+| Reading the rules; then losses 7200309, 7200355 | **A VM in flight read absent** when a host that it had passed through was retired. The other profiles had missed it: they seldom retire a host, and their moves are short | A retirement ends no migration: see [claims-and-verdicts.md](claims-and-verdicts.md). The tests are in `tests/ledger/test_moves.py` |
+| Reading limit 4 | A deleted VM read `moving` for good. Trimming dropped its migration and its deletion, and an agent that had restarted, or had missed an acknowledgement, told the migration again | Both are kept for 120 s, and for as long as that agent is not covered |
+| losses 7301123 | The same, through a gap in that fix: it spared no migration of a retired host, and the host came back | The 120 s hold for those too |
 | Two hash seeds | A refusal listed silent hosts in a set's order, so a seed did not replay | Sorted |
 
 It found nothing in the log, the gateway or the agent's guards.
@@ -116,16 +120,32 @@ The simulation stays inside these, or excuses what they touch. Each is a real li
 1. A machine that loses the event of a VM that is on no host just then, or of one that was created and moved away before
    its outcome was reported. The simulated machines never lose those. Nor is a VM checked for absence if it has both been
    on no host and had an event lost.
-2. What an attested, retired or cloned host holds. A clone that arrives while the first is silent passes for a restart.
+2. What a host holds that is cloned, or is attested or retired and comes back. A destroyed host excuses no answer, but
+   is never one side of a move under way. A clone that arrives while the first is silent passes for a restart.
 3. After a whole store is rolled back: what was created since the copy, and requests made before it.
 4. A deleted VM can read `moving` until `rollcall abandon`, if its migration is known and its deletion is not: a machine
-   lost it, trimming dropped it before a restarted agent repeated the migration, or an agent restarted with a gap in its
-   journal and found the store's digest at a later point. The same if a restarted agent repeats a migration that trimming
-   has dropped, which takes one over 120 s old.
+   lost it or was destroyed, trimming dropped it before a silent host first told of the migration, or an agent restarted
+   with a gap in its journal and found the store's digest at a later point. The same if a restarted agent repeats a migration
+   that trimming has dropped, which takes one over 120 s old by the store's clock.
 5. A cold start with nobody left up and too few disks needs the override. The simulated operator gives it only then.
 
-For the last case of 4 a fix was built: send every remembered departure in a baseline. It broke the agent's tests that a
-saved departure is not sent again, and would have made the second case more likely. It was taken out again.
+For the gap in 4 a fix was built: send every remembered departure in a baseline. It broke the agent's tests that a
+saved departure is not sent again, and would have made a repeat more likely. It was taken out again.
+
+A repeat of a migration that trimming has dropped cannot be decided. In both of these histories the store holds no row of the
+VM and has the same digest for A, and A's journal says "came, migrated away", which leaves its digest as it was.
+
+1. The VM passed through A long ago, A told of it, and it was deleted on B. Then A's agent restarted.
+2. While A's agent was down, the VM was made on A and left. It is on its way to B now.
+
+The first is `absent` and the second `moving`, so the store says `moving`. Telling them apart needs the store to remember every
+migration for good, or a position in the machine's journal that outlives the agent, which no collector has. It was not built,
+because only simulated machines repeat that much: libvirt's events die with the agent, and a script lists what happened since
+its previous run.
+
+While the store does hold the first telling, it takes a second from the same host, in a baseline, for a repeat. That is wrong if
+the VM came back unseen and left again in one absence of that agent, and no other host knows it as migrated: it was deleted and
+made again under the same id, or came back with no cause given.
 
 ## Each rule, removed
 
@@ -183,6 +203,14 @@ None changed a limit, a timing or a seed. Those marked * make a check less stric
    shows its registrar as its host.
 5. Stricter or wider: moves with no cause; observing first; retiring; the final lost host; a registrar or reach that ends up
    doubted without reason. An action now takes at least 30% of its drawn time, so that one incident does not depend on luck.
+6. Stricter: a trimmed deletion no longer lets the operator abandon a VM whose migration was only repeated, unless a clock has
+   jumped or 120 s have passed.
+7. `test_a_vm_that_had_arrived_on_a_host_is_gone_when_that_host_is_retired` expected `absent` of reports that a VM in flight
+   also gives. They are now `passed_through` in `tests/ledger/test_moves.py`, which expects `moving`; `arrived_live` adds the
+   roll call that proves the arrival, and expects `absent`.
+8. For the new `losses` profile only: the operator may abandon a VM that was deleted on, or with, a destroyed host; and does not
+   advance the epoch for a destroyed host that had once refused the store (7200109 and 7200112, which advanced it for ever).
+   The queue shows such a host as silent.
 
 ## Review: the excuse for a stuck move
 

@@ -222,6 +222,15 @@ def test_a_silent_hosts_migrations_are_remembered_however_old():
     assert readings(desk) == GONE
 
 
+def test_a_retired_host_that_comes_straight_back_revives_no_deleted_vm():
+    desk = deleted()
+    retire(desk, "a")
+    trim(desk)
+    desk.join("a", passed=on("a"), why="migrated")
+    desk.roll_call()
+    assert readings(desk) == GONE
+
+
 def test_a_migration_that_history_has_dropped_is_taken_for_a_new_one():
     """The same report would come if a VM with that id had been made there meanwhile, and were now on its way."""
     desk = deleted()

@@ -117,6 +117,6 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
 
 def _may_be_retold(claim: Claim, now: float) -> bool:
     """An agent that is not covered may not have heard that its last report was saved, or may be restarting."""
-    if not claim.ending or claim.ending.why != "migrated" or claim.source.retired:
+    if not claim.ending or claim.ending.why != "migrated":
         return False
-    return now < claim.ending.at + RETOLD_S or not claim.source.covered
+    return now < claim.ending.at + RETOLD_S or not (claim.source.covered or claim.source.retired)
