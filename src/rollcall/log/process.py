@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import gc
 import os
 import random
 import signal
@@ -41,6 +42,7 @@ def run(config: ServerConfig, tuning: Tuning | None = None) -> None:
     """Serves until SIGTERM or SIGINT."""
     admin.check_place(config.replica, len(config.peers))
     sys.setswitchinterval(0.0005)  # The disk thread needs the interpreter briefly, and every commit waits for it.
+    gc.freeze()  # Or a full collection would go through every module, and hold up each commit and read meanwhile.
     with _locked(config.data):
         uvloop.run(_serve(config, tuning or Tuning()))
 
