@@ -49,8 +49,8 @@ comes to have one to three of its own, so the table fills for as long as any VM 
 number of rows. A report was a struct, its numbers and a place in a dict; it is now 56 bytes in two columns. Compaction
 renumbers them, because their 32-bit numbers would have run out after about a year at 130 reports a second.
 
-Replaying the same 8.5 minutes, Python's small objects grew from 21.0 to 26.1 MiB before, and from 18.8 to 21.6 MiB
-after. Most of what is left is the created VMs, which now share their host's name.
+In the replay, from the first compaction to the eleventh, Python's small objects grew from 21.0 to 26.1 MiB before, and
+from 18.8 to 21.6 MiB after. Most of what is left is the created VMs, which now share their host's name.
 
 These still fill, and we left them:
 
