@@ -76,6 +76,17 @@ After the merge went native, and with the narrower excuse for a stuck move:
 | medium, long, short | 1,500, 300 and 4,000 from 3,300,000 | 3f8b1da | 0 |
 | medium | 1,500 from 3,400,000 | 8b52602 | 0 |
 
+With the present rules for retirements and repeats:
+
+| Profile | Seeds | Code | Failed |
+| --- | --- | --- | --- |
+| medium | 1,500 from 7,100,000 | bd93501 | 0 |
+| losses | 800 from 7,200,000 | 23bfecb, as the profile was written | 2; see correction 8 |
+| losses | 1,227 from 7,300,000 | 49a44e4 | 1; fixed, and replayed clean |
+| medium, long | 500 from 7,400,000; 432 from 7,500,000 | 49a44e4 | 0 |
+| losses, long | 1,648 from 7,600,000; 368 from 7,800,000 | 9448b5c | 0 |
+| medium | 1,257 from 7,700,000 | 9448b5c | 1: the override, below |
+
 Earlier rounds, on code with the faults below, are not counted.
 The longer profiles found far more for their CPU than the short ones, and deserve more of it.
 
@@ -108,7 +119,9 @@ so the tests are the few entries that matter, not the seeds.
 | losses 7301123 | The same, through a gap in that fix: it spared no migration of a retired host, and the host came back | The 120 s hold for those too |
 | Two hash seeds | A refusal listed silent hosts in a set's order, so a seed did not replay | Sorted |
 
-It found nothing in the log, the gateway or the agent's guards.
+It found nothing in the gateway or the agent's guards. In the log, medium 7700110 showed that **an override could lose
+acknowledged entries although every replica was running.** A replica stands only if no log that it has heard of is longer,
+and it had heard from the longest one's replica but held no `Hello` of it. The empty disk's vote then elected it.
 
 The random moves at first always gave a cause, and 8,000 short seeds missed the `reserved` fault. A scripted scenario
 found it. Once moves with no cause were added, seeds found three more faults of that family within minutes.
