@@ -81,11 +81,14 @@ class _Projects:
         return np.asarray(self.of(table, claim, listed)[fresh.cumsum() - 1])
 
 
-def _differing(table: str, row: Row | None, old: Row | None) -> list[int]:
-    if not row or not old:
-        return []
+def _seen(table: str, row: Row) -> list[int]:
+    """The compared columns that the row's source can see."""
     unseen = unseen_columns(row)
-    return [at for at in _compared(table) if row[at] != old[at] and COLUMNS[table][at] not in unseen]
+    return [at for at in _compared(table) if COLUMNS[table][at] not in unseen]
+
+
+def _differing(table: str, row: Row | None, old: Row | None) -> list[int]:
+    return [at for at in _seen(table, row) if row[at] != old[at]] if row and old else []
 
 
 def _rows(world: World, table: str, claim: int, listed: int) -> tuple[Row | None, Row | None]:
@@ -95,17 +98,22 @@ def _rows(world: World, table: str, claim: int, listed: int) -> tuple[Row | None
 
 
 def _counterparts(world: World, found: census.Census) -> Numbers:
-    """The backup's row to compare each with. For a shared address, that is the one with the same port, if any."""
+    """The backup's row to compare each with. For a shared address that is one with the same port, if there is any: of
+    several the least, because the backup's parts may arrive in any order."""
     ours, theirs, listed = world.claims.columns, world.backup.columns, found.backup.copy()
-    if found.table == "ips":
-        at = np.flatnonzero((found.claim >= 0) & (listed >= 0))
-        at = at[ours.hashes("ips", 4, found.claim[at]) == np.uint64(hash_text("true"))]
-        rows = listed[at]
-        while len(at):
-            match = ours.same("ips", [2], found.claim[at], theirs, rows)
-            listed[at[match]] = rows[match]
-            rows = np.where(match, -1, theirs.index["ips"].before(rows))
-            at, rows = at[rows >= 0], rows[rows >= 0]
+    if found.table != "ips":
+        return listed
+    at = np.flatnonzero((found.claim >= 0) & (listed >= 0))
+    at = at[ours.hashes("ips", 4, found.claim[at]) == np.uint64(hash_text("true"))]
+    rows, chosen = listed[at], dict[int, int]()
+    while len(at):
+        match = ours.same("ips", [2], found.claim[at], theirs, rows)
+        for entry, row in zip(at[match].tolist(), rows[match].tolist(), strict=True):
+            if entry not in chosen or theirs.row("ips", row) < theirs.row("ips", chosen[entry]):
+                chosen[entry] = row
+        rows = theirs.index["ips"].before(rows)
+        at, rows = at[rows >= 0], rows[rows >= 0]
+    listed[list(chosen)] = list(chosen.values())
     return listed
 
 
@@ -116,17 +124,15 @@ def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: c
     changes[(label == census.ABSENT) | (claim < 0)] = CHANGES.index("gone")
     changes[label >= census.CONFLICT] = CHANGES.index("unknown")
     changes[(listed < 0) & ((claim < 0) | (label == census.ABSENT))] = -1
-    changed, ours, theirs = (
-        np.flatnonzero(changes == CHANGES.index("changed")),
-        world.claims.columns,
-        world.backup.columns,
-    )
-    attributes, places = ours.values(table, len(COLUMNS[table]), claim[changed])
-    unseen, differs = [unseen_columns((text,)) for text in attributes], np.zeros(len(changed), np.bool_)
-    for column in _compared(table):
-        seen = np.array([COLUMNS[table][column] not in names for names in unseen], np.bool_)[places]
-        differs |= seen & ~ours.same(table, [column], claim[changed], theirs, listed[changed])
-    changes[changed[~differs]] = -1
+    # A suspect may differ only from another holder's row, or in a column that its agent cannot see.
+    changed, columns = np.flatnonzero(changes == CHANGES.index("changed")), world.claims.columns
+    attributes, places = columns.values(table, len(COLUMNS[table]), claim[changed])
+    views = [tuple(_seen(table, (text,))) for text in attributes]
+    for seen in set(views):
+        rows = changed[np.array([each == seen for each in views])[places]]
+        if seen:
+            rows = rows[columns.same(table, list(seen), claim[rows], world.backup.columns, listed[rows])]
+        changes[rows] = -1
     return changes
 
 
@@ -153,7 +159,8 @@ def _find(world: World, table: str, standings: NDArray[np.uint8], project: str) 
 def diff(world: World, project: str, limit: int) -> Diff:
     result, standings = Diff(index=world.state.index, totals={}, projects={}, differences=[]), census.standings(world)
     by_project: defaultdict[str, dict[str, int]] = defaultdict(dict)
-    world.cover.everyone()  # Brings its summaries up to date, which only one thread may do.
+    world.cover.prepare()  # These bring its summaries up to date, which only one thread may do.
+    world.cover.everyone()
     with ThreadPoolExecutor(len(JUDGED)) as pool:
         largest_first = sorted(JUDGED, key=lambda table: -len(world.claims.status[table]))
         futures = {table: pool.submit(_find, world, table, standings, project) for table in largest_first}
