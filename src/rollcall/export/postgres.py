@@ -12,26 +12,33 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rollcall.backup.text import text_bytes
+from rollcall.backup.text import text, text_bytes
 from rollcall.export import schema
 from rollcall.export.archive import Archive
 from rollcall.export.files import lines
 from rollcall.export.staging import staged_file
 from rollcall.export.tables import ATTRIBUTES, tables_of, typed
+from rollcall.export.threads import read_ahead
 from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 
 _TYPES = {"ip": "inet", "cidr": "cidr", ATTRIBUTES: "jsonb"}
 _ESCAPES = {"\\": "\\\\", "\t": "\\t", "\n": "\\n", "\r": "\\r"}  # The backslash comes first.
 # For this transaction only. A large index is then sorted in memory by several workers, and ANALYZE takes the small
 # sample that is enough to plan the rechecks.
-_SETTINGS = {"maintenance_work_mem": "'256MB'", "max_parallel_maintenance_workers": 4, "default_statistics_target": 10}
+_SETTINGS = {
+    "maintenance_work_mem": "'256MB'",
+    "max_parallel_maintenance_workers": 6,
+    "min_parallel_table_scan_size": "'1MB'",
+    "default_statistics_target": 10,
+}
+_STEPS_AHEAD = 8  # So that the next table's rows are ready once an index is built.
 _SCRIPT_HEAD = b"-- A Rollcall export. Load it with: psql -f FILE DATABASE\n"
 
 
 @dataclass(frozen=True, slots=True)
 class Step:
     statement: str
-    rows: Iterator[bytes] | None = None  # For a COPY, in its text format.
+    rows: bytes | None = None  # For a COPY, in its text format.
 
 
 def write_script(archive: Archive, out: Path, schema_name: str) -> None:
@@ -40,8 +47,7 @@ def write_script(archive: Archive, out: Path, schema_name: str) -> None:
         for step in _steps(archive, schema_name):
             file.write(f"{step.statement};\n".encode())
             if step.rows is not None:
-                file.writelines(step.rows)
-                file.write(b"\\.\n")
+                file.writelines((step.rows, b"\\.\n"))
         file.write(b"COMMIT;\n")
 
 
@@ -57,13 +63,12 @@ def load(archive: Archive, url: str, schema_name: str) -> None:
         raise BadInput("--url is not a PostgreSQL URL such as postgresql://USER@HOST/DATABASE") from None
     try:
         with psycopg.connect(url, client_encoding="UTF8", connect_timeout=timeout) as database:
-            for step in _steps(archive, schema_name):
+            for step in read_ahead(_steps(archive, schema_name), _STEPS_AHEAD):
                 if step.rows is None:
                     database.execute(step.statement.encode())
                     continue
                 with database.cursor().copy(step.statement.encode()) as copy:
-                    for rows in step.rows:
-                        copy.write(rows)
+                    copy.write(step.rows)
     except psycopg.errors.DuplicateTable as error:
         next_step = "Name another schema with --schema, or drop that one yourself."
         raise Refused(f"In schema {schema_name}, {error}. Nothing was changed.", next_step=next_step) from error
@@ -88,20 +93,25 @@ def _steps(archive: Archive, schema_name: str) -> Iterator[Step]:
     yield from (Step(f"SET LOCAL {name} = {value}") for name, value in _SETTINGS.items())
     yield from map(Step, schema.create_tables(_TYPES))
     for table in tables_of(archive):
-        # Frozen rows need no check of their visibility by each index, and no rewriting by the first vacuum.
-        yield Step(f"COPY {table.name} FROM STDIN (FREEZE)", table.convert(partial(_copy_rows, table.name)))
+        attributes = f"ALTER TABLE {table.name} ALTER {ATTRIBUTES}"
+        yield Step(f"{attributes} SET DEFAULT '{{}}'")
+        yield from table.convert(partial(_copy, table.name))
+        yield Step(f"{attributes} DROP DEFAULT")
         yield from map(Step, (f"ANALYZE {table.name}", *schema.INDEXES[table.name]))
     yield from map(Step, (schema.insert_manifest(archive.manifest), *schema.RECHECKS))
 
 
-def _copy_rows(table: str, batch: pa.RecordBatch) -> bytes:
+def _copy(table: str, batch: pa.RecordBatch) -> Step:
     """The text format escapes line ends and backslashes, so no value can end the data and go on as SQL."""
-    fields = []
-    for values in typed(table, batch).values():
-        text = values.cast(pa.string())
-        present = text_bytes(text).tobytes()
+    columns, fields = typed(table, batch), []
+    if pc.equal(columns[ATTRIBUTES], text("{}")).false_count == 0:
+        del columns[ATTRIBUTES]  # Parsing even that is a sixth of the server's work.
+    for values in columns.values():
+        field = values.cast(pa.string())
+        present = text_bytes(field).tobytes()
         for character, escaped in _ESCAPES.items():
             if character.encode() in present:
-                text = pc.replace_substring(text, character, escaped)
-        fields.append(text.fill_null("\\N"))
-    return lines(fields, "\t", "\n")
+                field = pc.replace_substring(field, character, escaped)
+        fields.append(field.fill_null("\\N"))
+    # Frozen rows need no check of their visibility by each index, and no rewriting by the first vacuum.
+    return Step(f"COPY {table} ({', '.join(columns)}) FROM STDIN (FREEZE)", lines(fields, "\t", "\n"))

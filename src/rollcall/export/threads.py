@@ -4,7 +4,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from queue import SimpleQueue
+from queue import Queue
 from typing import TypeVar
 
 THREADS = 8
@@ -25,26 +25,28 @@ def map_ahead(function: Callable[[A], T], items: Iterable[A]) -> Iterator[T]:
             yield waiting.popleft().result()
 
 
-def read_ahead(chunks: Iterable[bytes]) -> Iterator[bytes]:
-    """Takes the chunks as fast as they come, so that their sender never waits for a slow reader."""
-    arrived: SimpleQueue[bytes | Exception | None] = SimpleQueue()
+def read_ahead(items: Iterable[T], most: int = 0) -> Iterator[T]:
+    """Another thread takes the items as they come. With no `most`, their source never waits for a slow reader."""
+    arrived: Queue[tuple[T] | Exception | None] = Queue(most)
     abandoned = threading.Event()
 
     def fetch() -> None:
         try:
-            for chunk in chunks:
+            for item in items:
+                arrived.put((item,))
                 if abandoned.is_set():
-                    break
-                arrived.put(chunk)
+                    return
             arrived.put(None)
         except Exception as error:
             arrived.put(error)
 
     threading.Thread(target=fetch, daemon=True).start()
     try:
-        while (item := arrived.get()) is not None:
-            if isinstance(item, Exception):
-                raise item
-            yield item
+        while (found := arrived.get()) is not None:
+            if isinstance(found, Exception):
+                raise found
+            yield found[0]
     finally:
         abandoned.set()
+        while not arrived.empty():  # So that it is not left waiting for room.
+            arrived.get()
