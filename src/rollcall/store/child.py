@@ -5,7 +5,6 @@ import gc
 import mmap
 import os
 import signal
-import sys
 from collections.abc import AsyncGenerator, Callable
 from contextlib import suppress
 from typing import BinaryIO, NoReturn
@@ -16,7 +15,6 @@ from rollcall.model.errors import Unavailable
 
 log = structlog.get_logger()
 _PIPE = 3
-_SWITCH_S = 0.0002  # A thread that is back from numpy waits this long for one that is in Python. The default is 5 ms.
 
 
 def _become_child(pipe: int, work: Callable[[BinaryIO], None], whole: mmap.mmap) -> NoReturn:
@@ -28,7 +26,6 @@ def _become_child(pipe: int, work: Callable[[BinaryIO], None], whole: mmap.mmap)
         os.dup2(pipe, _PIPE)
         os.closerange(_PIPE + 1, os.sysconf("SC_OPEN_MAX"))  # Or a socket would stay open after the store closed it.
         os.nice(5)
-        sys.setswitchinterval(_SWITCH_S)
         with open(_PIPE, "wb") as out:
             work(out)
             out.flush()

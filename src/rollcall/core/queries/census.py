@@ -117,7 +117,8 @@ def survey(world: World, table: str, standings: Bytes) -> Survey:
     rows = claims.columns.listed(table, special) + world.backup.columns.listed(table, special_old)
     named = {row_key(table, row) for row in rows}
 
-    label = _judge_claims(world, table, pairs.apply(lambda way, of: np.where(way, way, of), ways, standing))
+    ways = pairs.apply(lambda way, of_source: np.where(way, way, of_source), ways, standing)
+    label = _judge_claims(world, table, ways, set(standings.tolist()))
     label[recorded] = _judge_classes(world, table, claims.columns, recorded, _recorded_classes(world, recorded))
     of_old = _judge_classes(world, table, world.backup.columns, old, _listed_classes(world, table, old))
     rest = [Census(table, np.full(len(old), -1), old, of_old), _judge_each(world, table, sorted(named), listed)]
@@ -168,10 +169,10 @@ def _judge_row(world: World, table: str, columns: Columns, row: int) -> int:
     return _label(verdicts.judge(world, table, row_key(table, columns.row(table, row))))
 
 
-def _judge_claims(world: World, table: str, ways: Bytes) -> Labels:
+def _judge_claims(world: World, table: str, ways: Bytes, standings: set[int]) -> Labels:
     """The plain ones, by their source's standing."""
     labels = np.full(256, NO_ENTRY, np.uint8)
-    for standing in range(_PASSED_OVER):
+    for standing in standings:
         if (members := ways == standing).any():
             labels[standing] = _judge_row(world, table, world.claims.columns, int(members.argmax()))
     return pairs.apply(lambda way, _: labels[way], ways, ways)

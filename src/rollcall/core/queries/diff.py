@@ -1,7 +1,6 @@
 """What has changed since the backup, by project."""
 
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
 from itertools import compress, count
 from typing import Literal, NamedTuple
 
@@ -159,23 +158,18 @@ def _find(world: World, table: str, standings: NDArray[np.uint8], project: str) 
 def diff(world: World, project: str, limit: int) -> Diff:
     result, standings = Diff(index=world.state.index, totals={}, projects={}, differences=[]), census.standings(world)
     by_project: defaultdict[str, dict[str, int]] = defaultdict(dict)
-    world.cover.prepare()  # These bring its summaries up to date, which only one thread may do.
-    world.cover.everyone()
-    with ThreadPoolExecutor(len(JUDGED)) as pool:
-        largest_first = sorted(JUDGED, key=lambda table: -len(world.claims.status[table]))
-        futures = {table: pool.submit(_find, world, table, standings, project) for table in largest_first}
-        for table in JUDGED:
-            (entries, changes, owners, projects), kind = futures[table].result(), readings.KIND[table]
-            totals = result.totals[kind] = {}
-            for change in sorted(CHANGES):
-                counts, name = np.bincount(owners[changes == CHANGES.index(change)]), f"{kind} {change}"
-                if len(counts):
-                    totals[change] = int(counts.sum())
-                for owner, many in compress(zip(projects, counts.tolist(), strict=False), counts.tolist()):
-                    by_project[owner][name] = many
-            for at in range(min(limit - len(result.differences), len(changes))):
-                row, old = _rows(world, table, int(entries.claim[at]), int(entries.backup[at]))
-                result.differences.append(_difference(table, projects[owners[at]], CHANGES[changes[at]], row, old))
+    for table in JUDGED:
+        (entries, changes, owners, projects), kind = _find(world, table, standings, project), readings.KIND[table]
+        totals = result.totals[kind] = {}
+        for change in sorted(CHANGES):
+            counts, name = np.bincount(owners[changes == CHANGES.index(change)]).tolist(), f"{kind} {change}"
+            if counts:
+                totals[change] = sum(counts)
+            for owner, many in compress(zip(projects, counts, strict=False), counts):
+                by_project[owner][name] = many
+        for at in range(min(limit - len(result.differences), len(changes))):
+            row, old = _rows(world, table, int(entries.claim[at]), int(entries.backup[at]))
+            result.differences.append(_difference(table, projects[owners[at]], CHANGES[changes[at]], row, old))
     result.projects = {name: by_project[name] for name in sorted(by_project)}
     return result
 
