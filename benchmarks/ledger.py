@@ -54,8 +54,8 @@ def main() -> None:
 
     def merge_backup() -> None:
         for number, part in enumerate(parts):
-            desk.commit(entries.BackupPart("b", number, part))
-        world.catch_up()
+            desk.commit(entries.WaitingPart("b", number, part))
+        desk.commit(entries.AdmitBackup())
 
     def merge_reports() -> None:
         for number, first in enumerate(range(0, len(hosts), REPORTS_PER_BATCH)):

@@ -102,7 +102,7 @@ def test_a_damaged_part_of_a_backup_is_refused_by_the_api_or_taken_by_the_ledger
     def attempt(random):
         block, desk = damaged_block(random), Desk()
         check_backup_part(blocks.unpack(block))
-        desk.world.backup.add(block)
+        desk.world.backup.add([block])
         desk.world.catch_up()
         for table, listed in blocks.decode([block]).items():
             assert all(each in desk.world.backup.find(table, each[:2]) for each in listed)

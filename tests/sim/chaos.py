@@ -65,6 +65,7 @@ class Chaos:
         everything = [getattr(self, name) for name in sorted(vars(Chaos)) if name.startswith("fault_")]
         self.faults = shape.sample(everything, shape.randint(3, len(everything)))
         self.limits.append((admission, "LOT_BYTES", shape.choice([1, 1000, admission.LOT_BYTES])))
+        self.limits.append((admission, "MOST_UNPACED_AGENTS", shape.choice([0, 0, admission.MOST_UNPACED_AGENTS])))
         self.calm, self._normal = False, {}
 
     def run(self):

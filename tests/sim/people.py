@@ -136,7 +136,7 @@ class Operator(Caller):
         def upload(state):
             for number in sorted(state.unsaved_parts):
                 if part_id("b", number) not in self.waiting:
-                    self.write(part_id("b", number), entries.BackupPart("b", number, parts[number]), uploaded)
+                    self.write(part_id("b", number), entries.WaitingPart("b", number, parts[number]), uploaded)
             uploaded(state)
 
         def uploaded(state):

@@ -24,6 +24,7 @@ from rollcall.net.link import Link
 from rollcall.net.listener import Listener
 from rollcall.protocol import gateway, log
 from rollcall.store import child
+from rollcall.store.loader import Loader
 
 logger = structlog.get_logger()
 
@@ -55,6 +56,7 @@ class Driver:
         self._log: Link[log.ToStore] = Link(log.ToStore, 1 << 30, self._from_log, on_close=self._log_closed)
         self._gateways: dict[int, Link[gateway.FromGateway]] = {}
         self._inbox: deque[log.ToStore] = deque()
+        self._loader = Loader()
         self._scheduled = False
         self._chores_at = self._busy_at = self._applied_at = time.monotonic()
         self._bytes_seen = self._revoked_told = 0
@@ -101,6 +103,7 @@ class Driver:
         if node.world.spoiled:
             return
         self._take_in(until=time.monotonic() + TURN_S)
+        self._loader.top_up(node.world)
         for host in node.world.effects.barred:
             logger.warning("refused an agent whose certificate is revoked", host=host)
         node.advance(time.monotonic(), time.time())

@@ -109,6 +109,7 @@ class StoreService:
         return Scopes(await self._world()).all()
 
     async def read(self, ref: requests.Ref) -> views.Reading:
+        self._node.pacing.read_at = time.monotonic()
         return readings.read(await self._world(), ref)
 
     async def explain(self, ref: requests.Ref) -> views.Explanation:
@@ -180,7 +181,7 @@ class StoreService:
         state = self._node.world.state
         if state.backup == backup and number < state.backup_parts and number not in state.unsaved_parts:
             return
-        finished = await self._write(part_id(backup, number), entries.BackupPart(backup, number, block), serial)
+        finished = await self._write(part_id(backup, number), entries.WaitingPart(backup, number, block), serial)
         state = self._node.world.state
         if not finished or (state.backup == backup and number in state.unsaved_parts):
             raise self._not_done(serial)

@@ -1,7 +1,6 @@
 """Applying the log, entry by entry."""
 
 from rollcall.core.ledger import decisions, entries, history, jobs, lobby, reports, sessions
-from rollcall.core.ledger.state import SavedPart
 from rollcall.core.ledger.world import World
 from rollcall.model.views import AuditRecord
 from rollcall.protocol import gateway, log
@@ -59,9 +58,12 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.BackupPart():
             _add_backup_part(world, entry)
         case entries.Admit():
-            state.paced = True
-            lobby.admit_through(world, entry.through)
+            lobby.admit_reports(world, entry.through)
             world.catch_up()
+        case entries.AdmitBackup():
+            lobby.admit_parts(world)
+        case entries.Pace():
+            state.paced = True
         case entries.Begin():
             decisions.decide(world, entry.id, entry.who, "", lambda: decisions.begin(world, entry.order))
         case entries.Decide(who, decision):
@@ -87,7 +89,9 @@ def _audit_turned(world: World, turned: gateway.Turned) -> None:
 def _add_backup_part(world: World, part: entries.BackupPart) -> None:
     state = world.state
     if part.backup == state.backup and part.number in state.unsaved_parts:
-        lobby.take_part(world, SavedPart(part.number, part.block))
+        state.waiting_parts[part.number] = part.block
+        if not isinstance(part, entries.WaitingPart):
+            lobby.admit_parts(world)
     world.effects.finished.append(part_id(part.backup, part.number))
 
 

@@ -1,10 +1,9 @@
 """The backup's rows. They never meet agents' rows in one table, so they cannot overwrite one."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+from typing import Protocol
 
 from rollcall import native
-from rollcall.core.ledger.columns import PARENT_COLUMN, Added, Columns
+from rollcall.core.ledger.columns import PARENT_COLUMN, Columns
 from rollcall.core.ledger.hashing import hash_text
 from rollcall.core.ledger.index import Index
 from rollcall.core.ledger.lots import Intake
@@ -12,15 +11,59 @@ from rollcall.core.ledger.topology import Topology
 from rollcall.model.tables import Key, Row
 
 
+def _load(columns: Columns, blocks: list[bytes]) -> None:
+    intake = Intake[None]()
+    for left, block in enumerate(blocks, 1 - len(blocks)):
+        intake.add(block, None)
+        if intake.full or not left:
+            with native.meanwhile([columns.indexing(new.table) for new in columns.append(intake.take()[0])]):
+                pass
+
+
+class Work(Protocol):
+    def done(self) -> bool: ...
+    def result(self) -> None: ...
+
+
+class Ahead:
+    """The first parts that wait to be admitted, as columns. Nothing else reads those, so any thread may `load` them."""
+
+    def __init__(self) -> None:
+        self.columns, self.parts = Columns(), 0
+        self.work: Work | None = None
+
+    @property
+    def busy(self) -> bool:
+        return self.work is not None and not self.work.done()
+
+    def load(self, blocks: list[bytes]) -> None:
+        _load(self.columns, blocks)
+
+    def finish(self) -> None:
+        if self.work:
+            self.work.result()
+
+
 class Backup:
     def __init__(self, topology: Topology) -> None:
         self._topology = topology
         self.columns = Columns()
-        self.intake: Intake[None] = Intake()
+        self._ahead = Ahead()
         self._children: dict[str, Index] = {}
 
-    def add(self, block: bytes) -> None:
-        self.intake.add(block, None)
+    @property
+    def ahead(self) -> Ahead | None:
+        """None once parts have been admitted: the rest must go into the same columns."""
+        return None if len(self.columns.offsets) > 1 else self._ahead
+
+    def add(self, blocks: list[bytes]) -> None:
+        known = {table: len(keys) for table, keys in self.columns.keys.items()}
+        if ahead := self.ahead:
+            ahead.finish()
+            self.columns, blocks, self._ahead = ahead.columns, blocks[ahead.parts :], Ahead()
+        _load(self.columns, blocks)
+        self._children.clear()
+        self._map(known)
 
     def find(self, table: str, key: Key) -> list[Row]:
         """Sorted, because the backup's parts may arrive in any order."""
@@ -34,35 +77,22 @@ class Backup:
         rows = (self.columns.row(table, number) for number in self._children[table].find(hash_text(parent)))
         return sorted(row for row in rows if row[column] == parent)
 
-    @contextmanager
-    def merging(self) -> Iterator[None]:
-        """Its rows are indexed during the block, which must not read them."""
-        self._children.clear()
-        added = self.columns.append(self.intake.take()[0])
-        with native.meanwhile([self.columns.indexing(new.table) for new in added]):
-            self._map(added)
-            yield
-
-    def _map(self, added: list[Added]) -> None:
+    def _map(self, known: dict[str, int]) -> None:
+        """Pass on what the rows after these say of hosts and subnets."""
         topology, columns = self._topology, self.columns
-        for new in added:
-            if new.table == "hosts":
-                for row in columns.rows(new.table, new.rows):
-                    topology.map.backup_hosts[row[0]] = row
-                    topology.locate(row[0])
-            elif new.table == "vms":
-                for host in filter(None, columns.values("vms", 1, new.rows)[0]):
-                    if host not in topology.map.backup_holders:
-                        topology.map.backup_holders[host] = None
-                        topology.locate(host)
-            elif new.table == "subnets":
-                for row in columns.rows(new.table, new.rows):
-                    topology.map.backup_subnets[row[0]] = row
-                    topology.forget_subnet(row[0])
+        hosts = columns.rows("hosts", slice(known["hosts"], None))
+        topology.map.backup_hosts.update((row[0], row) for row in hosts)
+        holders = [host for host in columns.values("vms", 1, slice(known["vms"], None))[0] if host]
+        topology.map.backup_holders.update(dict.fromkeys(holders))
+        for host in dict.fromkeys([*(row[0] for row in hosts), *holders]):
+            topology.locate(host)
+        for row in columns.rows("subnets", slice(known["subnets"], None)):
+            topology.map.backup_subnets[row[0]] = row
+            topology.forget_subnet(row[0])
 
     def clear(self) -> None:
         self._children.clear()
-        self.intake, known = Intake(), self._topology.map
+        self._ahead, known = Ahead(), self._topology.map
         hosts, subnets = [*known.backup_hosts, *known.backup_holders], known.backup_subnets
         self.columns, known.backup_hosts, known.backup_holders, known.backup_subnets = Columns(), {}, {}, {}
         for host in hosts:

@@ -14,6 +14,10 @@ def change_rows(world: World, saved: SavedReport) -> None:
     claims, state, report, origin = world.claims, world.state, saved.report, saved.origin
     source, index = state.sources[origin.source], origin.log_index
     state.changed_index = state.index
+    if saved.first and not report.departures:  # Nearly every report of a rebuild.
+        for block in report.added:
+            claims.add(block, origin)
+        return
     departures = [(departure.why, blocks.decode(departure.blocks)) for departure in report.departures]
     removed = blocks.decode(report.removed)
     # Only a later report can remove rows, or change what earlier rows mean.

@@ -27,6 +27,10 @@ class BackupPart(Message, frozen=True):
     block: bytes
 
 
+class WaitingPart(BackupPart, frozen=True):
+    """It waits for `AdmitBackup`. Versions before 0.3.0 logged a `BackupPart`, which counts at once."""
+
+
 class Decide(Message, frozen=True):
     who: str
     decision: Decision
@@ -41,7 +45,7 @@ class ByClient(Message, frozen=True):
 
     serial: str
     id: str  # What the client waits for.
-    entry: Begin | BackupPart | Decide | Ask
+    entry: Begin | BackupPart | WaitingPart | Decide | Ask
 
 
 class Reserve(Message, frozen=True):
@@ -83,13 +87,21 @@ class Forget(Message, frozen=True):
     before: int
 
 
+class Pace(Message, frozen=True):
+    """From now on, first reports wait for `Admit`."""
+
+
+class AdmitBackup(Message, frozen=True):
+    pass
+
+
 class Admit(Message, frozen=True):
     through: int  # A ticket of the lobby.
 
 
-Planned = Admit | Reserve | Refuse | CallRound | Expire | Warm | Withdraw | Forget
-Written = Begin | BackupPart | Decide | Ask
-Entry = Written | ByClient | Renew | Batch | Turned | Planned
+Planned = Admit | AdmitBackup | Reserve | Refuse | CallRound | Expire | Warm | Withdraw | Forget
+Written = Begin | BackupPart | WaitingPart | Decide | Ask
+Entry = Written | ByClient | Renew | Batch | Turned | Pace | Planned
 
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(tuple[float, Entry])

@@ -44,7 +44,7 @@ class Ending(msgspec.Struct, frozen=True, array_like=True, gc=False):
     at: float
 
 
-class SavedReport(msgspec.Struct, frozen=True, array_like=True, tag=True):
+class SavedReport(msgspec.Struct, frozen=True, array_like=True):
     report: Report
     origin: Provenance
     after: int  # The last call that its source had answered.
@@ -53,15 +53,6 @@ class SavedReport(msgspec.Struct, frozen=True, array_like=True, tag=True):
     @property
     def size(self) -> int:
         return sum(map(stated_size, self.report.added))
-
-
-class SavedPart(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
-    number: int
-    block: bytes
-
-    @property
-    def size(self) -> int:
-        return stated_size(self.block)
 
 
 class Connection(msgspec.Struct, array_like=True):
@@ -238,15 +229,15 @@ class State(msgspec.Struct):
     written_off: int = 0  # The last time that a host was attested or retired.
     abandoned_ports: dict[str, int] = {}  # Those that migrate with no VM.
 
-    paced: bool = False  # Until the first `Admit`, nothing waits in the lobby.
-    lobby: dict[int, SavedPart | SavedReport] = {}  # By ticket, oldest first.
+    paced: bool = False  # Whether reports wait in the lobby.
+    lobby: dict[int, SavedReport] = {}  # By ticket, oldest first.
     last_ticket: int = 0
     newcomer_index: int = 0  # The last time that a source's first report came.
-    waiting_parts: set[int] = set()  # Those of `backup_missing` that are saved.
+    waiting_parts: dict[int, bytes] = {}  # Those of `backup_missing` that are saved.
 
     @property
     def unsaved_parts(self) -> set[int]:
-        return self.backup_missing - self.waiting_parts
+        return self.backup_missing - self.waiting_parts.keys()
 
     @property
     def term(self) -> int:

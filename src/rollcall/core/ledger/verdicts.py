@@ -143,8 +143,11 @@ def warming(world: World, subnet: Subnet) -> tuple[str, ...]:
     """Agents that could still show the subnet's reach or registrar to be wrong, and are about to answer."""
     if world.state.warm:
         return ()
+    witnesses = world.cover.kinds("switch", "storage").fresh
+    if witnesses and world.state.lobby:  # The rest would have to be worked out again after every lot.
+        return witnesses
     reach = world.cover.racks(("", *subnet.racks)) if subnet.racks else world.cover.kinds("", *KINDS)
-    return reach.fresh + world.cover.kinds("switch", "storage").fresh
+    return reach.fresh + witnesses
 
 
 def is_held(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> bool:

@@ -50,15 +50,12 @@ class World:
         if self.spoiled:
             raise Unavailable("This replica's store has failed, and is starting again.")
         self.spoiled = True
-        if self.backup.intake.waiting_bytes:
-            with self.backup.merging():
-                self.claims.merge()
         self.claims.merge()
         self.troubles.refresh()
         self.spoiled = False
 
     def catch_up_if_full(self) -> None:
-        if self.claims.intake.full or self.backup.intake.full:
+        if self.claims.intake.full:
             self.catch_up()
 
     def notify(self, gateway: str, connection: int) -> None:

@@ -1,27 +1,55 @@
-"""The leader's pace in admitting what waits in the ledger's lobby: the next lot once it has merged the last."""
+"""When reports wait in the ledger's lobby, and the leader's pace in admitting what waits there."""
 
 from math import inf
 
 from rollcall.core.ledger import entries
 from rollcall.core.ledger.state import State
+from rollcall.core.ledger.world import World
 from rollcall.core.store.placement import RETRY_S
 
 LOT_BYTES = 8 << 20  # Uncompressed. A read waits for about two lots, and smaller ones merge less efficiently.
+READER_S = 5.0  # Whoever has read this lately will read again.
+MOST_UNPACED_AGENTS = 8000  # More could hold the gateways' renewals up for longer than a lease.
+
+
+class Pacing:
+    """Reports merge fastest as they come, in large lots. Any replica that has a reason to slow that down says so."""
+
+    def __init__(self) -> None:
+        self.read_at = -inf
+        self._proposed_at = -inf
+
+    def check(self, state: State, now: float) -> list[entries.Pace]:
+        if state.paced or state.warm or not state.ordered or now < self._proposed_at + RETRY_S:
+            return []
+        if now > self.read_at + READER_S and not state.jobs and len(state.sources) <= MOST_UNPACED_AGENTS:
+            return []
+        self._proposed_at = now
+        return [entries.Pace()]
 
 
 class Admission:
-    def __init__(self) -> None:
-        self._through, self._proposed_at = 0, -inf
+    """The next lot is admitted once this store has merged the last."""
 
-    def plan(self, state: State, now: float) -> list[entries.Planned]:
-        # Earlier versions cannot apply `Admit`, so a store that they have rebuilt is spared it while it is upgraded.
-        if not state.lobby and (state.paced or state.warm or not state.ordered):
-            return []
-        if next(iter(state.lobby), 0) <= self._through and now < self._proposed_at + RETRY_S:
-            return []
-        room, self._proposed_at = LOT_BYTES, now
-        for ticket, saved in state.lobby.items():
-            self._through, room = ticket, room - saved.size
-            if room <= 0:
-                break
-        return [entries.Admit(self._through)]
+    def __init__(self) -> None:
+        self._through, self._reports_at, self._backup_at = 0, -inf, -inf
+
+    def plan(self, world: World, now: float) -> list[entries.Planned]:
+        state, ahead = world.state, world.backup.ahead
+        planned: list[entries.Planned] = []
+        whole = state.waiting_parts and len(state.waiting_parts) == len(state.backup_missing)
+        if whole and not (ahead and ahead.busy) and now > self._backup_at + RETRY_S:
+            self._backup_at = now
+            planned.append(entries.AdmitBackup())
+        if state.lobby and (next(iter(state.lobby)) > self._through or now > self._reports_at + RETRY_S):
+            self._through, self._reports_at = _end_of_lot(state), now
+            planned.append(entries.Admit(self._through))
+        return planned
+
+
+def _end_of_lot(state: State) -> int:
+    room = LOT_BYTES
+    for ticket, saved in state.lobby.items():
+        if (room := room - saved.size) <= 0:
+            return ticket
+    return state.last_ticket

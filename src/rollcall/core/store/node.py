@@ -8,6 +8,7 @@ from random import Random
 from rollcall.core.ledger import entries, sessions
 from rollcall.core.ledger.apply import apply
 from rollcall.core.ledger.world import Effects, World
+from rollcall.core.store.admission import Pacing
 from rollcall.core.store.leases import Leases
 from rollcall.core.store.planner import Planner
 from rollcall.model import blocks
@@ -56,6 +57,7 @@ class Node:
         self.to_log: list[log.FromStore] = []
         self.to_gateways: list[tuple[int, gateway.ToGateway]] = []
         self.applied_bytes = 0  # The driver resets this when it takes a snapshot.
+        self.pacing = Pacing()
         self._random = random
         self._planner: Planner | None = None
         self._leases = Leases()
@@ -145,8 +147,8 @@ class Node:
         for id in effects.finished:
             for done in write.done if (write := self._writes.pop(id, None)) else ():
                 done(True)
-        for expiry in self._leases.check(self.world.state, now):
-            self.propose(expiry, wall, urgent=True)
+        for urgent in (*self._leases.check(self.world.state, now), *self.pacing.check(self.world.state, now)):
+            self.propose(urgent, wall, urgent=True)
         if self._reads:
             self._serve_reads(now)
         if now >= self._swept_at + 0.1:

@@ -58,7 +58,7 @@ class Planner:
         state = world.state
         if state.counting and not state.warm and state.round > state.round_wanted > 0 and is_settled(world):
             planned.append(entries.Warm(state.generation))
-        return planned + self._rounds(world, now, calls) + self._admission.plan(state, now)
+        return planned + self._rounds(world, now, calls) + self._admission.plan(world, now)
 
     def _withdrawals(self, world: World, calls: Calls) -> list[entries.Planned]:
         """Evidence against a registrar or a reach becomes final once both sides have rescanned and it still stands."""
