@@ -143,7 +143,10 @@ class Fuzzer:
         tables = hostile.tables(random, random.choice(["", *hostile.HOSTS]), junk=0.05)
         block = hostile.block(random, {table: each for table, each in tables.items() if each or random.random() < 0.1})
         if self.passes(lambda: check_backup_part(blocks.unpack(block))):
-            self.desk.commit(entries.BackupPart(self.state.backup, random.randrange(2), block))
+            kind = (entries.BackupPart, entries.WaitingPart)[self.state.index % 2]
+            self.desk.commit(kind(self.state.backup, random.randrange(2), block))
+            if not self.state.index % 5:
+                self.desk.commit(entries.Pace())
 
     def plan(self):
         for _ in range(3):

@@ -115,6 +115,14 @@ def test_the_ledger_means_what_it_did(files, store):
             assert any(who in record.who for record in state.refusals)
 
 
+def test_what_waited_in_the_lobby_is_there(files, request):
+    world, later = open_store(files / "store-snapshot")
+    kinds = {type(entries.decode(entry.data)[1]).__name__ for entry in later if entry.kind == "data"}
+    had_lobby = request.node.callspec.id not in ("0.1.0", "0.2.0")
+    assert kinds >= {"Pace", "Admit", "WaitingPart", "AdmitBackup"} or not had_lobby
+    assert readings.read(world, Ref(kind="vm", id="in-lobby")).state == ("live" if had_lobby else "absent")
+
+
 def test_a_server_starts_on_it(files, tmp_path):
     site = make_site(tmp_path / "site", size=1, gateways=0)
     data = site.server_config(0).parent / "data"

@@ -127,8 +127,12 @@ def write(folder):
     desk, ledger = begin(), io.BytesIO()
     order = [entry.data for entry in desk.log[2:4]]
     live_through(desk, 1)
+    desk.commit(entries.Pace())
+    desk.join("early", vm("in-lobby", "early"))
     snapshot.write(desk.world, ledger)
     index = desk.world.state.index
+    for entry in (entries.Pace(), entries.Admit(1), entries.WaitingPart("b", 0, b""), entries.AdmitBackup()):
+        desk.commit(entry)
     for data in order:  # As when `rebuild` is run again.
         desk._append("data", data)
     live_through(desk, 2)

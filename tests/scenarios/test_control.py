@@ -101,7 +101,7 @@ def test_aws_under_several_times_its_capacity_finished_hosts_keep_rising_and_ret
     """Each gateway can hold one report at a time, and the disks are slow, so the storm outlasts every timeout."""
     monkeypatch.setattr(session, "SLOT_BYTES", 0)
     monkeypatch.setattr(slots, "BUDGET_BYTES", 2)
-    sim = cloud([guest(f"v{n}", f"hv{n}") for n in range(1, 61)], hypervisors=60)
+    sim = cloud([guest(f"v{n}", f"hv{n}") for n in range(1, 91)], hypervisors=90)
     sim.thorough, sent = False, Counter()
     for replica in sim.replicas:
         replica.disk_seconds = 0.4

@@ -81,7 +81,9 @@ class Claims(Reported):
         self.notes.endings[table][claim.number] = ending
         row, source = claim.row, claim.source
         if table in JUDGED:
-            self._after(table, ending).add(row[: len(INDEXED[table])])
+            # An ending that waited in the lobby may precede a migration that this row has been hiding.
+            keys = self.touched[table] if ending.log_index < self._state.index else self._after(table, ending)
+            keys.add(row[: len(INDEXED[table])])
         if table == "subnets":
             self.merge()  # So that what is remembered of the subnet does not depend on when a replica merges.
             self._topology.unreport_subnet(source, row)

@@ -19,13 +19,14 @@ class Pacing:
         self.read_at = -inf
         self._proposed_at = -inf
 
-    def check(self, state: State, now: float) -> list[entries.Pace]:
+    def is_due(self, state: State, now: float) -> bool:
         if state.paced or state.warm or not state.ordered or now < self._proposed_at + RETRY_S:
-            return []
+            return False
         if now > self.read_at + READER_S and not state.jobs and len(state.sources) <= MOST_UNPACED_AGENTS:
-            return []
+            return False
         self._proposed_at = now
-        return [entries.Pace()]
+        # Versions before 0.3.0 cannot apply it, so a store that has its reports is spared it while it is upgraded.
+        return not all(source.last_report for source in state.sources.values())
 
 
 class Admission:

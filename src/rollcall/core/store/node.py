@@ -147,8 +147,10 @@ class Node:
         for id in effects.finished:
             for done in write.done if (write := self._writes.pop(id, None)) else ():
                 done(True)
-        for urgent in (*self._leases.check(self.world.state, now), *self.pacing.check(self.world.state, now)):
-            self.propose(urgent, wall, urgent=True)
+        for expiry in self._leases.check(self.world.state, now):
+            self.propose(expiry, wall, urgent=True)
+        if self.pacing.is_due(self.world.state, now):
+            self.propose(entries.Pace(), wall, urgent=True)
         if self._reads:
             self._serve_reads(now)
         if now >= self._swept_at + 0.1:

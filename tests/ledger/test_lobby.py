@@ -1,0 +1,162 @@
+"""What waits in the lobby counts for nothing, and once admitted means what it would have meant at once."""
+
+from random import Random
+
+import pytest
+
+from rollcall.core.ledger import entries, lobby
+from rollcall.core.ledger.apply import apply
+from rollcall.core.ledger.world import World
+from rollcall.core.store import admission
+from rollcall.core.store.node import Node
+from rollcall.core.store.planner import is_settled
+from rollcall.model import blocks, requests
+from rollcall.model.signed import Generation, sign
+from rollcall.protocol import gateway, log
+from rollcall.store.loader import Loader
+from tests.ledger.desk import KEY, Desk, host_row, merged, rows, vm
+from tests.ledger.test_model import everything, play
+
+BACKUP = merged(rows(hosts=[host_row("a"), host_row("b")]), vm("web", "a"), vm("gone", "b"))
+
+
+def paced():
+    desk = Desk(BACKUP)
+    desk.commit(entries.Pace())
+    return desk
+
+
+def test_an_agent_that_waits_has_not_reported_but_its_answer_counts_later():
+    desk = paced()
+    desk.join("a")
+    desk.join("b", vm("web", "b"))
+    desk.roll_call()
+    desk.commit(entries.Admit(1))
+    assert [desk.read("vm", name) for name in ("web", "gone")] == ["unknown unconfirmed"] * 2
+    assert not is_settled(desk.world)
+    desk.restart()
+    desk.commit(entries.Admit(2))
+    assert is_settled(desk.world)
+    desk.commit(entries.Warm(100))
+    assert [desk.read("vm", name) for name in ("web", "gone")] == ["live", "absent"]
+
+
+def test_an_agent_counts_only_once_its_later_reports_are_in_too():
+    desk = paced()
+    desk.join("a", vm("web", "a"))
+    desk.report("a", removed=vm("web", "a"), why="deleted")
+    desk.commit(entries.Admit(1))
+    assert desk.read("vm", "web") == "unknown unreachable"
+    desk.commit(entries.Admit(2))
+    assert desk.source("a").reachable and desk.read("vm", "web") == "unknown unconfirmed"
+
+
+def test_a_host_that_never_rests_does_not_fill_the_lobby():
+    desk = paced()
+    desk.join("a")
+    for number in range(3 * lobby.MOST_TICKETS):
+        desk.report("a", vm(f"v{number}", "a"))
+        assert len(desk.world.state.lobby) <= lobby.MOST_TICKETS
+    assert {desk.read("vm", f"v{number}") for number in range(3 * lobby.MOST_TICKETS)} == {"live"}
+
+
+def test_a_decision_sees_what_waited():
+    desk = paced()
+    desk.join("a", vm("new", "a"))
+    desk.cut("a")
+    desk.decide(requests.Retire(hosts=["a"]))
+    desk.commit(entries.Admit(1))
+    assert [claim.ending.why for claim in desk.world.claims.find("vms", ("new",))] == ["retired"]
+
+
+def test_the_leader_calls_the_roll_before_it_has_admitted_all(monkeypatch):
+    monkeypatch.setattr(admission, "LOT_BYTES", 1)
+    desk = paced()
+    for number in range(20):
+        desk.join(f"hv{number}")
+    desk.run(0.3)
+    assert desk.world.state.round and 10 < len(desk.world.state.lobby) < 20
+    called = desk.world.state.round
+    desk.run(1)
+    assert is_settled(desk.world) and desk.world.state.round == called
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_waiting_changes_no_answer_in_the_end(seed, monkeypatch):
+    """The same log twice. In one, a filler stands for each `Pace` and `Admit`, so that the indexes are the same."""
+    random, send = Random(seed), Desk.send
+
+    def interleaved(desk, *items):
+        desk.commit(entries.Pace())
+        send(desk, *items)
+        if random.random() < 0.2:
+            desk.commit(entries.Admit(random.randrange(desk.world.state.last_ticket + 1)))
+        if random.random() < 0.2 and all(desk.source(name).baseline for name in desk.connections):
+            desk.commit(entries.CallRound(None))
+            send(desk, gateway.Answered(desk.world.state.index, list(desk.connections.values())))
+
+    monkeypatch.setattr(Desk, "send", interleaved)
+    desk, _ = play(Random(seed), ["", "deleted", "migrated"])
+    desk.commit(entries.Admit(desk.world.state.last_ticket))
+    direct = World()
+    for entry in desk.log:
+        paces = entry.kind == "data" and isinstance(entries.decode(entry.data)[1], entries.Pace)
+        apply(direct, log.Entry(entry.index, 1, "member", b"") if paces else entry)
+    assert desk.world.state.last_ticket > 3 and not direct.state.last_ticket
+    (*waited, unbound), (*at_once, unbound_at_once) = everything(desk.world), everything(direct)
+    assert waited == at_once and set(unbound.get("bound", ())) == set(unbound_at_once.get("bound", ()))
+    for name in ("map", "vanished", "removed_index"):
+        assert getattr(desk.world.state, name) == getattr(direct.state, name)
+
+
+def test_an_agent_gets_its_rows_back_once_they_are_admitted():
+    desk, node = paced(), Node(0, Random(1))
+    desk.join("a", vm("web", "a"))
+    node.world = desk.world
+    node.on_gateway(1, gateway.Attach("g", 0), 0)
+    node.on_gateway(1, gateway.Fetch(desk.connections["a"], desk.source("a").session), 0)
+    node.advance(0, 0)
+    assert not [message for _, message in node.to_gateways if isinstance(message, gateway.Fetched)]
+    desk.commit(entries.Admit(1))
+    node.advance(0, 0)
+    (fetched,) = [message for _, message in node.to_gateways if isinstance(message, gateway.Fetched)]
+    assert blocks.decode(fetched.held.blocks)["vms"] == vm("web", "a")["vms"]
+
+
+def test_reports_are_paced_only_for_a_reader_a_provision_or_a_large_fleet(monkeypatch):
+    desk = Desk(BACKUP)
+    desk.connect("a")
+    state, reader = desk.world.state, admission.Pacing()
+    reader.read_at = 0
+    assert not admission.Pacing().is_due(state, 1) and not reader.is_due(state, admission.READER_S + 1)
+    assert reader.is_due(state, 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(admission, "MOST_UNPACED_AGENTS", 0)
+        assert admission.Pacing().is_due(state, 1)
+    desk.ask("new")
+    assert admission.Pacing().is_due(state, 1)
+    desk.report("a", rows(hosts=[host_row("a")]))
+    assert not admission.Pacing().is_due(state, 1)  # Nothing is left to pace, and an older replica may be listening.
+
+
+@pytest.mark.parametrize("interruption", [bool, Desk.restart, lambda desk: desk.decide(requests.RollCall())])
+@pytest.mark.parametrize("loaded", range(4))
+def test_the_backup_is_whole_however_much_was_loaded_ahead(loaded, interruption):
+    parts = [blocks.encode(tables)[0] for tables in (rows(hosts=[host_row("a")]), vm("one", "a"), vm("two", "b"))]
+    desk, loader = Desk(order=False), Loader()
+    signed = sign(Generation(100, desk.world.state.store, 0), KEY)
+    desk.commit(entries.Begin("order", "", requests.Rebuild(generation=signed, backup="b", parts=3)))
+    for number, part in enumerate(parts):
+        for _ in range(2):
+            desk.commit(entries.WaitingPart("b", number, part))
+        if number < loaded:
+            loader.top_up(desk.world)
+        if number == 1:
+            interruption(desk)
+    state, backup = desk.world.state, desk.world.backup
+    assert not state.counting and not state.unsaved_parts and not backup.find("vms", ("two",))
+    for _ in range(2):
+        desk.commit(entries.AdmitBackup())
+    assert state.counting and set(desk.world.topology.hosts) == {"a", "b"}
+    assert [row[0] for row in backup.columns.rows("vms", slice(None))] == ["one", "two"]
+    assert backup.find("ports", ("two-port",))
