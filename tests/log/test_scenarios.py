@@ -96,6 +96,69 @@ def test_a_replica_that_committed_what_an_override_gave_up_sets_its_log_aside():
     assert a.folder.times_set_aside == 1
 
 
+def one_long_log_one_empty_and_one_short():
+    """All have restarted, so they wait for an operator. Also gives a `Hello` that the long one sent while short."""
+    cluster, (long, empty, short) = started(3)
+    long.node.member.send(short.number, long.node.member.hello())
+    stale = long.node.member.outbox.pop()
+    cluster.network.isolate(short.number, range(3))
+    assert cluster.commit(long)
+    for machine, folder in ((long, None), (empty, FakeFolder()), (short, None)):
+        restart(machine, folder)
+    cluster.network.heal()
+    assert not recovers(cluster, 5)
+    return cluster, (long, empty, short), stale
+
+
+@pytest.mark.parametrize("asked", [1, 2])
+@pytest.mark.parametrize("heard", ["no hello", "its former process", "a stale hello", "nothing"])
+def test_an_override_keeps_the_longest_log_whatever_is_heard_of_it(heard, asked):
+    cluster, machines, stale = one_long_log_one_empty_and_one_short()
+    long, empty, short = machines
+    assert "Replicas 0, 1, 2 go on" in machines[asked].node.override()
+    cluster.network.cut = {(long.number, empty.number), (long.number, short.number)}
+    if heard == "its former process":
+        short.from_peer(stale)
+    elif heard == "nothing":
+        short.peer_lost(long.number)
+    else:
+        short.node.member.peers[long.number].hello = stale.body if heard == "a stale hello" else None
+    assert not cluster.clock.run(10, cluster.leader)
+    assert short.store.status.waiting_for.startswith(f"replica {long.number}, named by the override")
+    cluster.network.heal()
+    assert recovers(cluster)
+
+
+def test_a_second_override_gives_up_a_replica_that_died_after_the_first():
+    cluster, (long, _, short), stale = one_long_log_one_empty_and_one_short()
+    short.node.override()
+    long.kill()
+    assert not cluster.clock.run(10, cluster.leader)
+    cluster.forget_after(stale.body.last[1])
+    short.node.override()
+    assert recovers(cluster)
+
+
+@pytest.mark.parametrize("full", [1, 2])
+@pytest.mark.parametrize("asked", [0, 1, 2])
+def test_a_full_disk_does_not_block_an_override(full, asked):
+    cluster, machines, _ = one_long_log_one_empty_and_one_short()
+    machines[full].folder.full = True
+    machines[asked].node.override()
+    assert cluster.clock.run(2, lambda: machines[0].store.status.serving)
+    assert cluster.commit(machines[0], 2)
+
+
+def test_an_override_waits_for_room_on_the_only_disk_with_the_longest_log():
+    cluster, (long, _, short), _ = one_long_log_one_empty_and_one_short()
+    long.folder.full = True
+    short.node.override()
+    assert not cluster.clock.run(10, cluster.leader)
+    assert short.store.status.waiting_for.startswith(f"room on the disk of replica {long.number}")
+    long.folder.full = False
+    assert recovers(cluster)
+
+
 def test_an_override_is_refused_with_a_quorum_and_without_a_majority():
     cluster, (a, b, c) = started(3)
     with pytest.raises(NoOverride, match="has a quorum"):

@@ -60,6 +60,7 @@ class Member:
         self.now = 0.0
         self.last_boot_seen_at = 0.0
         self.override_until = NEVER
+        self.override_named: list[int] = []  # Those present when the override was given.
         self.saving = 0  # Changes of `state` that are not yet synced.
         self.installing = False  # The disk is swapping the log for a snapshot, so the log must not change.
         self.disk_trouble = ""
@@ -104,7 +105,9 @@ class Member:
     def hello(self) -> Hello:
         caught = [peer.boot for peer in self.peers.values() if peer.rolled_back]
         kept = min(self.commit, self.log.synced)
-        return Hello(self.log.position, self.found, kept, caught, self.now < self.override_until, self.disk_trouble)
+        override = self.now < self.override_until
+        named = self.override_named if override else []
+        return Hello(self.log.position, self.found, kept, caught, override, self.disk_trouble, named)
 
     def present(self) -> dict[int, Standing]:
         """This replica, and those heard lately."""
@@ -117,6 +120,10 @@ class Member:
 
     def overridden(self) -> bool:
         return self.now < self.override_until or any(hello.override for hello in self.hellos())
+
+    def override_among(self) -> set[int]:
+        """The replicas whose entries an override must keep. One that it named stays here if it falls silent."""
+        return set(self.present()).union(*(hello.named for hello in [self.hello(), *self.hellos()]))
 
     def rolled_back(self, members: Collection[int]) -> list[int]:
         caught = {boot for hello in [self.hello(), *self.hellos()] for boot in hello.rolled_back}

@@ -51,6 +51,7 @@ class Hello(_Body, frozen=True):
     rolled_back: list[int]  # Boots that the sender has caught that way.
     override: bool
     disk_trouble: str
+    named: list[int] = []  # The replicas among which the sender's override promised to choose.
 
 
 class AskVote(_Body, frozen=True):

@@ -127,7 +127,8 @@ class Node:
         if not member.state.cluster and not any(p.cluster for n, p in member.peers.items() if n in present):
             raise NoOverride("every disk here is empty and belongs to no cluster; only `rollcall init` makes one")
         member.override_until = member.now + member.tuning.override_lasts
-        return f"Replicas {', '.join(map(str, sorted(present)))} go on with the longest history among them."
+        member.override_named = sorted(present)
+        return f"Replicas {', '.join(map(str, member.override_named))} go on with the longest history among them."
 
     def status(self) -> LogStatus:
         member, leader = self.member, self.raft.leader

@@ -33,6 +33,7 @@ class Campaign:
     term: int
     trial: bool
     votes: dict[int, Standing] = field(default_factory=dict)  # Each voter's standing when it voted.
+    no_longer: set[int] = field(default_factory=set)  # Those whose `Hello` of this term showed no longer log.
 
 
 class Raft:
@@ -92,7 +93,9 @@ class Raft:
             self._enter_term(envelope.term, sender if self._deserves_vote(envelope) else None)
         if envelope.to_boot != member.boot:
             return
-        if isinstance(body, AskVote):
+        if isinstance(body, Hello):
+            self._compare(envelope, body)
+        elif isinstance(body, AskVote):
             self._on_ask_vote(envelope, body)
         elif isinstance(body, Vote):
             self._count(sender, envelope.standing, body)
@@ -241,11 +244,24 @@ class Raft:
             self.campaign = None
         self._campaign_at = max(self._campaign_at, self.member.now + self.member.tuning.retry)
 
+    def _compare(self, envelope: Envelope, hello: Hello) -> None:
+        """A `Hello` of the campaign's term cannot be stale: its sender takes no more entries from earlier leaders.
+
+        Unlike a vote it needs no sync, so a replica with a full disk can give it.
+        """
+        campaign = self.campaign
+        if campaign and campaign.term == envelope.term and hello.last <= self.member.log.position:
+            campaign.no_longer.add(envelope.sender)
+            self._decide(campaign)
+
     def _count(self, voter: int, standing: Standing, vote: Vote) -> None:
-        member, campaign = self.member, self.campaign
-        if campaign is None or (campaign.term, campaign.trial) != (vote.term, vote.trial):
-            return
-        campaign.votes[voter] = standing
+        campaign = self.campaign
+        if campaign and (campaign.term, campaign.trial) == (vote.term, vote.trial):
+            campaign.votes[voter] = standing
+            self._decide(campaign)
+
+    def _decide(self, campaign: Campaign) -> None:
+        member = self.member
         if member.id not in campaign.votes:
             return
         cold = not quorum.warm(member.size, campaign.votes.values())
@@ -254,6 +270,7 @@ class Raft:
             return
         if campaign.trial:
             self._start(Campaign(campaign.term, trial=False))
-        else:
+        elif not override or member.override_among() <= {*campaign.votes, *campaign.no_longer}:
+            # An override's majority may be all bad disks, so it proves nothing of the logs outside it.
             self.campaign, self._fruitless = None, 0
             self.leading = Leader(member, cold, override)

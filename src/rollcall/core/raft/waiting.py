@@ -20,6 +20,8 @@ def waiting_for(member: Member, leader: int | None) -> str:
         )
     if quorum.warm(member.size, present.values()):
         return "an election among the replicas that are up"
+    if silent := [number for number in member.override_among() if number not in present]:
+        return f"{_names(silent)}, named by the override but silent since. {_way_out(member, present)}"
     if member.cold_quorum(present, member.overridden()):
         return "the election that ends a cold start"
     return f"{_lacking(member, present)}: {'; '.join(_facts(member, present))}. {_way_out(member, present)}"
