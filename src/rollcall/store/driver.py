@@ -117,6 +117,10 @@ class Driver:
                 link.send(feed)
                 if link.transport.get_write_buffer_size() > MAX_BACKLOG_BYTES:
                     link.close("it does not read its feed")
+        if self._inbox:
+            self.soon()  # Only now, so that the reads that were just confirmed are answered first.
+        elif node.world.state.lobby:
+            node.world.catch_up()  # The next lot is on its way. A store that lags merges several at once, and gains.
 
     def _from_log(self, link: Link[log.ToStore], message: log.ToStore) -> None:
         if isinstance(message, log.Committed) and len(message.entries) > 1:
@@ -127,16 +131,13 @@ class Driver:
 
     def _take_in(self, until: float) -> None:
         """Stops in time to pass on renewals and feeds, or a busy store would cost its gateways their leases."""
-        while self._inbox:
+        while self._inbox and time.monotonic() < until:
             if isinstance(message := self._inbox.popleft(), log.Restore):
                 with open(message.path, "rb") as file:
                     self.node.restore(snapshot.read(file))
             else:
                 self.node.on_log(message)
             self._applied_at = time.monotonic()
-            if self._inbox and time.monotonic() > until:
-                return self.soon()
-        return None
 
     def _log_closed(self, link: Link[log.ToStore]) -> None:
         self.fail(link.error or "its log process has gone")

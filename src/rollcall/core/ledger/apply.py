@@ -59,7 +59,6 @@ def _apply(world: World, entry: entries.Entry) -> None:
             _add_backup_part(world, entry)
         case entries.Admit():
             lobby.admit_reports(world, entry.through)
-            world.catch_up()
         case entries.AdmitBackup():
             lobby.admit_parts(world)
         case entries.Pace():

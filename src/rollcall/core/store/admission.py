@@ -43,6 +43,7 @@ class Admission:
             self._backup_at = now
             planned.append(entries.AdmitBackup())
         if state.lobby and (next(iter(state.lobby)) > self._through or now > self._reports_at + RETRY_S):
+            world.catch_up()
             self._through, self._reports_at = _end_of_lot(state), now
             planned.append(entries.Admit(self._through))
         return planned
