@@ -103,10 +103,10 @@ class Cloud:
         views = (self.get(number, "replica")[1] for number in self.replicas if number in self.running)
         return next((view["replica"] for view in views if view.get("role") == "leader"), None)
 
-    def add_agents(self, machines, source=None, act_s=0):
-        """`machines` has each host's kind and tables."""
-        sizes = {"hypervisor": (100_000, 10**9)}
-        self.hosts = [row("hosts", h, kind, "r1", *sizes.get(kind, ("", ""))) for h, (kind, _) in machines.items()]
+    def add_agents(self, machines, source=None, act_s=0, racks=()):
+        """`machines` has each host's kind and tables. A host is in r1 unless `racks` has it."""
+        sizes, racks = {"hypervisor": (100_000, 10**9)}, dict.fromkeys(machines, "r1") | dict(racks)
+        self.hosts = [row("hosts", h, kind, racks[h], *sizes.get(kind, ("", ""))) for h, (kind, _) in machines.items()]
         write_tables(self.folder / "roster", {"hosts": self.hosts})
         self.cli("enroll", "agents", "--roster", "roster/hosts.csv", "--out", "agents", source=source)
         for host, (kind, tables) in machines.items():
@@ -115,7 +115,7 @@ class Cloud:
             Path(f"{path}.acts").touch()
             act = json.dumps([sys.executable, "-IS", machine.__file__, str(path), str(act_s)])
             with (self.folder / f"agents/{host}/agent.toml").open("a") as file:
-                file.write(f'kind = "{kind}"\nrack = "r1"\nlegacy = []\n')
+                file.write(f'kind = "{kind}"\nrack = "{racks[host]}"\nlegacy = []\n')
                 file.write("vcpus = 100000\nram_mb = 1000000000\n" if kind == "hypervisor" else "")
                 file.write(f'sources = [{{ type = "exec", command = ["cat", "{path}"], act = {act} }}]\n')
             self.start_agent(host, source)
@@ -168,6 +168,10 @@ class Cloud:
     def get(self, replica, route, **query):
         with contextlib.closing(self.connect(replica)) as connection:
             return ask(connection, f"/v1/{route}?{urlencode(query)}")
+
+    def post(self, replica, route, **body):
+        with contextlib.closing(self.connect(replica)) as connection:
+            return ask(connection, f"/v1/{route}", body)
 
     def tracebacks(self):
         return [path.name for path in self.folder.glob("*.log") if "Traceback" in path.read_text(errors="replace")]

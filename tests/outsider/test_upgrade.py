@@ -1,4 +1,4 @@
-"""From the last release to this code. ROLLCALL_RELEASED names the `src` folder of a checkout of that release."""
+"""From a release to this code. ROLLCALL_RELEASED names the `src` folder of a checkout of that release."""
 
 import base64
 import contextlib
@@ -11,7 +11,7 @@ from random import Random
 import pytest
 
 from tests.outsider.cloud import Cloud, Load, until
-from tests.outsider.estate import row
+from tests.outsider.estate import row, write_tables
 
 OLD = os.environ.get("ROLLCALL_RELEASED")
 pytestmark = pytest.mark.skipif(not OLD, reason="set ROLLCALL_RELEASED")
@@ -51,7 +51,7 @@ def released_cluster(cloud):
         for table in ("vms", "ports", "ips"):
             del tables[table][:100]
     cloud.cli("call", source=OLD)
-    until(lambda: all(snapshots(cloud, number) == {b"rollcall ledger 1"} for number in cloud.replicas))
+    until(lambda: all(snapshots(cloud, number) for number in cloud.replicas))
 
 
 def plan(cloud, source, *options):
@@ -167,6 +167,7 @@ def test_old_and_new_replicas_give_the_same_answers_from_one_log(tmp_path):
 def test_an_old_replica_that_is_sent_a_new_snapshot_serves_nothing_until_it_is_upgraded(tmp_path):
     with Cloud(tmp_path, source=OLD) as cloud:
         released_cluster(cloud)
+        old = until(lambda: snapshots(cloud, 2))
         for number in (0, 1):
             cloud.kill(number)
             cloud.start(number)
@@ -174,7 +175,7 @@ def test_an_old_replica_that_is_sent_a_new_snapshot_serves_nothing_until_it_is_u
         cloud.kill(2)
         with cloud.editing("d") as tables:
             tables["vms"] += padded(Random(2), "w", "d")
-        until(lambda: snapshots(cloud, 0) == snapshots(cloud, 1) == {b"rollcall ledger 2"})
+        until(lambda: all((found := snapshots(cloud, number)) and found.isdisjoint(old) for number in (0, 1)))
         shutil.rmtree(cloud.site / "replica-2/data")
         cloud.start(2, source=OLD)
         until(lambda: "a format that this version does not read" in cloud.log(2))
@@ -189,3 +190,107 @@ def test_an_old_replica_that_is_sent_a_new_snapshot_serves_nothing_until_it_is_u
         until(lambda: cloud.hosts_are("covered"))
         cloud.cli("call")
         assert cloud.export(2) == cloud.export(0)
+
+
+def upgrade(cloud, *replicas):
+    for number in replicas:
+        cloud.kill(number)
+        cloud.start(number)
+        cloud.ready(number)
+
+
+def vm_on(host, number):
+    return {
+        "vms": [row("vms", f"v{number}", host, "", "p", 1, 1, "running")],
+        "ports": [row("ports", f"p{number}", host, f"v{number}", "n1", "")],
+        "ips": [row("ips", "wide", f"10.1.0.{number}", f"p{number}", host, "false")],
+    }
+
+
+def beside_a_scrapped_host(cloud):
+    """Rack r1's cables show that a host is gone, and r2 has none. Releases differ on whether r2 waits for it."""
+    links = [row("links", "sw", "a")]
+    machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"links": links})}
+    cloud.start(*cloud.replicas, source=OLD)
+    cloud.add_agents(machines, source=OLD, racks={"b": "r2"})
+    hosts = [*cloud.hosts, row("hosts", "scrapped", "hypervisor", "r1", 8, 8192)]
+    backup = {"hosts": hosts, "subnets": [row("subnets", "s2", "n", "10.2.0.0/24", "r2", "")]}
+    cloud.rebuild(backup | {"ips": [row("ips", "s2", "10.2.0.9", "gone", "", "false")]}, source=OLD)
+
+
+WISH = {"request": "r", "vm": "new", "vcpus": 1, "ram_mb": 1, "subnet": "s2"}
+
+
+def test_a_request_that_the_release_granted_is_still_granted(tmp_path):
+    with Cloud(tmp_path, source=OLD) as cloud:
+        beside_a_scrapped_host(cloud)
+        granted = cloud.post(0, "provision", **WISH)[1]
+        assert granted["outcome"] == "created"
+        upgrade(cloud, *cloud.replicas)
+        assert [cloud.post(number, "provision", **WISH)[1] for number in cloud.replicas] == [granted] * 3
+
+
+def test_decisions_that_the_release_acknowledged_still_hold(tmp_path):
+    with Cloud(tmp_path, source=OLD) as cloud:
+        beside_a_scrapped_host(cloud)
+        cloud.cli("release", "--subnet", "s2", "10.2.0.9", source=OLD)
+        cloud.cli("seal", "s2", source=OLD)
+        audit = cloud.get(0, "audit", kind="decision")[1]
+        upgrade(cloud, *cloud.replicas)
+        until(lambda: cloud.hosts_are("covered"))
+        assert cloud.get(0, "audit", kind="decision")[1] == audit
+        assert cloud.post(0, "provision", **WISH, ip="10.2.0.9")[1]["outcome"] == "created"
+
+
+def test_replicas_of_both_releases_agree_on_a_request_that_their_rules_judge_differently(tmp_path):
+    with Cloud(tmp_path, source=OLD) as cloud:
+        beside_a_scrapped_host(cloud)
+        upgrade(cloud, follower := (cloud.leader() + 1) % 3)
+        until(lambda: cloud.hosts_are("covered"))
+        answer = cloud.post(cloud.leader(), "provision", **WISH)[1]
+        assert cloud.post(follower, "provision", **WISH)[1] == answer
+
+
+def test_an_address_that_the_release_freed_after_a_retirement_stays_granted(tmp_path):
+    """Releases differ on whether a VM that migrated to a host that was then retired is still moving."""
+    with Cloud(tmp_path, source=OLD) as cloud:
+        cloud.start(*cloud.replicas, source=OLD)
+        cloud.add_agents({"a": ("hypervisor", vm_on("a", 5)), "b": ("hypervisor", {})}, source=OLD)
+        cloud.rebuild({"subnets": SUBNETS[:1]}, source=OLD)
+        with cloud.editing("b") as tables:
+            tables.update(vm_on("b", 5))
+        cloud.cli("call", source=OLD)
+        cloud.kill("b")
+        with cloud.editing("a") as tables:
+            tables.clear()
+            tables["changes"] = [{"remove": vm_on("a", 5), "why": "migrated"}]
+        until(lambda: cloud.get(0, "status")[1]["rows"]["vms"] == 1)
+        with cloud.editing("a") as tables:
+            tables.clear()
+        for command in ("call", "retire --host b", "call", "release --subnet wide 10.1.0.5"):
+            cloud.cli(*command.split(), source=OLD)
+        wish = WISH | {"subnet": "wide", "ip": "10.1.0.5"}
+        granted = cloud.post(0, "provision", **wish)[1]
+        assert granted["outcome"] == "created"
+        upgrade(cloud, *cloud.replicas)
+        assert cloud.post(0, "provision", **wish)[1] == granted
+
+
+def test_an_epoch_advances_under_readers_while_only_one_replica_is_upgraded(tmp_path):
+    """One agent has never been able to report, as is usual in a large fleet."""
+    with Cloud(tmp_path, source=OLD) as cloud:
+        cloud.start(*cloud.replicas, source=OLD)
+        machines = {"a": ("hypervisor", {}), "blind": ("hypervisor", {"nonsense": []})}
+        cloud.add_agents(machines | {"sw": ("switch", {"subnets": SUBNETS[1:]})}, source=OLD)
+        write_tables(tmp_path / "backup", {"hosts": cloud.hosts, "subnets": SUBNETS[1:]})
+        cloud.ready()
+        until(lambda: cloud.hosts_are("connected", "blind"))
+        cloud.cli("rebuild", "--backup", "backup", source=OLD)
+        upgrade(cloud, 0)
+        with Load(cloud, [("reg", "10.2")]) as load:
+            load.goes_on()
+            cloud.cli("epoch", "advance", source=OLD)
+            cloud.cli("call", source=OLD)
+            load.goes_on()
+        load.judge()
+        assert not cloud.tracebacks()
