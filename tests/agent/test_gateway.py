@@ -70,6 +70,21 @@ def test_answers_to_a_round_are_one_item():
     assert [(item.round, len(item.connections)) for item in world.store.logged(Answered)] == [(round, 40)]
 
 
+@pytest.mark.parametrize("last", ["answers", "answers a later call", "stays silent"])
+def test_answers_wait_for_the_rest_of_their_round_but_only_until_the_next_tick(last):
+    outbox = Outbox("gateway")
+    for connection in (1, 2):
+        outbox.note_call(connection, 7)
+    outbox.answers[1] = 7
+    outbox.note_answer(1, 7)
+    assert not outbox.can_send
+    if last == "stays silent":
+        outbox.tick()
+    else:
+        outbox.note_answer(2, 7 if last == "answers" else 8)
+    assert outbox.can_send and outbox.next_batch().items == [Answered(7, [1])]
+
+
 def test_an_answer_to_a_round_that_was_not_called_does_not_count():
     world, agent = fleet()
     say(world, agent, Answer(world.store.of().session, 10**6))

@@ -178,6 +178,7 @@ class GatewayCore:
             case wire.Answer() if message.session == visit.session and 0 < message.round <= visit.called:
                 answers = self.uplink.outbox.answers
                 answers[visit.connection] = max(message.round, answers.get(visit.connection, 0))
+                self.uplink.outbox.note_answer(visit.connection, message.round)
             case wire.Offer() if message.session == visit.session != 0 and visit.received == visit.saved:
                 if not 0 < message.size <= wire.MAX_REPORT_BYTES:
                     raise BadInput(f"a report of {message.size} bytes is over the limit of {wire.MAX_REPORT_BYTES}")
@@ -217,6 +218,7 @@ class GatewayCore:
         if not 0 <= report.round <= visit.called:
             raise BadInput(f"the report answers round {report.round}, which was not called")
         visit.received = report.sequence
+        self.uplink.outbox.note_answer(visit.connection, report.round)
         if size := self._slots.release(peer.id):
             self._effects.append(Limit(peer.id, wire.SLOT_BYTES))
         else:

@@ -29,6 +29,8 @@ class Outbox:
         self.applied = 0  # Items up to this mark are in the ledger.
         self.size = 0  # Bytes not yet applied.
         self.answers: dict[int, int] = {}  # Connection: the latest round that it answered.
+        self._owing: dict[int, set[int]] = {}  # By round called since the last tick: who has yet to answer it.
+        self._answers_due = False
         self._gateway = gateway
         self._sequence = 0
         self._queue: deque[tuple[Item, int]] = deque()
@@ -44,7 +46,8 @@ class Outbox:
 
     @property
     def can_send(self) -> bool:
-        if not (self._queue or self.answers) or self.sent_bytes >= self._window_bytes >> self._halvings:
+        news = self._queue or (self.answers and self._answers_due)
+        if not news or self.sent_bytes >= self._window_bytes >> self._halvings:
             return False
         window = TICKED_WINDOW if self._ticked and self.sent_bytes >= BATCH_BYTES else PARTIAL_WINDOW
         return len(self._sent) < window or self.size - self.sent_bytes >= BATCH_BYTES
@@ -62,7 +65,20 @@ class Outbox:
             self._halvings = max(self._halvings - 1, 0)
 
     def tick(self) -> None:
-        self._ticked = True
+        self._ticked = self._answers_due = True
+        self._owing.clear()
+
+    def note_call(self, connection: int, round: int) -> None:
+        self._owing.setdefault(round, set()).add(connection)
+
+    def note_answer(self, connection: int, round: int) -> None:
+        """A round is of use once it is whole. So its answers wait for the last of them, or for the next tick."""
+        self._answers_due |= round not in self._owing
+        for called in [called for called in self._owing if called <= round]:
+            self._owing[called].discard(connection)
+            if not self._owing[called]:
+                del self._owing[called]
+                self._answers_due = True
 
     def add(self, item: Item, report_bytes: int = 0) -> int:
         self._queue.append((item, report_bytes + ITEM_BYTES))
@@ -75,6 +91,7 @@ class Outbox:
         for connection, round in self.answers.items():
             rounds.setdefault(round, []).append(connection)
         self.answers.clear()
+        self._answers_due = False
         for round, connections in rounds.items():
             self.add(Answered(round, connections))
         items: list[Item] = []

@@ -128,6 +128,7 @@ class Peer:
             round = max(round, visit.own_round)
             if round > max(visit.called, visit.session):
                 visit.called = round
+                self._uplink.outbox.note_call(visit.connection, round)
                 self.tell(Call(visit.session, round))
 
     def command(self, now: float, sent_before: float) -> None:
