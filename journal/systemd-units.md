@@ -14,7 +14,21 @@ units came back after SIGKILL and after a reboot.
 fewer, and a cold start needs nearly all. The units now retry for ever, and came up once the address did. A bad config
 file now costs a start every few seconds.
 
-**What stopping the agent ends.** A process that an `act` script had left running was killed with the unit; one started
-through `systemd-run` was not. `KillMode=process` would spare both. But it would also spare an action under way, which
-could then take effect after the next agent's baseline. So the unit ends everything, and the docs say how to start a guest.
-Sparing guests alone would need the agent's programs to die with it by some other means.
+**What stopping the agent ends.** With `KillMode=control-group`, a process that an `act` script had left running was killed
+with the unit, so a restart of the agent stopped guests. Without systemd the opposite happened. We killed a real agent
+during a `create`: its successor sent a baseline while the script still ran, which is what frees a reservation. Besides, a
+guest that kept the script's stdout was killed at the script's time limit.
+
+| Way | Why not |
+| --- | --- |
+| The action dies with the agent | A request that it has sent to a daemon goes on. An action that ends while its agent is paused would lose its guest |
+| The action inherits a lock in the state folder | So do its guests, for ever. And the folder may be lost |
+| A keeper process for each program, which the next agent finds in `/proc` | Chosen. Each program of an action costs the start of an interpreter |
+
+We reasoned about the first two and built the third. A keeper can be killed too. `PR_SET_PDEATHSIG` would then end the
+script but not its children, so the keeper holds a pipe whose closing makes the kernel kill the whole group. The agent does
+the same for a scan's programs. The first version waited silently inside the scan, which with a long `timeout_s` left the
+store waiting for a baseline with no reason given. It now goes blind and says why.
+
+The unit has `KillMode=process` since. `tests/agent/test_restarts.py` signals only the agent, as that does; the changed
+unit has not run under systemd.

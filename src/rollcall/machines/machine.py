@@ -3,7 +3,7 @@
 import time
 from collections.abc import Sequence
 
-from rollcall.machines import settings
+from rollcall.machines import programs, settings
 from rollcall.machines.legacy import DAEMONS, Legacy
 from rollcall.machines.source import Reading, Source, fields_of
 from rollcall.model.errors import BadInput
@@ -23,6 +23,7 @@ class Machine:
         self.deadline_s = max(source.timeout_s for source in described.sources)  # For one scan.
         self._due_at = 0.0
         self._migrating: list[str] = []
+        self._is_first_scan = True
 
     def stale(self) -> bool:
         return time.monotonic() >= self._due_at or any(source.stale() for source in self._sources)
@@ -30,6 +31,9 @@ class Machine:
     def scan(self) -> Scan:
         began = time.monotonic()
         try:
+            if self._is_first_scan:
+                programs.await_actions(self._host)
+                self._is_first_scan, began = False, time.monotonic()
             readings = [source.read() for source in self._sources]
             active, held = self._legacy.survey()
             whole = _merge(readings) | {"hosts": [self._own_row(readings, held)]}
@@ -48,12 +52,13 @@ class Machine:
 
     def act(self, action: Action, rows: Tables) -> None:
         able = [source for source in self._sources if source.offers(action, rows)]
-        if action in ("hold", "unhold"):
-            self._act_on_legacy(action, able)
-        elif able:
-            able[0].act(action, rows)
-        else:
-            raise ActionFailed(f"no source configured on {self._host} can {action} this")
+        with programs.acting_on(self._host):
+            if action in ("hold", "unhold"):
+                self._act_on_legacy(action, able)
+            elif able:
+                able[0].act(action, rows)
+            else:
+                raise ActionFailed(f"no source configured on {self._host} can {action} this")
 
     def _act_on_legacy(self, action: Action, scripts: list[Source]) -> None:
         if action == "hold" and self._migrating:

@@ -1,20 +1,22 @@
-"""Runs other programs, within a time limit and a size limit."""
+"""Runs other programs. One that reads dies with the agent. One that acts runs on, and the next agent waits for it."""
 
-import contextlib
+import marshal
 import os
-import select
-import signal
 import subprocess
+import sys
 import time
-from collections.abc import Sequence
-from typing import IO
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 
+from rollcall.machines import keeper, processes
 from rollcall.model.machine import Blind
 
 MAX_OUTPUT_BYTES = 256 << 20
-_COMPLAINT_BYTES = 400
-# Service managers often leave these out of the path, and most tools that we need live there.
-_ADMIN_FOLDERS = ":/usr/sbin:/sbin"
+_PATIENCE_S = 4  # Less than a scan may take, so that the agent can say why it is blind.
+_KEEPER = "/rollcall/machines/keeper.py"  # The earlier agent may have been installed elsewhere.
+
+_acting_on: ContextVar[str | None] = ContextVar("acting_on", default=None)
 
 
 class ProgramFailed(Blind):
@@ -22,57 +24,54 @@ class ProgramFailed(Blind):
 
     def __init__(self, message: str, status: int | None = None) -> None:
         super().__init__(message)
-        self.status = status
+        self.started = status != keeper.NEVER_STARTED
+        self.status = status if self.started else 127
 
 
 def run(command: Sequence[str], timeout_s: float, given: bytes = b"") -> bytes:
     """Return the output of a program that ended well."""
-    with open(os.memfd_create("input"), "w+b") as stdin:
-        stdin.write(given)
-        stdin.seek(0)
-        process = _start(command, stdin)
-    with process:
-        try:
-            output, complaint = _drain(process, command[0], time.monotonic() + timeout_s)
-        except BaseException as error:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
-            if isinstance(error, subprocess.TimeoutExpired):
-                raise ProgramFailed(f"{command[0]} did not finish within {timeout_s:g} s") from None
-            raise
-    if process.returncode:
-        said = " ".join(complaint.decode(errors="replace").split())
-        raise ProgramFailed(f"{command[0]} ended with status {process.returncode}: {said}", process.returncode)
+    job = (list(command), timeout_s, given, MAX_OUTPUT_BYTES)
+    host = _acting_on.get()
+    status, output, trouble = keeper.keep(*job) if host is None else _keep_apart(host, marshal.dumps(job))
+    if status != 0:
+        raise ProgramFailed(trouble, status)
     return output
 
 
-def _start(command: Sequence[str], stdin: IO[bytes]) -> subprocess.Popen[bytes]:
-    environment = os.environ | {"PATH": os.environ.get("PATH", os.defpath) + _ADMIN_FOLDERS}
-    pipe = subprocess.PIPE
+@contextmanager
+def acting_on(host: str) -> Iterator[None]:
+    """The programs that this thread runs meanwhile may change the machine."""
+    token = _acting_on.set(host)
     try:
-        return subprocess.Popen(command, stdin=stdin, stdout=pipe, stderr=pipe, env=environment, start_new_session=True)
-    except OSError as error:
-        raise ProgramFailed(f"cannot run {command[0]}: {error.strerror}", 127) from error
+        yield
+    finally:
+        _acting_on.reset(token)
 
 
-def _drain(process: subprocess.Popen[bytes], name: str, deadline: float) -> tuple[bytes, bytes]:
-    """Like `communicate`, which would let a runaway script fill the memory of a hypervisor."""
-    output, complaint = bytearray(), bytearray()
-    pipes = {pipe.fileno(): kept for pipe, kept in ((process.stdout, output), (process.stderr, complaint)) if pipe}
-    poller = select.poll()
-    for descriptor in pipes:
-        poller.register(descriptor, select.POLLIN)
-    while pipes:
-        if (left_s := deadline - time.monotonic()) <= 0:
-            raise subprocess.TimeoutExpired(name, 0)
-        for descriptor, _ in poller.poll(left_s * 1000):
-            if data := os.read(descriptor, 1 << 16):
-                pipes[descriptor] += data
-            else:
-                poller.unregister(descriptor)
-                del pipes[descriptor]
-        del complaint[:-_COMPLAINT_BYTES]
-        if len(output) > MAX_OUTPUT_BYTES:
-            raise ProgramFailed(f"{name} printed more than {MAX_OUTPUT_BYTES >> 20} MiB")
-    process.wait(max(deadline - time.monotonic(), 0))
-    return bytes(output), bytes(complaint)
+def await_actions(host: str) -> None:
+    """Return once the programs of earlier agents' actions have ended. It needs no file, which could have been lost."""
+
+    def is_keeper(process: processes.Process) -> bool:
+        return process.arguments[-2:-1] == [host] and "".join(process.arguments[-3:-2]).endswith(_KEEPER)
+
+    deadline = time.monotonic() + _PATIENCE_S
+    for process in processes.find(is_keeper):
+        while processes.arguments_of(process.pid) == process.arguments:
+            if time.monotonic() > deadline:
+                raise Blind(f"an action that an earlier agent began is still running, under process {process.pid}")
+            time.sleep(0.05)
+
+
+def _keep_apart(host: str, job: bytes) -> keeper.Ending:
+    """It answers in a file, since a pipe could hold it up for as long as the agent is paused."""
+    command = [sys.executable, "-IS", keeper.__file__, host, str(os.getpid())]
+    with keeper.in_memory(job) as stdin, keeper.in_memory() as answer:
+        try:
+            status = subprocess.call(command, stdin=stdin, stdout=answer, start_new_session=True)
+        except OSError as error:
+            return keeper.NEVER_STARTED, b"", f"cannot run {command[0]}: {error.strerror}"
+        if status:
+            return None, b"", f"the process that kept the program ended with status {status}"
+        answer.seek(0)
+        ending: keeper.Ending = marshal.load(answer)
+        return ending

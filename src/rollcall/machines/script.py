@@ -50,7 +50,7 @@ class Script(Source):
         try:
             run(self._described.act or (), self._described.timeout_s, msgspec.json.encode(given))
         except ProgramFailed as error:
-            if error.status == REFUSED_STATUS or isinstance(error.__cause__, OSError):
+            if error.status == REFUSED_STATUS or not error.started:
                 raise ActionFailed(str(error)) from error
             raise
 

@@ -1,0 +1,155 @@
+"""Sees one program to its end, within a time limit and a size limit.
+
+An agent calls `keep` for a program that only reads. For one that acts, it runs this file as a process of its own, which
+outlives the agent: killing a program does not recall what it has asked of a daemon, so it is safer to let it finish.
+The next agent waits for that process. It imports nothing but the standard library, so that it starts quickly.
+"""
+
+import contextlib
+import fcntl
+import marshal
+import os
+import select
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator, Sequence
+from io import BufferedRandom
+
+NEVER_STARTED = -1000  # Not a status that a process can have.
+_COMPLAINT_BYTES = 400
+_LOOK_EVERY_S = 0.02
+# Service managers often leave these out of the path, and most tools that we need live there.
+_ADMIN_FOLDERS = ":/usr/sbin:/sbin"
+
+Ending = tuple[int | None, bytes, str]  # The status (None if it was cut short), the output, and what went wrong.
+
+
+class _CutShort(Exception):
+    pass
+
+
+def in_memory(contents: bytes = b"") -> BufferedRandom:
+    file = open(os.memfd_create("rollcall"), "w+b")  # noqa: SIM115
+    file.write(contents)
+    file.seek(0)
+    return file
+
+
+def keep(command: Sequence[str], timeout_s: float, given: bytes, max_bytes: int, *, acting: bool = False) -> Ending:
+    name, pipe = command[0], subprocess.PIPE
+    environment = os.environ | {"PATH": os.environ.get("PATH", os.defpath) + _ADMIN_FOLDERS}
+    with in_memory(given) as stdin, _tripwire() as arm:
+        try:
+            process = subprocess.Popen(
+                command,
+                stdin=stdin,
+                stdout=pipe,
+                stderr=pipe,
+                env=environment,
+                start_new_session=True,
+                preexec_fn=(lambda: arm(os.getpid())) if acting else None,  # Not safe among the agent's threads.
+            )
+        except OSError as error:
+            return NEVER_STARTED, b"", f"cannot run {name}: {error.strerror}"
+        with process:
+            try:
+                arm(process.pid)
+                output, complaint = _drain(process, timeout_s, max_bytes, acting)
+            except BaseException as error:
+                _end_session(process.pid)
+                if isinstance(error, _CutShort):
+                    return None, b"", f"{name} {error}"
+                raise
+    said = " ".join(complaint.decode(errors="replace").split())
+    return process.returncode, output, f"{name} ended with status {process.returncode}: {said}"
+
+
+@contextlib.contextmanager
+def _tripwire() -> Iterator[Callable[[int], None]]:
+    """Once it is armed, the kernel kills that process group if this process dies within the block.
+
+    Death closes both ends of a pipe, and whichever goes first signals the owner of the other.
+    """
+    ends = os.pipe()
+
+    def arm(group: int) -> None:
+        for end in ends:
+            fcntl.fcntl(end, fcntl.F_SETOWN, -group)
+            fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
+            fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
+
+    try:
+        yield arm
+    finally:
+        for end in ends:
+            fcntl.fcntl(end, fcntl.F_SETFL, 0)
+        for end in ends:
+            os.close(end)
+
+
+def _drain(process: subprocess.Popen[bytes], timeout_s: float, max_bytes: int, acting: bool) -> tuple[bytes, bytes]:
+    """Like `communicate`, which would let a runaway script fill the memory of a hypervisor.
+
+    It does not reap the process, so that no other session can be given its number meanwhile.
+    """
+    deadline, pause_s = time.monotonic() + timeout_s, _LOOK_EVERY_S / 32
+    output, complaint = bytearray(), bytearray()
+    pipes = {pipe.fileno(): kept for pipe, kept in ((process.stdout, output), (process.stderr, complaint)) if pipe}
+    poller = select.poll()
+    for descriptor in pipes:
+        poller.register(descriptor, select.POLLIN)
+    while True:
+        is_late = time.monotonic() > deadline
+        ended = os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        if ended and ended.si_code != os.CLD_EXITED:
+            raise _CutShort(f"was killed by signal {ended.si_status}")
+        if ended and not pipes:
+            break
+        if not pipes:
+            pause_s = min(2 * pause_s, _LOOK_EVERY_S)
+        for descriptor, _ in poller.poll(1000 * (_LOOK_EVERY_S if pipes else pause_s)):
+            if data := os.read(descriptor, 1 << 20):
+                pipes[descriptor] += data
+            else:
+                poller.unregister(descriptor)
+                del pipes[descriptor]
+        del complaint[:-_COMPLAINT_BYTES]
+        if len(output) > max_bytes:
+            raise _CutShort(f"printed more than {max_bytes >> 20} MiB")
+        if ended and acting and not ended.si_status:
+            for descriptor in pipes:  # A guest that it left running has these, and would die writing to nobody.
+                subprocess.Popen(["cat"], stdin=descriptor, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            break
+        if is_late and (pipes or not ended):
+            raise _CutShort(f"did not finish within {timeout_s:g} s")
+    return bytes(output), bytes(complaint)
+
+
+def _end_session(session: int) -> None:
+    """Returns once none of it can act. A daemon has left the session, but `timeout` has only left the group."""
+    while members := [int(name) for name in os.listdir("/proc") if name.isdecimal() and _runs_in(name, session)]:
+        for pid in members:
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                os.kill(pid, signal.SIGKILL)
+        time.sleep(_LOOK_EVERY_S)
+
+
+def _runs_in(pid: str, session: int) -> bool:
+    with contextlib.suppress(OSError):
+        if os.getsid(int(pid)) == session:
+            with open(f"/proc/{pid}/stat", "rb") as file:
+                return file.read().rpartition(b") ")[2][:1] not in b"ZX"
+    return False
+
+
+def _main(_host: str, agent: str) -> None:
+    """The next agent finds this process by its arguments. If the agent is still there, the next has yet to look."""
+    if os.getppid() == int(agent):
+        command, timeout_s, given, max_bytes = marshal.load(sys.stdin.buffer)
+        marshal.dump(keep(command, timeout_s, given, max_bytes, acting=True), sys.stdout.buffer)
+
+
+if __name__ == "__main__":
+    _main(*sys.argv[1:])
