@@ -351,7 +351,10 @@ def test_it_stays_with_a_store_that_is_slow_but_still_feeds():
     world.gateway.loses = loses_batches
     agent.machine.change(added=guest("new"))
     world.run(20)
-    assert len(world.gateway.did(DialStore)) == 1 and len(world.gateway.submitted(Batch)) < 12
+    batches = world.gateway.submitted(Batch)
+    warnings = [batch for batch in batches if batch.items == [Quiet(1, True)]]
+    assert len(world.gateway.did(DialStore)) == 1 and len(batches) - len(warnings) < 12
+    assert len({batch.sequence for batch in warnings}) == 1 and len(warnings) < len(batches) / 2
     world.gateway.loses = lambda message: False
     world.run(5)
     assert world.store.rows["hv"] == agent.machine.rows

@@ -1,5 +1,7 @@
 """No agent, and no amount of history, may keep the ledger busy for long at a time."""
 
+from itertools import groupby
+
 import pytest
 
 from rollcall.core.gateway import backlog, rates
@@ -41,7 +43,11 @@ def test_removals_take_turns_and_a_host_that_waits_long_is_not_vouched_for(monke
     world.gateway.loses = lambda message: False
     world.run(8)
     assert len(world.store.logged(Report)) == saved + 3
-    assert [item.quiet for item in world.store.logged(Quiet)] == [True, True, False, False]
+    assert len(world.store.connections) == 3
+    said = world.store.logged(Quiet)
+    for connection in world.store.connections.values():
+        turns = groupby(item.quiet for item in said if item.connection == connection.number)
+        assert [quiet for quiet, _ in turns] == [True, False]
 
 
 @pytest.mark.parametrize("table", ["links", "exports", "attachments", "vms"])

@@ -191,7 +191,10 @@ class GatewayCore:
                 self._fetch()
             case wire.Blinded() | wire.Declined() | wire.Proof():
                 check_message(message)
-                self._log(peer, store.Said(visit.connection, message))
+                mark = self._log(peer, store.Said(visit.connection, message))
+                if isinstance(message, wire.Blinded) and visit.session:
+                    visit.blinded_mark = mark
+                    visit.offered_at = visit.offered_at if self._owes_report(peer, visit) else self._clock
                 declined = isinstance(message, wire.Declined) and message.session == visit.session
                 if declined or isinstance(message, wire.Blinded):
                     visit.session = 0
@@ -326,15 +329,27 @@ class GatewayCore:
         peer.ping(now)
         peer.command(now, sent_before=now - REPEAT_AFTER_S)
 
+    def _owes_report(self, peer: Peer, visit: Visit) -> bool:
+        return bool(visit.session) and (visit.received > visit.saved or self._slots.expects(peer.id))
+
     def _is_behind(self, peer: Peer) -> bool:
-        """Its news has waited so long for a turn that the store must stop vouching for what it has."""
-        visit, waiting = peer.visit, peer.id in self._backlog.waiting or self._slots.keeps_waiting(peer.id)
-        return bool(waiting and visit and visit.saved and self._clock > visit.offered_at + wire.QUIET_AFTER_S)
+        """Its news has gone unsaved for so long that the store must stop vouching for what it has.
+
+        That includes news whose saving a lagging store has yet to confirm, since the agent holds back what came after.
+        Nobody vouches for a host before its baseline, but such a store may have saved that too.
+        """
+        if not (visit := peer.visit) or self._clock <= visit.offered_at + wire.QUIET_AFTER_S:
+            return False
+        vouched = visit.saved or (visit.received and self._ticked_at >= self.uplink.lease_until)
+        unsaved = self._owes_report(peer, visit) or visit.blinded_mark > self.uplink.outbox.applied
+        return bool(vouched) and unsaved
 
     def _set_quiet(self, peer: Peer, quiet: bool) -> None:
         peer.quiet = quiet
         if peer.visit:
             self._log(peer, store.Quiet(peer.visit.connection, quiet))
+            if quiet and peer.visit.received:
+                self.uplink.outbox.warn(peer.visit.connection)
 
     def _check_lease(self, now: float) -> None:
         """Agents stop obeying when the lease runs out. They are dropped only if the log has stopped as well: behind a
@@ -389,6 +404,8 @@ class GatewayCore:
     def _close_visit(self, peer: Peer) -> None:
         if peer.visit:
             self._log(peer, store.Closed(peer.visit.connection))
+            if peer.visit.received:
+                self.uplink.outbox.warn(peer.visit.connection)
         self._forget_visit(peer)
 
     def _forget_visit(self, peer: Peer) -> None:

@@ -2,8 +2,9 @@
 
 from collections import deque
 from dataclasses import dataclass
+from math import inf
 
-from rollcall.protocol.gateway import Answered, Batch, Item
+from rollcall.protocol.gateway import Answered, Batch, Item, Quiet
 
 BATCH_BYTES = 512 << 10
 ITEM_BYTES = 128  # What any item is taken to weigh, beside its report.
@@ -15,12 +16,13 @@ TICKED_WINDOW = 64
 SHARED_WINDOW_BYTES = 40 << 20
 LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES = 1 << 20, 4 << 20
 SLOW_RENEWAL_S, MOST_HALVINGS = 1.5, 3
+OVERTAKE_AFTER_S = 0.5
 
 
 @dataclass(frozen=True, slots=True)
 class _Sent:
     batch: Batch
-    size: int
+    size: int  # 0 for one that overtook the queue, which counts towards no mark and no window.
 
 
 class Outbox:
@@ -39,10 +41,18 @@ class Outbox:
         self._window_bytes = LEAST_WINDOW_BYTES
         self._halvings = 0
         self._ticked = False  # Since the last batch.
+        self._taken = 0  # Items up to this mark have left the queue.
+        self._warnings: dict[int, int] = {}  # Mark: connection. Those that `overtake` has yet to see.
+        self._older_warnings: dict[int, int] = {}  # Those that it saw last time.
+        self._last_warning, self._overtaken_at = 0, -inf
 
     @property
     def in_flight(self) -> list[Batch]:
         return [sent.batch for sent in self._sent]
+
+    @property
+    def owes_warning(self) -> bool:
+        return self._last_warning > self.applied
 
     @property
     def can_send(self) -> bool:
@@ -50,7 +60,7 @@ class Outbox:
         if not news or self.sent_bytes >= self._window_bytes >> self._halvings:
             return False
         window = TICKED_WINDOW if self._ticked and self.sent_bytes >= BATCH_BYTES else PARTIAL_WINDOW
-        return len(self._sent) < window or self.size - self.sent_bytes >= BATCH_BYTES
+        return sum(sent.size > 0 for sent in self._sent) < window or self.size - self.sent_bytes >= BATCH_BYTES
 
     def share(self, gateways: int) -> None:
         """A store that does not say how many there are says 0."""
@@ -86,6 +96,23 @@ class Outbox:
         self.added += 1
         return self.added
 
+    def warn(self, connection: int) -> None:
+        """The item just added means that the store must stop vouching for this connection's host."""
+        self._warnings[self.added], self._last_warning = connection, self.added
+
+    def overtake(self, now: float) -> Batch | None:
+        """Renewals pass the queue and the window, so warnings that wait there must too. Each is followed in turn."""
+        if now < self._overtaken_at + OVERTAKE_AFTER_S:
+            return None
+        stuck = {connection for mark, connection in self._older_warnings.items() if mark > self._taken}
+        self._older_warnings, self._warnings, self._overtaken_at = self._warnings, {}, now
+        if not stuck:
+            return None
+        self._sequence += 1
+        batch = Batch(self._gateway, self._sequence, [Quiet(connection, True) for connection in sorted(stuck)])
+        self._sent.append(_Sent(batch, 0))
+        return batch
+
     def next_batch(self) -> Batch:
         rounds: dict[int, list[int]] = {}
         for connection, round in self.answers.items():
@@ -101,6 +128,7 @@ class Outbox:
             items.append(item)
             size += weight
         self._sequence += 1
+        self._taken += len(items)
         self._ticked = False
         batch = Batch(self._gateway, self._sequence, items)
         self._sent.append(_Sent(batch, size))
@@ -112,7 +140,7 @@ class Outbox:
         before = self.applied
         while self._sent and self._sent[0].batch.sequence <= sequence:
             sent = self._sent.popleft()
-            self.applied += len(sent.batch.items)
+            self.applied += len(sent.batch.items) if sent.size else 0
             self.size -= sent.size
             self.sent_bytes -= sent.size
         return self.applied > before

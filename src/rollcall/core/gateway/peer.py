@@ -35,7 +35,8 @@ class Visit:
     session: int = 0  # The same, until the agent declines it or goes blind.
     received: int = 0  # Sequences of reports in that session.
     saved: int = 0
-    offered_at: float = 0.0  # When the gateway first heard of the report that is not yet saved.
+    offered_at: float = 0.0  # When the gateway first heard of the report, or the blindness, that is not yet saved.
+    blinded_mark: int = 0
     called: int = 0
     own_round: int = 0
     challenge: int = 0

@@ -15,8 +15,8 @@ class Slots:
     def wanted(self) -> bool:
         return bool(self._waiting)
 
-    def keeps_waiting(self, peer: int) -> bool:
-        return peer in self._waiting
+    def expects(self, peer: int) -> bool:
+        return peer in self._waiting or peer in self._granted
 
     def ask(self, peer: int, size: int) -> None:
         if peer not in self._granted:

@@ -117,8 +117,12 @@ class Uplink:
             eager = self._leaderless or not self.registered
             if now - self._renewed_at >= (EAGER_RENEW_S if eager else RENEW_EVERY_S):
                 self._renew(now)
-            # A later renewal got through and the batches did not, so they are more likely lost than slow.
-            if self._confirmed_sent_at > self._batches_at and now - self._batches_at > self._resend_after_s:
+            if self.registered and (warnings := self.outbox.overtake(now)):
+                self._effects.append(Submit(warnings))
+            # A later renewal got through and the batches did not, so they are more likely lost than slow. A store that
+            # lags by more than a lease confirms none, and a warning cannot wait to find out.
+            lost = self._confirmed_sent_at > self._batches_at or (now >= self.lease_until and self.outbox.owes_warning)
+            if lost and now - self._batches_at > self._resend_after_s:
                 if self.outbox.in_flight:
                     self._resend_after_s = min(2 * self._resend_after_s, LONGEST_RESEND_AFTER_S)
                 self._resend(now)
