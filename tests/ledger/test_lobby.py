@@ -4,9 +4,10 @@ from random import Random
 
 import pytest
 
-from rollcall.core.ledger import entries, lobby
+from rollcall.core.ledger import entries, jobs, lobby, verdicts
 from rollcall.core.ledger.apply import apply
 from rollcall.core.ledger.world import World
+from rollcall.core.queries.scopes import Scopes
 from rollcall.core.store import admission
 from rollcall.core.store.node import Node
 from rollcall.core.store.planner import is_settled
@@ -49,6 +50,65 @@ def test_an_agent_counts_only_once_its_later_reports_are_in_too():
     assert desk.read("vm", "web") == "unknown unreachable"
     desk.commit(entries.Admit(2))
     assert desk.source("a").reachable and desk.read("vm", "web") == "unknown unconfirmed"
+
+
+def moved_host_still_waits():
+    """The backup has x in r1, and no cable shows that it is in r2 now. Its report, which says so, is saved."""
+    subnet = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24", "racks": "r2"}
+    desk = Desk(rows(hosts=[host_row("a"), host_row("x"), host_row("b", "r2")], subnets=[subnet]))
+    desk.commit(entries.Pace())
+    desk.join("a")
+    desk.join("b", rack="r2")
+    desk.join("x", vm("web", "x", ip="10.0.0.5"), rack="r2")
+    desk.roll_call()
+    desk.commit(entries.Admit(2))
+    desk.world.catch_up()
+    return desk
+
+
+def test_no_rack_is_covered_while_a_waiting_report_could_put_its_host_there():
+    desk = moved_host_still_waits()
+    assert desk.read("ip", "10.0.0.5", "s") == "unknown unconfirmed"
+    assert "complete" not in {Scopes(desk.world).get(scope).state for scope in ("rack:r2", "subnet:s")}
+
+
+def test_an_address_that_a_waiting_report_names_is_not_given_out(monkeypatch):
+    desk = moved_host_still_waits()
+    with monkeypatch.context() as patch:
+        patch.setattr(admission.Admission, "plan", lambda *_: [])
+        request = desk.ask("new", ip="10.0.0.5")
+        desk.run(2)
+        assert not jobs.outcome(desk.world.state, request)
+    desk.run(1)
+    assert jobs.outcome(desk.world.state, request).problem.code == "ip-taken"
+
+
+def test_a_report_that_is_admitted_late_does_not_pass_for_the_newest():
+    desk = Desk(BACKUP)
+    desk.join("b")
+    desk.commit(entries.Pace())
+    desk.join("a", vm("web", "a"))
+    desk.cut("a")
+    desk.report("b", vm("web", "b"))
+    assert desk.read("vm", "web") == "live"
+    desk.cut("b")
+    desk.commit(entries.Admit(1))
+    desk.world.catch_up()
+    assert verdicts.judge(desk.world, "vms", ("web",)).row[1] == "b"
+
+
+def test_nor_does_its_word_on_a_subnet_that_no_agent_sees_any_more():
+    old, new = (rows(subnets=[{"subnet": "s", "cidr": "10.0.0.0/24", "racks": racks}]) for racks in ("r1", "r1 r2"))
+    desk = Desk(BACKUP)
+    desk.join("b")
+    desk.commit(entries.Pace())
+    desk.join("a", old)
+    desk.report("a", removed=old)
+    desk.report("b", new)
+    desk.report("b", removed=new)
+    desk.commit(entries.Admit(2))
+    desk.world.catch_up()
+    assert desk.world.topology.subnet("s").racks == ("r1", "r2")
 
 
 def test_a_host_that_never_rests_does_not_fill_the_lobby():

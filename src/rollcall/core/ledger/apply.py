@@ -49,7 +49,8 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.CallRound():
             sessions.call(world, entry.hosts)
         case entries.Reserve():
-            jobs.reserve(world, entry)
+            with world.cover.following(entry.rules):
+                jobs.reserve(world, entry)
         case entries.Refuse():
             jobs.refuse(world, entry)
         case entries.Expire():
@@ -66,7 +67,8 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.Begin():
             decisions.decide(world, entry.id, entry.who, "", lambda: decisions.begin(world, entry.order))
         case entries.Decide(who, decision):
-            decisions.decide(world, decision.id, who, decision.why, lambda: decisions.act(world, decision.what))
+            with world.cover.following(entry.rules):
+                decisions.decide(world, decision.id, who, decision.why, lambda: decisions.act(world, decision.what))
         case entries.Warm():
             state.warm |= entry.generation == state.generation
         case entries.Withdraw():

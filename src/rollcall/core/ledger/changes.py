@@ -19,6 +19,8 @@ def change_rows(world: World, saved: SavedReport) -> None:
             claims.add(block, origin)
         return
     departures = [(departure.why, blocks.decode(departure.blocks)) for departure in report.departures]
+    if any("ips" in tables for _, tables in departures):
+        claims.merge_own(source)  # Only merged rows show whether it is their subnet's registrar.
     removed = blocks.decode(report.removed)
     # Only a later report can remove rows, or change what earlier rows mean.
     arrivals = blocks.decode(report.added) if not saved.first and (removed or _has_subnets(report.added)) else {}

@@ -66,10 +66,13 @@ class Claims(Reported):
         self.intake.add(block, (self.notes.reports.add(report), ending))
         self._queued_sources.add(report.source)
 
-    def own(self, source: Source, table: str, rows: Iterable[Row]) -> list[Claim]:
-        """The source's current and ended rows with the same first column as any of these, or the same address."""
+    def merge_own(self, source: Source) -> None:
         if source.id in self._queued_sources:
             self.merge()
+
+    def own(self, source: Source, table: str, rows: Iterable[Row]) -> list[Claim]:
+        """The source's current and ended rows with the same first column as any of these, or the same address."""
+        self.merge_own(source)
         sources = self.source[table].cells
         width, find = len(INDEXED[table]), self.columns.index[table].find
         keys = dict.fromkeys(row[:width] for row in rows)  # Each is looked up once, however many rows share it.
@@ -86,7 +89,7 @@ class Claims(Reported):
             keys.add(row[: len(INDEXED[table])])
         if table == "subnets":
             self.merge()  # So that what is remembered of the subnet does not depend on when a replica merges.
-            self._topology.unreport_subnet(source, row)
+            self._topology.unreport_subnet(source, row, ending.log_index)
         elif table == "vms":
             self._use(source.id, -1, -int(row[4] or 0), -int(row[5] or 0))
         elif table == "ips" and claim.role == "claim":

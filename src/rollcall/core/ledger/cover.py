@@ -6,11 +6,13 @@ whatever came and went. In log positions: everyone has answered a call later tha
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from itertools import chain, compress
 from typing import NamedTuple
 
-from rollcall.core.ledger.cables import Cables
+from rollcall.core.ledger.cables import Cables, first_placed_in
+from rollcall.core.ledger.entries import FIRST_RULES, RULES
 from rollcall.core.ledger.state import Source, State
 from rollcall.core.ledger.topology import Subnet, Topology
 from rollcall.model.tables import KINDS
@@ -18,6 +20,7 @@ from rollcall.model.views import HostStatus
 
 NEVER = 1 << 62
 NO_ROSTER = "the list of hosts (there is no backup or roster)"
+IN_LOBBY = "hosts whose reports are still being merged"
 
 
 class Windows(NamedTuple):
@@ -124,12 +127,21 @@ class Cover:
         self._counted: dict[str, tuple[str, str, Windows]] = {}  # By host: its kind, its rack and its own windows.
         self._kinds = defaultdict[str, _Tally](_Tally)
         self._racks: dict[str, Windows] = {}
-        self._joined: dict[tuple[str, ...], Windows] = {}
+        self._joined: dict[tuple[object, ...], Windows] = {}
         self._statuses: dict[str, tuple[str, ...]] = {}  # By host: where it is counted in `_status_counts`.
         self._status_counts = Counter[str]()
         self._unsure_statuses: set[str] = set()
-        self._cables = Cables(topology)
+        self._cables, self._rules = Cables(topology), RULES
         topology.dirty_hosts.update(dict.fromkeys(topology.hosts))
+
+    @contextmanager
+    def following(self, rules: int) -> Iterator[None]:
+        """An entry must do on every replay what it did when it was acknowledged."""
+        before, self._rules = self._rules, rules
+        try:
+            yield
+        finally:
+            self._rules = before
 
     def host(self, name: str) -> Windows:
         sources = self._topology.sources.get(name, ())
@@ -165,7 +177,7 @@ class Cover:
 
     def racks(self, racks: tuple[str, ...]) -> Windows:
         self._refresh_cables()
-        if (found := self._joined.get(key := ("racks", *racks))) is None:
+        if (found := self._joined.get(key := ("racks", self._rules, *racks))) is None:
             found = self._joined[key] = join((*map(self._rack, racks), *map(self.host, self._outsiders(racks))))
         return found
 
@@ -178,9 +190,13 @@ class Cover:
     def _outsiders(self, racks: tuple[str, ...]) -> list[str]:
         """Silent hosts that are on record elsewhere, but may be in one of these racks."""
         topology, cables = self._topology, self._cables
-        hosts = {host for rack in racks for host in cables.cabled_into(rack)}
-        if cables.uncabled() and any(map(self._could_hide, racks)):
-            hosts.update(cables.uncabled())
+        if self._rules == FIRST_RULES:
+            silent = self.everyone().missing + self.everyone().attested
+            hosts = {host for host in silent if first_placed_in(topology, host).intersection(racks)}
+        else:
+            hosts = {host for rack in racks for host in cables.cabled_into(rack)}
+            if cables.uncabled() and any(map(self._could_hide, racks)):
+                hosts.update(cables.uncabled())
         return sorted(host for host in hosts if not topology.answers(host) and topology.hosts[host].rack not in racks)
 
     def _could_hide(self, rack: str) -> bool:
@@ -242,8 +258,14 @@ class Cover:
         return join((windows, self.host(subnet.registrar))) if subnet and subnet.registrar else windows
 
     def unlisted(self, racks: tuple[str, ...]) -> tuple[str, ...]:
-        """With no backup or roster, only the cables of a rack's own switch can say who is in it."""
+        """Why these racks may hold hosts besides those known to be in them.
+
+        A report in the lobby may say that its host has moved here. With no backup or roster, only the cables of a
+        rack's own switch can say who is in it.
+        """
         topology = self._topology
+        if self._state.lobby and not self._state.warm:
+            return (IN_LOBBY,)
         if self._state.roster or topology.map.backup_hosts:
             return ()
         cabled = all(not topology.cabled_switches.isdisjoint(topology.racks.get(rack, ())) for rack in racks)

@@ -6,6 +6,7 @@ Any entry may commit twice or late, so each is harmless when repeated and checks
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from rollcall.model.requests import Decision, Provision, Rebuild
 from rollcall.model.views import Problem
@@ -13,6 +14,8 @@ from rollcall.protocol.agent import Message
 from rollcall.protocol.gateway import Batch, Renew, Turned
 
 FORMAT = b"\x01"
+# Those that an entry is checked by. Versions before 0.3.0 have the first, do not write the field, and skip it.
+FIRST_RULES, RULES = 1, 2
 
 
 class Begin(Message, frozen=True):
@@ -34,6 +37,7 @@ class WaitingPart(BackupPart, frozen=True):
 class Decide(Message, frozen=True):
     who: str
     decision: Decision
+    rules: int = FIRST_RULES
 
 
 class Ask(Message, frozen=True):
@@ -54,6 +58,7 @@ class Reserve(Message, frozen=True):
     tries: int
     host: str
     ip: str
+    rules: int = FIRST_RULES
 
 
 class Refuse(Message, frozen=True):
@@ -107,8 +112,14 @@ _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(tuple[float, Entry])
 
 
+def _with_rules(entry: Entry) -> Entry:
+    if isinstance(entry, ByClient):
+        return replace(entry, entry=_with_rules(entry.entry))
+    return replace(entry, rules=RULES) if isinstance(entry, Decide | Reserve) else entry
+
+
 def encode(entry: Entry, at: float) -> bytes:
-    return FORMAT + _encoder.encode((at, entry))
+    return FORMAT + _encoder.encode((at, _with_rules(entry)))
 
 
 def decode(data: bytes) -> tuple[float, Entry]:

@@ -171,12 +171,13 @@ class Map(msgspec.Struct):
     retired: dict[str, int] = {}
     retired_racks: dict[str, int] = {}
     reported_subnets: dict[str, dict[Row, set[int]]] = {}
-    former_subnets: dict[str, Row] = {}  # As last reported, once no agent sees them.
+    former_subnets: dict[str, Row] = {}  # The row that ended last. It counts once no agent sees the subnet.
     added_subnets: dict[str, Row] = {}
     backup_subnets: dict[str, Row] = {}
     claimers: dict[str, dict[int, int]] = {}  # subnet -> source -> how many addresses it claims there
     usage: dict[int, list[int]] = {}  # source -> VMs, vcpus, RAM
     backup_holders: dict[str, None] = {}  # The hosts of the backup's VMs, which its list of hosts may lack.
+    former_since: dict[str, int] = {}  # For each of `former_subnets`, when that row ended.
 
 
 class State(msgspec.Struct):

@@ -145,14 +145,15 @@ class Topology:
         if row[4] == source.host:
             self.registrars.setdefault(row[0], set()).add(source.id)
 
-    def unreport_subnet(self, source: Source, row: Row) -> None:
+    def unreport_subnet(self, source: Source, row: Row, index: int) -> None:
         rows = self.map.reported_subnets.get(row[0], {})
         rows.get(row, set()).discard(source.id)
         if row in rows and not rows[row]:
             del rows[row]
             if not rows:
                 del self.map.reported_subnets[row[0]]
-                self.map.former_subnets[row[0]] = row
+        if index >= self.map.former_since.get(row[0], 0):  # An ending that waited in the lobby may be an earlier one.
+            self.map.former_subnets[row[0]], self.map.former_since[row[0]] = row, index
         if not any(other[4] == source.host and source.id in by for other, by in rows.items()):
             self.registrars.get(row[0], set()).discard(source.id)
         self.forget_subnet(row[0])

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from rollcall.core.ledger.cover import Windows, join
+from rollcall.core.ledger.cover import IN_LOBBY, Windows, join
 from rollcall.core.ledger.reported import Claim
 from rollcall.core.ledger.state import Source
 from rollcall.core.ledger.topology import Subnet
@@ -44,7 +44,7 @@ def judge(world: World, table: str, key: Key) -> Verdict:
     """For a VM, port, address, volume or attachment."""
     rows, backup = world.claims.find(table, key), world.backup.find(table, key)
     claims = [claim for claim in rows if not claim.ending and claim.role == "claim"]
-    shown = _holders(table, claims) or _last_seen(rows)
+    shown = _holders(world, table, claims) or _last_seen(rows)
     silent = tuple(claim.source.host for claim in claims if not claim.source.reachable)
     if any(len(world.topology.sources[claim.source.host]) > 1 for claim in claims):
         return Verdict("unknown", "conflict", "two machines report under its host's identity", shown, backup)
@@ -77,11 +77,12 @@ def _stems(text: str, table: str, key: Key, found: Trouble) -> str:
     return text if found.root == (table, key) else f"{text} for {found.root[0][:-1]} {' '.join(found.root[1])}"
 
 
-def _holders(table: str, claims: list[Claim]) -> list[Claim]:
+def _holders(world: World, table: str, claims: list[Claim]) -> list[Claim]:
     """The newest claim, preferring a reachable host's; for a shared address, one for each port."""
     if len(claims) < 2:
         return claims
-    ranked = sorted(claims, key=lambda claim: (claim.source.reachable, claim.number), reverse=True)
+    logged = {claim.number: world.claims.provenance(table, claim).log_index for claim in claims}
+    ranked = sorted(claims, key=lambda c: (c.source.reachable, logged[c.number], c.number), reverse=True)
     if table != "ips" or any(claim.row[4] != "true" for claim in claims):
         return ranked[:1]
     return list({claim.row[2]: claim for claim in reversed(ranked)}.values())
@@ -144,8 +145,8 @@ def warming(world: World, subnet: Subnet) -> tuple[str, ...]:
     if world.state.warm:
         return ()
     witnesses = world.cover.kinds("switch", "storage").fresh
-    if witnesses and world.state.lobby:  # The rest would have to be worked out again after every lot.
-        return witnesses
+    if world.state.lobby:  # Any of those reports may put its host in the reach.
+        return witnesses or (IN_LOBBY,)
     reach = world.cover.racks(("", *subnet.racks)) if subnet.racks else world.cover.kinds("", *KINDS)
     return reach.fresh + witnesses
 
