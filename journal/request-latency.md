@@ -1,8 +1,9 @@
 # Where a request's time went
 
 Three figures missed their targets: the slowest provision across a leader kill (6.6 s against 3 s), and the p99 of
-provisions and reads under `--script load`. Every figure here is from one 32-core machine that ran other drills and test
-suites at the time, with load averages of 20 to 580. Compare them only with each other.
+provisions and reads under `--script load`. Up to [the last part](#the-p99-was-three-stalls), every figure is from one
+32-core machine that ran other drills and test suites at the time, with load averages of 20 to 580. Compare them only with
+each other.
 
 We sampled each store's stack every 4 ms of CPU time, timed the turns of its loop, and stamped each job's steps as they
 were applied. The stamps mattered most: they split a client's wait into the store's part and the rest.
@@ -73,7 +74,7 @@ was held 2 s at most, and so 770 a second came back: about a quarter of the lead
 which a client's attempt outlasts. Sheds fell to 274 a second, and goodput was 99% (878 of 885 a second). Reads cannot be
 held that long, because a client gives up on one after 3 s.
 
-## What is left
+## Where that left it
 
 With all of this, one `load` run at Larkspur's size had a p99 of 147 ms for provisions and 37 ms for reads, at a load
 average of 180 to 280. Both still miss their targets there.
@@ -85,3 +86,61 @@ At 400 provisions a second on Larkspur, the leader spends 22% of its time mergin
 rebuilding the cover of racks in which one host has answered. The hot subnets without a registrar call all 60 hosts of
 their rack for nearly every request. We did not build a pause between such calls: it would raise the highest rate, but
 lengthen the wait at 100 a second.
+
+## The p99 was three stalls
+
+On an idle machine the p99 was still 90 to 153 ms for provisions and 19 to 34 ms for reads. We blamed the store's CPU:
+recounted racks, small merges, and the tasks and metrics around a read. That was mostly wrong.
+
+We traced all processes of `load:seconds=10` at Larkspur's size on an idle machine, and printed the worst wait of each
+second. In seven seconds of ten, no provision took over 70 ms in the store and no read over 20 ms. One per cent of the run
+is 100 ms, so a few pauses decide the p99:
+
+| Second | Pause | Length | What was done |
+| --- | --- | --- | --- |
+| 0 | A store's first read brought cover and cables up to date. Until then nobody had asked it | Reads waited 47 to 81 ms. Timed alone, that work takes about 30 ms | The store does it among its chores, once the generation is warm |
+| 1 or 2 | The fork for the last replica's first snapshot, and page faults after it | 18 to 27 ms for the fork; reads wait 30 to 50 ms | Nothing. It holds up one replica, once |
+| 4 | A full garbage collection in the log process. All three see the same entries, so they collect together | 22 to 47 ms | `gc.freeze()` at its start, as the store and gateways had |
+
+| p99 in ms, traced | Provisions | Reads |
+| --- | --- | --- |
+| With cover's tallies (below) only | 273 (a new machine's first drill), 105, 99 | 108, 31, 31 |
+| And the first and last pause gone, and cheaper merges | 59 | 10 |
+
+### The store's thread
+
+**Cover** is now a tally for each kind of host, changed one host at a time, and a rack is joined only when asked for. The
+least round and latest baseline are kept as counts by value, and searched again only when the last host leaves the extreme.
+The recount fell from 8% of the leader's samples, on a small estate, to 3% at Larkspur's size. The price: taking in
+4,200 answers at once costs 12 ms.
+
+**A merge of three rows** made 1,300 Python calls, and no line had over 3% of a provision's time. Plain lists in place of
+numpy for a lot's bookkeeping, and no kernel call for a few cells, took it from 0.62 to 0.48 ms and from 0.53 to 0.39 ms
+in two runs side by side. Merges are still 17% of the leader's samples. We did not build either way to avoid them. A
+second merge for single rows would repeat every rule. Answering past queued rows needs a rule for what they cannot
+affect, and a row reaches far: a VM's conflict passes to its ports and addresses, and one claim can suspend a registrar.
+
+**A read's** tasks, checks, parsing and metrics cost 25 us together, against 45 to 70 us in the ledger. We left them.
+
+### The log's process
+
+The leader's log ran at 90 to 100% of a core, and the others at 70 to 80%. That looks like the limit, but is not: it
+takes smaller turns when it has time, about 2,500 a second. A provision is four to six commits in a row, of 3 to 4 ms
+each. One run of each option, in this order, on one idle machine:
+
+| Option | Batches a provision | Logs, % of a core | Provisions, median and p99 | Reads, median and p99 |
+| --- | --- | --- | --- | --- |
+| All four below (the machine's first drill) | 11 | 86, 60, 59 | 41, 173 | 3.8, 131 |
+| None | 15 | 101, 80, 79 | 42, 59 | 3.9, 10 |
+| Answers together, one write a turn | 11 | 97, 73, 72 | 40, 73 | 4.3, 11 |
+| Those, and one batch in flight | 11 | 90, 63, 63 | 43, 66 | 4.0, 10 |
+| One write a turn (host short of CPU) | 15 | 99, 78, 78 | 54, 101 | 5.8, 18 |
+| Answers together, one write, segment kept open (host short of CPU) | 11 | 94, 71, 70 | 44, 84 | 5.3, 15 |
+
+We kept only *answers together*: a gateway holds a round's answers until the last has come, or until its next tick. It
+removes a quarter of the entries, and shortens the median from request to reservation from 16 to 14 ms. Its effect on the p99
+is within the noise. The others are in [experiments/fewer-wakeups](../experiments/fewer-wakeups/README.md), with a read index
+at most every 4 ms. That saved the logs up to 10 points in three runs, and added 2 ms to every read.
+
+We did not fold the roll call into the request's entry. It would save one commit of about 3 ms, and change what the entries
+in an existing log mean.
