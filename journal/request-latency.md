@@ -93,7 +93,7 @@ On an idle machine the p99 was still 90 to 153 ms for provisions and 19 to 34 ms
 recounted racks, small merges, and the tasks and metrics around a read. That was mostly wrong.
 
 We traced all processes of `load:seconds=10` at Larkspur's size on an idle machine, and printed the worst wait of each
-second. In seven seconds of ten, no provision took over 70 ms in the store and no read over 20 ms. One per cent of the run
+second. In most seconds, no provision took over 70 ms in the store and no read over 20 ms. One per cent of the run
 is 100 ms, so a few pauses decide the p99:
 
 | Second | Pause | Length | What was done |
