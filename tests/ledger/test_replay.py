@@ -1,6 +1,7 @@
 """A log means the same whenever it is applied: after an upgrade, and however lazily its rows are merged."""
 
 from contextlib import contextmanager
+from random import Random
 from unittest.mock import patch
 
 import pytest
@@ -8,8 +9,11 @@ import pytest
 from rollcall.core.ledger import entries, jobs
 from rollcall.core.ledger.apply import apply
 from rollcall.core.ledger.world import World
+from rollcall.core.store.node import Node
 from rollcall.model import requests
-from tests.ledger.desk import Desk, rows
+from rollcall.model.signed import Generation, sign
+from rollcall.protocol import log
+from tests.ledger.desk import KEY, Desk, rows
 from tests.ledger.test_cables import fleet
 
 UNCABLED, CABLED_AWAY = {"sw1": "a", "sw3": "c"}, {"sw1": "a", "sw2": "b x"}
@@ -47,7 +51,7 @@ def test_what_it_refused_stays_refused():
 
 
 @pytest.mark.parametrize("by_client", [False, True])
-def test_later_entries_follow_the_present_rules(by_client):
+def test_later_committedfollow_the_present_rules(by_client):
     desk = fleet(UNCABLED)
     with released_version(desk):
         assert desk.provision("old", subnet="s2").outcome == "created"
@@ -63,3 +67,27 @@ def test_a_binding_that_came_and_went_counts_the_same_whether_or_not_its_registr
     desk.world.catch_up()
     desk.report("sw", passed=rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "p", "host": "sw"}]))
     assert replayed(desk).state.vanished == desk.world.state.vanished == {}
+
+
+def test_a_store_that_replays_an_old_rebuild_proposes_no_pace_which_would_stop_older_replicas():
+    desk, node = fleet({}), Node(0, Random(1))
+    node.on_log(log.LogStatus(0, "follower", 1, 1, True, ""))
+
+    def proposals(committed, commit):
+        for entry in committed:
+            node.on_log(log.Committed([entry]))
+            node.pacing.read_at = now = entry.index / 100
+            for _ in range(2):
+                node.advance(now, 0)
+                messages, node.to_log = node.to_log, []
+                for message in messages:
+                    if isinstance(message, log.AskIndex):
+                        node.on_log(log.IndexIs(message.id, commit))
+                    elif isinstance(message, log.Propose):
+                        yield entries.decode(message.data)[1]
+
+    assert entries.Pace() not in list(proposals(desk.log, len(desk.log)))
+    old = len(desk.log)
+    desk.connect("x")
+    desk.decide(requests.Epoch(generation=sign(Generation(101, desk.world.state.store, 0), KEY)))
+    assert entries.Pace() in list(proposals(desk.log[old:], len(desk.log)))

@@ -66,6 +66,7 @@ class Node:
         self._asked, self._answered, self._asked_at = 0, 0, 0.0
         self._writes: dict[str, _Write] = {}
         self._swept_at = 0.0
+        self._replaying, self._replay_asked = True, False  # Until it has once held all that was committed.
         self._fetches: dict[tuple[int, int], gateway.Fetch] = {}  # Of rows that are still in the lobby.
 
     def on_log(self, message: log.Committed | log.IndexIs | log.LogStatus) -> None:
@@ -149,7 +150,11 @@ class Node:
                 done(True)
         for expiry in self._leases.check(self.world.state, now):
             self.propose(expiry, wall, urgent=True)
-        if self.pacing.is_due(self.world.state, now):
+        if self._replaying:  # A rebuild that is long over calls for no pace, and an older replica could not apply it.
+            if self.status.serving and not self._replay_asked:
+                self._replay_asked = True
+                self.read(self._replayed, now)
+        elif self.pacing.is_due(self.world.state, now):
             self.propose(entries.Pace(), wall, urgent=True)
         if self._reads:
             self._serve_reads(now)
@@ -160,6 +165,9 @@ class Node:
             self._planner = self._planner or Planner(self._random, now)
             for entry in self._planner.plan(self.world, now):
                 self.propose(entry, wall, urgent=True)
+
+    def _replayed(self, done: bool) -> None:
+        self._replaying, self._replay_asked = not done, False
 
     def _send(self, write: _Write, now: float) -> None:
         write.again_at = now + PROPOSE_AGAIN_S * (1 if len(write.data) < 10_000 else 8)
