@@ -228,14 +228,22 @@ def replayed(log, random):
     return replica
 
 
+def compare(fuzzer):
+    fuzzer.desk.restart()
+    replica = replayed(fuzzer.desk.log, fuzzer.random)
+    for view in (answers, census_of, troubles_of, lambda world: (world.state.vanished, world.state.removed_index)):
+        assert view(replica) == view(fuzzer.desk.world)
+
+
 @strict_columns()
 def fuzz(seed):
     fuzzer = Fuzzer(seed)
     fuzzer.run()
-    fuzzer.desk.restart()
-    replica = replayed(fuzzer.desk.log, fuzzer.random)
-    for view in (answers, census_of, troubles_of):
-        assert view(replica) == view(fuzzer.desk.world)
+    compare(fuzzer)
+    if fuzzer.state.lobby or fuzzer.state.waiting_parts:  # Only once admitted can they do harm.
+        fuzzer.desk.commit(entries.AdmitBackup())
+        fuzzer.desk.commit(entries.Admit(fuzzer.state.last_ticket))
+        compare(fuzzer)
     return fuzzer
 
 

@@ -32,6 +32,7 @@ class Profile:
     vms: int
     thorough: bool
     losses: int = 0  # Hypervisors that are destroyed and retired, among slow migrations.
+    lobby_s: float = 0  # How long the leader may rest between lots, so that faults and changes find reports waiting.
 
 
 PROFILES = {
@@ -40,6 +41,7 @@ PROFILES = {
     "medium": Profile(6, 12, 5, 10, 12, 4, (3, 4), (3, 3, 5), 5, thorough=True),
     "long": Profile(30, 30, 12, 25, 40, 12, (3, 5, 7), (3, 5), 8, thorough=True),
     "losses": Profile(8, 4, 5, 3, 60, 1, (4, 5), (3,), 6, thorough=True, losses=2),
+    "lobby": Profile(6, 8, 3, 10, 40, 2, (4, 5), (3,), 6, thorough=True, lobby_s=1.2),
 }
 
 
@@ -66,7 +68,22 @@ class Chaos:
         self.faults = shape.sample(everything, shape.randint(3, len(everything)))
         self.limits.append((admission, "LOT_BYTES", shape.choice([1, 1000, admission.LOT_BYTES])))
         self.limits.append((admission, "MOST_UNPACED_AGENTS", shape.choice([0, 0, admission.MOST_UNPACED_AGENTS])))
+        if profile.lobby_s:
+            self.limits += [(admission, "MOST_UNPACED_AGENTS", 0), (admission, "LOT_BYTES", 1)]
+            self.limits.append((admission.Admission, "plan", self._resting(admission.Admission.plan)))
         self.calm, self._normal = False, {}
+
+    def _resting(self, plan):
+        rests_until = 0
+
+        def slowly(planner, world, now):
+            nonlocal rests_until
+            if self.clock.now < rests_until or not (planned := plan(planner, world, now)):
+                return []
+            rests_until = self.clock.now + self.profile.lobby_s * self.random.random() ** 2 * (not self.calm)
+            return planned
+
+        return slowly
 
     def run(self):
         with ExitStack() as stack:

@@ -266,5 +266,15 @@ def test_retiring_the_host_of_an_earlier_copy_does_not_end_a_migration(retired_f
     assert desk.read("vm", "v") == desk.read("ip", "10.0.0.5", "s") == "unknown moving"
 
 
+def test_a_retired_host_that_returns_with_a_migration_leaves_the_vm_moving():
+    """What the seed below once drew."""
+    desk = pair(vm("v", "a"))
+    desk.cut("a")
+    desk.decide(requests.Retire(hosts=["a"]))
+    desk.join("a", passed=vm("v", "a"), why="migrated")
+    desk.roll_call()
+    assert desk.read("vm", "v") == desk.read("port", "v-port") == "unknown moving"
+
+
 def test_retiring_an_agents_former_self_does_not_end_a_migration_that_its_successor_reports():
     chaos.run(6330503, "medium")

@@ -10,7 +10,7 @@ import pytest
 from tests.sim import chaos
 
 # How many, and of how many seeds.
-BATCHES = {"tiny": (1, 20), "short": (6, 20), "medium": (6, 6), "long": (3, 2), "losses": (3, 4)}
+BATCHES = {"tiny": (1, 20), "short": (6, 20), "medium": (6, 6), "long": (3, 2), "losses": (3, 4), "lobby": (3, 4)}
 
 
 @pytest.mark.parametrize(("profile", "batch"), [(name, n) for name in BATCHES for n in range(BATCHES[name][0])])
