@@ -21,8 +21,8 @@ collection found none, after the replay or after closing lots of API connections
 jumped by 40 MiB. That fits the TLS buffers of connections that the client opens in a stall, and it came down again.
 
 Larkspur itself at four times the rates, on eight shared cores, starved the replicas until they lagged by minutes. It
-said nothing about memory, and we stopped it. It had counted 15 wrong reads, by a check that assumes a lag of at most
-10 s. The soak then printed those only at its end, so we could not examine them. It now prints each at once.
+said nothing about memory, and we stopped it. It had counted 15 wrong reads, whose details were lost. We blamed the
+check, wrongly: see [lagging-stores.md](lagging-stores.md).
 
 ## The log's heap
 

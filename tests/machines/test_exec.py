@@ -129,3 +129,12 @@ open_machine(AgentConfig(host="h", gateways=[], machine={"kind": "switch", "sour
 print(sorted({"numpy", "libvirt", "pyarrow"} & sys.modules.keys()))
 """
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "[]\n"
+
+
+def test_a_program_of_an_action_ends_as_any_other():
+    with programs.acting_on("h-output"):
+        assert programs.run(["cat"], 60, b"x" * 300_000) == b"x" * 300_000
+        with pytest.raises(programs.ProgramFailed, match="status 7: no room"):
+            programs.run(["sh", "-c", "echo no room >&2; exit 7"], 60)
+        with pytest.raises(programs.ProgramFailed, match="killed by signal 9"):
+            programs.run(["sh", "-c", "sleep 600 & kill -9 $$"], 60)
