@@ -39,6 +39,10 @@ RELEASE_EVERY_S = 300
 SPARE_S = 1
 
 
+class AllBusy(Exception):
+    """Every VM of the cast is changing or being read, because the store is far behind."""
+
+
 class Soak:
     def __init__(self, rig, client, size):
         self.rig, self.client = rig, client
@@ -64,6 +68,8 @@ class Soak:
 
     @contextlib.contextmanager
     def guest(self):
+        if not self.idle:
+            raise AllBusy
         at = self.stage.random.randrange(len(self.idle))
         self.idle[at], self.idle[-1] = self.idle[-1], self.idle[at]
         guest = self.idle.pop()
@@ -166,6 +172,8 @@ class Soak:
             await act()
         except Unavailable:
             self.counts[f"{act.__name__} unavailable"] += 1
+        except AllBusy:
+            self.counts[f"{act.__name__} found no idle VM"] += 1
 
     async def run(self, seconds, rates):
         async def repeat(act, rate):
