@@ -6,12 +6,16 @@ import json
 import os
 import re
 import shutil
+import signal
+import time
 from random import Random
 
 import pytest
 
 from tests.outsider.cloud import Cloud, Load, until
 from tests.outsider.estate import row, write_tables
+from tests.outsider.storm import RACKS, Storm
+from tests.outsider.test_storm import FIRST, judge
 
 OLD = os.environ.get("ROLLCALL_RELEASED")
 pytestmark = pytest.mark.skipif(not OLD, reason="set ROLLCALL_RELEASED")
@@ -294,3 +298,46 @@ def test_an_epoch_advances_under_readers_while_only_one_replica_is_upgraded(tmp_
             load.goes_on()
         load.judge()
         assert not cloud.tracebacks()
+
+
+@pytest.mark.parametrize("seconds", [0.1, 12])
+def test_a_store_that_the_release_left_in_mid_rebuild_is_finished_through_a_storm_of_faults(tmp_path, seconds):
+    """The longer wait leaves it a snapshot. The agents and the client stay old."""
+    with Cloud(tmp_path, source=OLD) as cloud:
+        cloud.start(*cloud.replicas, source=OLD)
+        (storm := Storm(cloud, FIRST + int(seconds), OLD)).prepare()
+        with storm.watching():
+            storm.signal_agents(signal.SIGSTOP, late := list(RACKS)[:3])
+            storm.order()
+            cloud.kill("rebuild")
+            time.sleep(seconds)
+            for number in cloud.replicas:
+                cloud.kill(number)
+            cloud.start(*cloud.replicas)
+            cloud.ready()
+            storm.signal_agents(signal.SIGCONT, late)
+            storm.blow()
+        judge(storm)
+
+
+@pytest.mark.parametrize("upgraded", ["leader", "follower", "followers"])
+def test_a_rebuild_that_is_ordered_in_mid_upgrade_loses_nothing(tmp_path, upgraded):
+    with Cloud(tmp_path, source=OLD) as cloud:
+        cloud.start(*cloud.replicas, source=OLD)
+        (storm := Storm(cloud, FIRST)).prepare()
+        first = [(cloud.leader() + step) % 3 for step in (1, 2)][: 1 + (upgraded == "followers")]
+        upgrade(cloud, *first)
+        while upgraded == "leader" and (leader := cloud.leader()) not in first:
+            if leader is not None:
+                cloud.kill(leader)
+                cloud.start(leader, source=OLD)
+            cloud.ready()
+        with storm.watching():
+            storm.order()
+            time.sleep(15)
+            upgrade(cloud, *(old := [number for number in cloud.replicas if number not in first]))
+            cloud.finish("rebuild", codes=(0, 5, 6))
+            for number in old:  # They may have stopped at entries that they cannot read.
+                (tmp_path / f"{number}.log").write_text("")
+            storm.settle()
+        judge(storm)

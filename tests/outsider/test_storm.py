@@ -1,0 +1,160 @@
+"""Judges what clients saw of a `Storm`. ROLLCALL_STORMS=FIRST:COUNT chooses the seeds."""
+
+import os
+import shutil
+import signal
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from itertools import accumulate
+
+import pytest
+
+from tests.outsider.cloud import Cloud, slow, until
+from tests.outsider.storm import CLONED, RACKS, TWINS, Storm
+
+FIRST, COUNT = map(int, os.environ.get("ROLLCALL_STORMS", "1:4").split(":"))
+
+
+def never_falls(calls, measure):
+    """No call has a lower measure than one that had ended before it was sent."""
+    ended = sorted((call.done, measure(call)) for call in calls)
+    highest = [0, *accumulate((each for _, each in ended), max)]
+    for call in calls:
+        assert measure(call) >= highest[bisect_left(ended, (call.sent, 0))], call
+
+
+def stage(vm, reading):
+    """How late in the VM's life the row that is shown was seen."""
+    if not reading["source"].startswith("agent:"):
+        return 0
+    return 1 + (vm.fate == "stop" and reading["fields"]["power"] == "stopped")
+
+
+def judge_read(vm, call):
+    state, host, changed = call.answer["state"], call.answer["host"], call.done > vm.changed_at
+    if state in ("absent", "reserved"):
+        assert vm.fate == "gone" or (vm.fate == "delete" and changed), (vm, call)
+    elif state == "live" and call.answer["fields"].get("port", f"p-{vm.name}") == f"p-{vm.name}":
+        hosts = {"gone": [], "twin": TWINS}.get(vm.fate, [vm.host, vm.target][: 1 + (vm.fate == "move" and changed)])
+        assert host in hosts and call.answer["source"] == f"agent:{host}", (vm, call)
+    elif call.answer["reason"] in ("conflict", "moving"):
+        assert vm.fate in ("twin", "move") or vm.host == CLONED or vm.fate in ("gone", "delete"), (vm, call)
+
+
+def judge_reads(storm):
+    answered = [call for call in storm.reads if call.status == 200]
+    never_falls(answered, lambda call: call.answer["index"])
+    at_one_index, of_one_vm = {}, defaultdict(list)
+    for call in answered:
+        judge_read(storm.vms[call.asked["vm"]], call)
+        place = (call.answer["index"], *call.asked.values())
+        assert at_one_index.setdefault(place, call.answer) == call.answer, "two answers at one log position"
+        if call.asked["kind"] == "vm":
+            of_one_vm[call.asked["vm"]].append(call)
+    for name, calls in of_one_vm.items():
+        vm = storm.vms[name]
+        decided = [call for call in calls if call.answer["state"] != "unknown"]
+        if vm.fate in ("stay", "stop") and vm.host != CLONED:
+            never_falls(calls, lambda call, vm=vm: stage(vm, call.answer))
+        elif vm.fate == "twin":
+            both = decided + [call for call in calls if call.answer["reason"] == "conflict"]
+            never_falls(both, lambda call: call.answer["reason"] == "conflict")
+        else:
+            never_falls(decided, lambda call, vm=vm: call.answer["state"] == "absent" or call.answer["host"] != vm.host)
+    return len(answered)
+
+
+def judge_provisions(storm):
+    cloud = storm.cloud
+    acts = cloud.acts()
+    assert {act["action"] for act in acts} <= {"bind", "create"}
+    made = [act for act in acts if act["action"] == "create"]
+    hosts = {act["rows"]["vms"][0]["vm"]: act["host"] for act in made}
+    given = {act["rows"]["ips"][0]["ip"] for act in made}
+    assert len(made) == len(hosts) == len(given), "a VM was made twice, or an address given twice"
+    assert given.isdisjoint(vm.ip for vm in storm.vms.values() if vm.fate not in ("gone", "delete"))
+    outcomes = Counter()
+    for call in storm.provisions:
+        outcomes[outcome := call.answer.get("outcome", "unanswered")] += 1
+        if outcome in ("created", "refused"):
+            assert hosts.get(call.asked["vm"], "") == call.answer["host"], call
+            again = cloud.post(outcomes[outcome] % len(cloud.replicas), "provision", **call.asked)[1]
+            assert again == call.answer, "a request's answer changed"
+    assert outcomes["created"]
+    return dict(outcomes)
+
+
+def judge_exports(storm):
+    """Those taken meanwhile."""
+    for scopes, rows in storm.exports:
+        shown = {name: (state, host) for name, state, host in rows}
+        assert len(shown) == len(rows)
+        states = defaultdict(set)
+        for vm in storm.vms.values():
+            state, host = shown.get(vm.name, ("", ""))
+            assert state != "absent" or vm.fate in ("gone", "delete"), vm
+            if vm.fate == "stay":
+                states[vm.host].add(state == "live")
+                assert host == vm.host or state != "live", vm
+        for host, live in states.items():
+            assert len(live) == 1, f"half of {host}'s report is shown"
+            assert live == {True} or scopes.get(f"rack:{RACKS[host]}") != "complete", (host, scopes)
+    return len(storm.exports)
+
+
+def judge_the_end(storm):
+    cloud = storm.cloud
+    until(lambda: cloud.get(0, "status")[1].get("provisioning") == 0)
+    cloud.cli("call")
+    exports = [cloud.export(number) for number in cloud.replicas]
+    assert all(export == exports[0] for export in exports)
+    shown = {cells["vm"]: cells for cells in map(dict, exports[0]["vms"])}
+    running = {(r["vm"], host, r["power"]) for host in RACKS for r in cloud.tables(host)["vms"] if r["vm"] != "v0"}
+    assert {(r["vm"], r["host"], r["power"]) for r in shown.values() if r["state"] == "live"} == running
+    assert {name: r["reason"] for name, r in shown.items() if r["state"] == "unknown"} == {"v0": "conflict"}
+    assert all(shown[name]["labels"] == f"of {name}" for name in storm.listed)
+    recorded = Counter(record["why"] for record in cloud.get(0, "audit", kind="decision", limit=1000)[1])
+    for call in storm.decisions:
+        if call.status in (200, 409) and call.asked["what"]["act"] != "rollcall":
+            assert recorded[call.asked["why"]] == (call.status == 200), call
+    assert not cloud.tracebacks()
+
+
+def judge(storm):
+    try:
+        counts = judge_reads(storm), judge_provisions(storm), judge_exports(storm)
+        judge_the_end(storm)
+    finally:
+        print(*storm.diary, sep="\n")
+    print(f"storm {storm.seed}: {counts[0]} reads, {counts[1]}, {counts[2]} exports")
+
+
+@slow
+@pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT))
+def test_every_answer_is_right_whatever_fails_in_mid_storm(tmp_path, seed):
+    with Cloud(tmp_path, replicas=5 if seed % 2 else 3) as cloud:
+        cloud.start(*cloud.replicas)
+        (storm := Storm(cloud, seed)).prepare()
+        with storm.watching():
+            storm.blow()
+        judge(storm)
+
+
+def test_reports_that_wait_for_a_hung_leader_survive_a_snapshot_and_a_restart_of_everything(tmp_path):
+    with Cloud(tmp_path) as cloud:
+        cloud.start(*cloud.replicas)
+        (storm := Storm(cloud, FIRST)).prepare()
+        with storm.watching():
+            store = cloud.parts(leader := cloud.leader(), "rollcall-store")[0]
+            storm.signal_agents(signal.SIGSTOP)
+            storm.order()
+            store.suspend()
+            storm.signal_agents(signal.SIGCONT)
+            until(lambda: list(cloud.site.glob("replica-*/data/log/*.snapshot")))
+            for name in ("rebuild", *cloud.replicas):
+                cloud.kill(name)
+            shutil.rmtree(data := cloud.site / f"replica-{leader}/data")
+            data.with_name("old").rename(data)
+            cloud.start(*cloud.replicas)
+            storm.settle()
+        judge(storm)
