@@ -42,6 +42,12 @@ def newcomer(s, *faults, rack="rb", listed=False):
     add_host(s, f"n1,hypervisor,{rack},16,16000", *faults, listed=listed)
 
 
+def slow_newcomer(s):
+    newcomer(s)
+    s.events.append({"at": 0, "fault": "slow", "hosts": ["n1"], "seconds": 2})
+    s.export["hosts"].append("n1,hypervisor,rb,16,16000,live,,agent:n1")
+
+
 def fleeting(s, leaves_at=0):
     """A subnet that is newer than the backup, and loses its only address."""
     s.live["subnets"] = [*s.live["subnets"], FRESH]
@@ -57,6 +63,10 @@ def second_address(s, at=None):
         s.events.append({"at": at, "host": "a1", "add": {"ips": [fields("ips", row)]}})
     s.after["ips"].append(row)
     s.export["ips"].append(f"{row},live,,agent:a1")
+
+
+def redefined(s):
+    s.backup["subnets"] = [*s.backup["subnets"], FRESH.replace("ra", "ra rd")]
 
 
 def show_fresh(s):
@@ -91,6 +101,13 @@ RIGHT = {
         show_fresh(s),
         refuse(s, "fresh"),
     ),
+    "until then the backup's word on it stands": lambda s: (
+        fleeting(s),
+        redefined(s),
+        second_address(s, at=40),
+        show_fresh(s),
+        refuse(s, "fresh"),
+    ),
     "a host that its rack's cables leave out may be in one that does not list all": lambda s: (
         left_out(s),
         block_local(s),
@@ -114,6 +131,7 @@ SPOILED = {
         Promise.GRANTED,
         lambda s: (newcomer(s, (0, "blind"), (5, "unblind")), refuse(s)),
     ),
+    "blocked by a newcomer that is only slow": (Promise.GRANTED, lambda s: (slow_newcomer(s), refuse(s))),
     "blocked by a blind host that the backup has elsewhere": (
         Promise.GRANTED,
         lambda s: (newcomer(s, (0, "blind"), listed=True), refuse(s)),
@@ -148,6 +166,10 @@ SPOILED = {
         Promise.GRANTED,
         lambda s: (fleeting(s), s.backup.update(subnets=s.live["subnets"]), refuse(s, "fresh")),
     ),
+    "a subnet that the backup has otherwise is refused after its next address": (
+        Promise.GRANTED,
+        lambda s: (fleeting(s), redefined(s), second_address(s, at=15), refuse(s, "fresh")),
+    ),
     "a grant out of a fleeting subnet's reach": (
         Promise.SAFE_GRANT,
         lambda s: (fleeting(s, 0.1), s.grant("fresh", "10.7.0.50", host="b1")),
@@ -160,6 +182,14 @@ SPOILED = {
     "a dark host that is cabled at home blocks another rack": (
         Promise.GRANTED,
         lambda s: (left_out(s, now_in="rb"), cable(s, "swb,lost"), refuse(s)),
+    ),
+    "a host blocks another rack although its own rack's cables leave others out too": (
+        Promise.GRANTED,
+        lambda s: (left_out(s), s.drop("live", "links", "swb,b2"), s.drop("after", "links", "swb,b2"), refuse(s)),
+    ),
+    "or although its own rack's switch was never heard": (
+        Promise.GRANTED,
+        lambda s: (left_out(s), fault(s, 0, "cut", "swb"), refuse(s)),
     ),
     "a dark rack without cables blocks another": (Promise.GRANTED, refuse),
     "a host that is left out blocks although attested": (

@@ -23,8 +23,13 @@ class Cables:
             for host in fleet.hosts.values()
         }
         troubled = [host for host in fleet.hosts.values() if host.troubled and host.rack and host.kind != "switch"]
-        self._uncabled = [host for host in troubled if not self._lasting[host] and self._switches.get(host.rack)]
+        self._uncabled = [host for host in troubled if not self._lasting[host] and self._may_list_all(host.rack)]
         self._cabled_away = [host for host in troubled if self._leads_away(host)]
+
+    def _may_list_all(self, rack: str) -> bool:
+        """Only then is a missing cable a sign of anything."""
+        heard = (host for host in self._fleet.racks[rack] if host.kind == "hypervisor" and not host.troubled)
+        return any(switch.up for switch in self._switches.get(rack, ())) and all(host.cabled_to for host in heard)
 
     def _leads_away(self, host: Host) -> bool:
         """Its lasting cables are all to other racks, and its own has a switch or a host that is wired differently."""

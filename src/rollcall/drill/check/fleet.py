@@ -387,8 +387,9 @@ class View:
         return unheard + self._rackless() + self.fleet.unlisted
 
     def _rackless(self) -> list[Host]:
-        """Those that the store may know from a connection alone."""
-        return [host for host in self.fleet.newcomers if host.dials <= self.done and self.fresh(host) == -NEVER]
+        """Those that the store may know from a connection alone. A rebuild does not settle without a slow host."""
+        unheard = (host for host in self.fleet.newcomers if host.dials <= self.done and self.fresh(host) == -NEVER)
+        return [host for host in unheard if not (self.settled and host.delay and not host.down)]
 
     def fresh(self, host: Host) -> float:
         """The store's copy of the host's rows is surely no older than this."""

@@ -83,9 +83,9 @@ class Subnets:
         for name, subnet in self.by_id.items():
             old = in_backup.get(name, {})
             same = all(old.get(column) == subnet.row[column] for column in ("cidr", "racks", "registrar"))
-            heard = name in self.heard and not (old and name in fleeting)
-            subnet.doubtful = not (same or heard) or ("subnets", (name,)) in truth.changed
             subnet.shown_by = None if same else fleeting.get(name)
+            heard = name in self.heard and (not old or name not in fleeting or self._known_when_first_asked(subnet))
+            subnet.doubtful = not (same or heard) or ("subnets", (name,)) in truth.changed
         end = View(self.fleet, END, END)
         self.heard = {name for name in self.heard if self.get(name).surely_known(end)}
         # The store reckons with a rack that a subnet reaches, though no agent is in it. So does every subnet's `reach`
@@ -128,6 +128,13 @@ class Subnets:
         seers += [(name, host) for name, host in self.holders if not self.get(name).registrar]
         live = {row["subnet"] for row in self.truth.files.live["subnets"].rows()}
         return {name for name, host in seers if not host.troubled} & live
+
+    def _known_when_first_asked(self, subnet: Subnet) -> bool:
+        """Until the store has seen it, the backup's other definition stands."""
+        asks = ((each["sent"], each.get("read") or each.get("provision", {})) for each in self.truth.files.requests)
+        name = subnet.row["subnet"]
+        first = min((sent for sent, what in asks if what.get("subnet") == name or "scope" in what), default=END)
+        return subnet.surely_known(View(self.fleet, first, first))
 
     def _fleeting(self, ips: Table) -> dict[str, list[Life]]:
         """Subnets with no registrar whose every address may have left before an untroubled agent reported it.
