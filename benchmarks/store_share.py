@@ -90,6 +90,7 @@ class Gateway:
             if feed.round > self._answered:
                 self._answered = feed.round
                 self._outbox.answers |= dict.fromkeys(self._reports, feed.round)
+                self._outbox.tick()
         self._flush()
 
     def _flush(self) -> None:

@@ -5,7 +5,7 @@ through twice, a slice at a time: once to measure it, and once to write it. Only
 """
 
 import tarfile
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
@@ -157,7 +157,7 @@ def _from_dicts(columns: Iterable[str], rows: list[dict[str, str]]) -> _File:
 
 
 def _described(
-    world: World, table: str, names: list[str], judge: Callable[[World, str], readings.Standing]
+    world: World, table: str, names: Sequence[str], judge: Callable[[World, str], readings.Standing]
 ) -> list[dict[str, str]]:
     rows = []
     for name in names:

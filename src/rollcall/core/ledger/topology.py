@@ -51,6 +51,7 @@ class Topology:
         self.cabled_switches = {switch for switches in self.map.named_hosts.values() for switch in switches}
         self._plugged = Counter[Row]()  # How many current rows give each (switch, host).
         self._subnets: dict[str, Subnet | None] = {}
+        self._subnet_names: tuple[str, ...] | None = None
         self._strays: dict[str, int] = {}
         self._empty_racks: tuple[str, ...] | None = None
         for source in state.sources.values():
@@ -165,7 +166,7 @@ class Topology:
         """Call after any change to what is known of a subnet."""
         self._subnets.pop(name, None)
         self._strays.pop(name, None)
-        self._empty_racks = None
+        self._empty_racks = self._subnet_names = None
 
     def count_claims(self, subnet: str, source: int, change: int) -> None:
         claimers = self.map.claimers.setdefault(subnet, {})
@@ -177,9 +178,12 @@ class Topology:
         if not before or source not in claimers:
             self._strays.pop(subnet, None)
 
-    def subnet_names(self) -> list[str]:
-        known = self.map
-        return sorted({*known.reported_subnets, *known.former_subnets, *known.added_subnets, *known.backup_subnets})
+    def subnet_names(self) -> tuple[str, ...]:
+        if self._subnet_names is None:
+            known = self.map
+            tables = known.reported_subnets, known.former_subnets, known.added_subnets, known.backup_subnets
+            self._subnet_names = tuple(sorted(set[str]().union(*tables)))
+        return self._subnet_names
 
     def subnet(self, name: str) -> Subnet | None:
         if (found := self._subnets.get(name)) is None and (found := self._describe_subnet(name)):

@@ -35,7 +35,10 @@ class Scopes:
 
     def __init__(self, world: World, names: int = 10) -> None:
         self._world, self._names = world, names
-        self._closed = proofs.open_for_business(world)
+        state = world.state
+        self._closed = verdicts.why_not_counting(world) if proofs.open_for_business(world) else ""
+        if state.lobby and not (self._closed or state.warm or state.sealed):  # No other subnet has a proof yet.
+            self._closed = "the agents' reports are still being merged"
         self._tainted: set[str] | None = None
         self._open_racks: dict[str, bool] = {}
 
@@ -53,7 +56,7 @@ class Scopes:
         kind, _, name = scope.partition(":")
         topology = self._world.topology
         if self._closed:
-            return ScopeView(scope=scope, state="blocked", because=verdicts.why_not_counting(self._world))
+            return ScopeView(scope=scope, state="blocked", because=self._closed)
         if scope == "cloud":
             return self._cloud()
         if kind == "rack" and name in topology.racks:

@@ -8,6 +8,8 @@ from rollcall.core.ledger.world import World
 from rollcall.core.store.placement import RETRY_S
 
 LOT_BYTES = 8 << 20  # Uncompressed. A read waits for about two lots, and smaller ones merge less efficiently.
+AGENTS_PER_LOT = 8000  # Each lot has costs that grow with the fleet, so a larger one gets larger lots.
+LATER_REPORT_BYTES = 48 << 10  # What merges in the time that it takes to end and judge a few rows.
 READER_S = 5.0  # Whoever has read this lately will read again.
 MOST_UNPACED_AGENTS = 8000  # More could hold the gateways' renewals up for longer than a lease.
 
@@ -50,8 +52,8 @@ class Admission:
 
 
 def _end_of_lot(state: State) -> int:
-    room = LOT_BYTES
+    room = LOT_BYTES * (1 + len(state.sources) // AGENTS_PER_LOT)
     for ticket, saved in state.lobby.items():
-        if (room := room - saved.size) <= 0:
+        if (room := room - saved.size - LATER_REPORT_BYTES * (not saved.first)) <= 0:
             return ticket
     return state.last_ticket
