@@ -1,6 +1,7 @@
 """What has changed since the backup, by project."""
 
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from itertools import compress, count
 from typing import Literal, NamedTuple
 
@@ -155,11 +156,22 @@ def _find(world: World, table: str, standings: NDArray[np.uint8], project: str) 
     return _Found(found.only(wanted), changes[wanted], owners[wanted], list(projects.numbers))
 
 
+def _find_all(world: World, project: str) -> dict[str, _Found]:
+    """Addresses are half of the work. More threads would only hand the interpreter's lock to each other."""
+    standings = census.standings(world)
+    world.cover.prepare()  # These bring its summaries up to date, which only one thread may do.
+    world.cover.everyone()
+    with ThreadPoolExecutor(1) as pool:
+        addresses = pool.submit(_find, world, "ips", standings, project)
+        others = {table: _find(world, table, standings, project) for table in JUDGED if table != "ips"}
+    return {table: addresses.result() if table == "ips" else others[table] for table in JUDGED}
+
+
 def diff(world: World, project: str, limit: int) -> Diff:
-    result, standings = Diff(index=world.state.index, totals={}, projects={}, differences=[]), census.standings(world)
+    result = Diff(index=world.state.index, totals={}, projects={}, differences=[])
     by_project: defaultdict[str, dict[str, int]] = defaultdict(dict)
-    for table in JUDGED:
-        (entries, changes, owners, projects), kind = _find(world, table, standings, project), readings.KIND[table]
+    for table, (entries, changes, owners, projects) in _find_all(world, project).items():
+        kind = readings.KIND[table]
         totals = result.totals[kind] = {}
         for change in sorted(CHANGES):
             counts, name = np.bincount(owners[changes == CHANGES.index(change)]).tolist(), f"{kind} {change}"
