@@ -74,3 +74,40 @@ Loading PostgreSQL 15 with default settings took 13.7 to 17.6 s before, and 10.5
 and over the target. The server's one backend is the limit, with 5.6 s for the COPY of addresses and 2.8 s for their
 index. Several connections would be quicker, but would give up the single transaction. An UPDATE of 75,000 attachments
 took 1.3 s; JIT was the first guess, and turning it off changed nothing. An index that it had to maintain now comes after it.
+
+## Converting while it arrives
+
+Every other format waited two seconds for the whole archive, wrote its 360 MB to `TMPDIR` and read them back. Now each
+table is converted, loaded and indexed as it arrives. The manifest and the checksum come last, so nothing is committed
+or renamed before the stream has ended. A thread takes the compressed stream as fast as it comes and keeps it in memory,
+so the store still never waits on a database. `tarfile` only finds the members, since its mode for streams copies every
+byte several times.
+
+That left PostgreSQL's backend, whose CPU seconds we took statement by statement, on a busy machine:
+
+| | Seconds |
+| --- | --- |
+| As it was | 8.1, of which the COPY of addresses 2.9, their index 1.8 and ANALYZE 1.1 |
+| With `COPY ... FREEZE`, and more memory and workers for indexes | 6.3 |
+| With a tenth of the sample for ANALYZE | About 1 less |
+| Leaving `attributes` to a default in batches that have none | 15% off the COPY of addresses |
+| Leaving out columns that are all null as well | Nothing more, so it is not done |
+
+Sampling its wait events also showed it idle for 0.4 s, at the start of each table, so batches are now made ahead.
+
+**Not built.** Binary COPY needs every address parsed by the client, and a second encoder beside the script's. Several
+connections need committed staging tables, which a killed command would leave in somebody's database.
+
+| `python -m benchmarks.bulk`, idle 32 cores, run alternately | Before, s | After, s |
+| --- | --- | --- |
+| CSV | 2.5, 2.1, 2.0 | 2.0, 2.2, 2.1 |
+| Spreadsheet | 4.6, 4.1, 3.8 | 3.3, 3.4, 3.4 |
+| JSON Lines | 5.0, 3.8, 4.2 | 4.0, 4.4, 3.9 |
+| SQLite | 6.2, 5.9, 6.6 | 5.2, 5.3, 5.4 |
+| PostgreSQL script | 3.4, 3.2, 3.8 | 3.0, 2.8, 2.8 |
+| Into PostgreSQL 15, default settings | 14.5, 12.9, 12.4 | 9.6, 9.6, 9.8 |
+| `report` | 3.9, 2.9, 3.2 | 2.9, 2.9, 2.7 |
+
+Those were before the default for `attributes` and the batches made ahead, which took the load alone from 8.4 and 9.0 s
+to 8.1 and 8.3 s on a busy machine. Yet with them the whole command took 11.0, 10.3 and 11.6 s on another idle machine,
+with no run of the earlier code beside it. **So that load is not reliably under 10 s.**
