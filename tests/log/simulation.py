@@ -5,6 +5,7 @@ import itertools
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from random import Random
 
 from rollcall.core.raft.messages import Standing
@@ -156,9 +157,11 @@ class Cluster:
 class Chaos:
     """Stays within the fault model: a minority of disks is bad at once, and at most one of them silently so."""
 
+    sizes = (1, 3, 3, 3, 5, 5)
+
     def __init__(self, seed):
         random = Random(f"shape {seed}")
-        self.cluster = Cluster(random.choice([1, 3, 3, 3, 5, 5]), seed, random.choice([5, 30, 10**9]))
+        self.cluster = Cluster(random.choice(self.sizes), seed, random.choice([5, 30, 10**9]))
         self.random, self.clock, self.network = self.cluster.random, self.cluster.clock, self.cluster.network
         self.copies = {machine.number: [machine.folder.copy()] for machine in self.cluster.machines}
         self.gap = random.choice([0.15, 0.5, 1.2])
@@ -286,25 +289,29 @@ class Chaos:
         self.anyone().disk_seconds = self.random.choice([0.003, 0.05, 0.5])
 
 
-def run(seed):
+def run(seed, chaos=Chaos):
     try:
-        return Chaos(seed).run()
+        return chaos(seed).run()
     except Exception as error:
         error.add_note(f"seed {seed}")
         raise
 
 
-def _outcome(seed):
+def _outcome(chaos, seed):
     try:
-        return run(seed)
+        return run(seed, chaos)
     except Exception as error:
         print(f"seed {seed}: {error!r}"[:600], flush=True)
         return Counter(failed=1)
 
 
-if __name__ == "__main__":
+def main(chaos):
     first, count = map(int, sys.argv[1:3])
     with ProcessPoolExecutor(int(sys.argv[3]) if sys.argv[3:] else None) as pool:
-        totals = sum(pool.map(_outcome, range(first, first + count), chunksize=5), Counter())
+        totals = sum(pool.map(partial(_outcome, chaos), range(first, first + count), chunksize=5), Counter())
     print(f"{count} seeds: {dict(totals)}")
     sys.exit(bool(totals["failed"]))
+
+
+if __name__ == "__main__":
+    main(Chaos)
