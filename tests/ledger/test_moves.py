@@ -240,3 +240,233 @@ def test_a_migration_that_history_has_dropped_is_taken_for_a_new_one():
     assert not desk.world.claims.find("vms", ("v",))
     repeat(desk)
     assert readings(desk) == MOVING
+
+
+def delete(desk, host="b", power="running", why="deleted"):
+    desk.world.catch_up()
+    desk.report(host, removed=on(host, power), why=why)
+
+
+def a_copy_deleted_just_before():
+    desk = trio(on_b=on("b"))
+    delete(desk)
+    leave(desk)
+    return desk
+
+
+def a_copy_deleted_just_after():
+    desk = trio(on_b=on("b"))
+    leave(desk)
+    delete(desk)
+    return desk
+
+
+def a_copy_deleted_after_a_snapshot():
+    desk = trio(on_b=on("b"))
+    leave(desk)
+    trim(desk)
+    delete(desk)
+    return desk
+
+
+def a_copy_stopped_and_deleted():
+    desk = trio(on_b=on("b"))
+    leave(desk)
+    switch(desk, "b", "running", "stopped")
+    desk.report("b", removed=on("b", "stopped"), passed={"vms": on("b", "paused")["vms"]}, why="deleted")
+    return desk
+
+
+def a_stopped_copy_deleted_after_a_roll_call():
+    desk = trio(on_b=on("b", "stopped"))
+    leave(desk)
+    desk.roll_call()
+    delete(desk, power="stopped")
+    return desk
+
+
+def came_with_no_cause():
+    desk = trio(on_a={}, on_b=on("b"))
+    delete(desk, why="")
+    desk.report("a", on("a"))
+    leave(desk)
+    return desk
+
+
+def came_with_no_cause_told_late():
+    desk = trio(on_a={}, on_b=on("b"))
+    desk.report("a", passed=on("a"), why="migrated")
+    delete(desk, why="")
+    return desk
+
+
+def reused_unseen():
+    desk = trio(on_a={}, on_b=on("b"))
+    delete(desk)
+    desk.roll_call()
+    desk.cut("a")
+    repeat(desk)
+    return desk
+
+
+def reused_and_seen():
+    desk = deleted()
+    desk.report("a", on("a"))
+    desk.cut("a")
+    desk.connect("a")
+    leave(desk)
+    return desk
+
+
+@pytest.mark.parametrize(
+    "history",
+    [
+        *(a_copy_deleted_just_before, a_copy_deleted_just_after, a_copy_deleted_after_a_snapshot),
+        *(a_copy_stopped_and_deleted, a_stopped_copy_deleted_after_a_roll_call),
+        *(came_with_no_cause, came_with_no_cause_told_late, reused_unseen, reused_and_seen),
+    ],
+)
+def test_the_end_of_what_was_there_before_ends_no_migration(history):
+    desk = history()
+    desk.roll_call()
+    assert readings(desk) == MOVING
+    trim(desk)
+    assert readings(desk) == MOVING
+    desk.report("c", on("c"))
+    assert readings(desk) == ["live"] * 4
+    delete(desk, "c")
+    desk.roll_call()
+    assert readings(desk) == GONE
+
+
+def test_a_port_that_migrates_alone_is_moving_after_its_copy_is_deleted():
+    port = {host: rows(ports=[{"port": "p", "host": host}]) for host in "ab"}
+    desk = trio(port["a"], port["b"])
+    desk.report("a", removed=port["a"], why="migrated")
+    assert desk.read("port", "p") == "live"
+    desk.report("b", removed=port["b"], why="deleted")
+    desk.roll_call()
+    assert desk.read("port", "p") == "unknown moving"
+
+
+def arrived_live_slowly():
+    desk = trio()
+    switch(desk, "a", "running", "migrating-out")
+    desk.report("b", on("b", "migrating-in"))
+    switch(desk, "b", "migrating-in", "running")
+    desk.roll_call()
+    leave(desk, power="migrating-out")
+    return desk
+
+
+def found_as_a_pair():
+    desk = trio(on("a", "migrating-out"), on("b"))
+    leave(desk, power="migrating-out")
+    return desk
+
+
+def arrived_before_it_left():
+    desk = trio()
+    desk.report("b", on("b"))
+    leave(desk)
+    return desk
+
+
+def arrived_long_before_it_left():
+    desk = trio(on_b=on("b"))
+    leave(desk)
+    desk.roll_call()
+    return desk
+
+
+def defined_first_and_started():
+    desk = trio(on_b=on("b", "stopped"))
+    leave(desk)
+    switch(desk, "b", "stopped", "running")
+    desk.roll_call()
+    return desk
+
+
+def by_way_of_a_third():
+    desk = trio()
+    desk.report("b", on("b"))
+    desk.report("c", passed=on("c"), why="migrated")
+    leave(desk)
+    return desk
+
+
+def there_and_back():
+    desk = trio(on_a={}, on_b=on("b"))
+    leave(desk, "b")
+    desk.report("a", passed=on("a"), why="migrated")
+    desk.report("b", on("b"))
+    return desk
+
+
+@pytest.mark.parametrize("why", ["deleted", ""])
+@pytest.mark.parametrize(
+    "history",
+    [
+        *(reported_late, arrived_cold, arrived_live, arrived_live_slowly, found_as_a_pair, arrived_before_it_left),
+        *(arrived_long_before_it_left, defined_first_and_started, by_way_of_a_third, there_and_back),
+    ],
+)
+def test_a_vm_that_migrated_and_was_then_deleted_is_absent(history, why):
+    desk = history()
+    delete(desk, why=why)
+    desk.roll_call()
+    assert readings(desk) == GONE
+    trim(desk)
+    assert readings(desk) == GONE
+
+
+def a_running_copy_outlasts_a_roll_call():
+    """Or it was the destination."""
+    delete(desk := arrived_long_before_it_left())
+    return desk
+
+
+def a_copy_appears_and_its_host_is_retired():
+    """Or it was the VM itself."""
+    retire(desk := arrived_cold())
+    return desk
+
+
+def two_moves_between_roll_calls_the_first_with_no_cause():
+    """Or it went from a to b, and was deleted there with no cause given."""
+    desk = trio(on_a={})
+    desk.report("b", passed=on("b"))
+    desk.report("a", passed=on("a"), why="migrated")
+    return desk
+
+
+def deleted_and_reused_between_roll_calls():
+    """Or it went from b to a, came back and was deleted. An agent tells only how a VM left the last time."""
+    desk = trio(on_a={}, on_b=on("b"))
+    desk.cut("a")
+    delete(desk)
+    repeat(desk)
+    return desk
+
+
+def reused_on_the_host_that_it_had_just_left():
+    """Or the agent repeats the first migration."""
+    repeat(desk := deleted())
+    return desk
+
+
+@pytest.mark.parametrize(
+    "history",
+    [
+        *(a_running_copy_outlasts_a_roll_call, a_copy_appears_and_its_host_is_retired),
+        two_moves_between_roll_calls_the_first_with_no_cause,
+        *(deleted_and_reused_between_roll_calls, reused_on_the_host_that_it_had_just_left),
+    ],
+)
+def test_a_flight_with_the_reports_of_an_ordinary_end_reads_absent_until_it_lands(history):
+    """The limit in docs/promises.md. Its address is not given out meanwhile."""
+    desk = history()
+    desk.roll_call()
+    assert readings(desk) == GONE
+    desk.report("c", on("c"))
+    assert readings(desk) == ["live"] * 4

@@ -209,13 +209,14 @@ def test_a_departure_is_not_forgotten_before_a_roll_call_has_followed_it():
     assert desk.read("vm", "v") == "unknown unconfirmed"
 
 
-def test_a_subnet_is_not_complete_while_an_address_that_left_is_unconfirmed():
+@pytest.mark.parametrize(("why", "reading"), [("deleted", "unknown unconfirmed"), ("", "unknown moving")])
+def test_a_subnet_is_not_complete_while_an_address_that_left_is_unconfirmed(why, reading):
     desk = pair(vm("v", "a", ip="10.0.0.5"))
     desk.report("b", vm("v", "b", ip="10.0.0.5"))
-    desk.report("a", removed=vm("v", "a", ip="10.0.0.5"))
+    desk.report("a", removed=vm("v", "a", ip="10.0.0.5"), why=why)
     desk.roll_call("a")
     desk.report("b", removed=vm("v", "b", ip="10.0.0.5"), why="migrated", round=desk.world.state.round)
-    assert desk.read("ip", "10.0.0.5", "s") == "unknown unconfirmed"
+    assert desk.read("ip", "10.0.0.5", "s") == reading
     assert desk.read("scope", "subnet:s") == "open"
 
 

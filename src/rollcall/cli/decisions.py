@@ -183,6 +183,11 @@ def revoke(
     _decide(client, requests.Revoke(serials=named), why, json)
 
 
-def abandon(vm: str, why: WhyOption = "", config: ConfigOption = None, json: JsonOption = False) -> None:
-    """Declare that a VM which left its host by migration is not going to arrive."""
+def abandon(
+    vm: Annotated[str, typer.Argument(help="The id of the VM, or of a port that has no VM.")],
+    why: WhyOption = "",
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Declare that a VM, or a port with no VM, which left its host by migration is not going to arrive."""
     _decide(connect(config), requests.Abandon(vm=vm), why, json)

@@ -72,6 +72,8 @@ def forget(world: World, before: int) -> None:
             numbers.difference_update(claim.number for claim in needed)
             for claim in (claim for claim in spent if claim.number in numbers):
                 claims.forget(table, claim)
+            if all(claim.number in numbers for claim in moves.ended_as(rows, "migrated")):
+                world.troubles.migrants.get(table, set()).discard(key)
         for claim in claims.at(table, old) if table not in JUDGED else ():
             claims.forget(table, claim)
     notes.kept = sum(ending.log_index < before for table in notes.endings.values() for ending in table.values())
@@ -111,7 +113,7 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
     if len(ended) == len(rows) and verdicts.is_held(world, key, rows, []):
         needed += ended[-1:]  # It stays reserved.
         if ended[-1].ending and ended[-1].ending.why == "migrated":  # Alone, that row would read as still moving.
-            needed += [claim for claim in ended if claim.ending and claim.ending.why not in ("migrated", "changed")]
+            needed += [claim for claim in ended if claim.ending and claim.ending.why != "changed"]
     return [claim for claim in old if claim not in needed]
 
 

@@ -4,12 +4,15 @@ A departure does not name its destination, and reports of different hosts come i
 them: a departure is known to precede a migration if it was logged before a call that the migration's source answered
 while it still had the thing.
 
+A departure that is not known to precede a migration is taken to end it, unless it is that of another copy.
+
 A retirement is no departure. It says that a host is gone, not where a VM was just then, so it ends no migration.
 """
 
 from itertools import takewhile
 from typing import NamedTuple
 
+from rollcall.core.ledger.columns import PARENT_COLUMN
 from rollcall.core.ledger.reported import Claim, Reported
 
 TRAVELLERS = ("vms", "ports")  # Addresses and attachments only go along with these.
@@ -24,6 +27,10 @@ class _Departure(NamedTuple):
 
 def _power(table: str, claim: Claim) -> str:
     return claim.row[_POWER] if table == "vms" else ""
+
+
+def parent_of(table: str, claim: Claim) -> str:
+    return claim.row[PARENT_COLUMN[table]] if table in PARENT_COLUMN else ""
 
 
 def ended_as(history: list[Claim], why: str) -> list[Claim]:
@@ -51,7 +58,7 @@ def in_flight(reported: Reported, table: str, history: list[Claim], abandoned: i
     migrations, stops = _departures(table, history)
     return any(
         migration.logged > abandoned
-        and all(_precedes(stop, migration) for stop in stops)
+        and all(_precedes(stop, migration) or _of_a_copy(reported, table, history, stop, migration) for stop in stops)
         and not (table in TRAVELLERS and _had_arrived(reported, table, history, migration))
         for migration in migrations
     )
@@ -65,6 +72,33 @@ def written_off(table: str, history: list[Claim]) -> list[Claim]:
 
 def _precedes(stop: _Departure, migration: _Departure) -> bool:
     return stop.logged < (migration.logged if stop.claim.source is migration.claim.source else migration.after)
+
+
+def _stay(reported: Reported, table: str, history: list[Claim], departure: _Departure, call: int) -> list[Claim]:
+    """The rows that its host had from before this call until the departure. None if it came later, or was away."""
+    last = departure.claim
+    rows = [c for c in history if c.source is last.source and c.ending and c.ending.log_index > call]
+    unbroken = all(c.ending == last.ending for c in rows if c.ending and c.ending.why != "changed")
+    return rows if unbroken and any(reported.provenance(table, claim).log_index < call for claim in rows) else []
+
+
+def _of_a_copy(reported: Reported, table: str, history: list[Claim], stop: _Departure, migration: _Departure) -> bool:
+    """Whether what stopped was on its host before the migration, and nothing suggests that it was the destination."""
+    why, parent = stop.claim.ending and stop.claim.ending.why, parent_of(table, stop.claim)
+    if stop.claim.source is migration.claim.source or why == "detached" or parent != parent_of(table, migration.claim):
+        return False
+    # One report can hide a trip there and back. So a deletion counts, unless both hosts had it at once.
+    call = min(stop.after, migration.after) if why else migration.after
+    stay = _stay(reported, table, history, stop, call)
+    if not stay or (why and not _stay(reported, table, history, migration, call)):
+        return False
+    if parent or table not in TRAVELLERS:
+        return bool(parent)  # Its parent's verdict decides.
+    powers, left_as = {_power(table, claim) for claim in stay}, _power(table, migration.claim)
+    if powers == {"stopped"} and left_as != "stopped":
+        return True
+    paired = "migrating-in" in powers or left_as == "migrating-out"
+    return not paired and stop.after < migration.logged  # After a roll call it read `live`, like any arrival.
 
 
 def _had_arrived(reported: Reported, table: str, history: list[Claim], migration: _Departure) -> bool:
@@ -87,6 +121,7 @@ def _had_arrived(reported: Reported, table: str, history: list[Claim], migration
 
 def showing_arrivals(table: str, history: list[Claim], kept: list[Claim]) -> list[Claim]:
     """The superseded rows that tell whether a stay on a host began with a migration that is among those kept."""
-    calls = [migration.after for migration in _departures(table, kept)[0]] if table in TRAVELLERS else []
+    migrations, stops = _departures(table, kept)
+    calls = [departure.after for departure in migrations + stops] if migrations else []
     changed = ended_as(history, "changed") if calls else []
     return [claim for claim in changed if claim.ending and claim.ending.log_index > min(calls)]

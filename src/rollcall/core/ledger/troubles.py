@@ -11,7 +11,7 @@ from rollcall.core.ledger.backup import Backup
 from rollcall.core.ledger.claims import Claims
 from rollcall.core.ledger.columns import PARENT_COLUMN
 from rollcall.core.ledger.hashing import hash_text
-from rollcall.core.ledger.moves import ended_as, in_flight, written_off
+from rollcall.core.ledger.moves import TRAVELLERS, ended_as, in_flight, parent_of, written_off
 from rollcall.core.ledger.reported import JUDGED, Claim
 from rollcall.core.ledger.state import State
 from rollcall.core.ledger.topology import Topology
@@ -52,14 +52,19 @@ class Troubles:
         self.roots: Counter[Reason] = Counter()
         self.unbound: dict[str, dict[str, int]] = {}  # subnet -> address that its registrar never held -> claimant
         self.shared_volumes: set[str] = set()  # With two attachments or more, so their kind matters.
+        # Those that have migrated and are reported now. That may be a copy, whose end would show them to be moving.
+        self.migrants: dict[str, set[Key]] = {}
 
     def refresh(self) -> None:
+        if not self.migrants:
+            self._find_migrants()
         self._claims.touch_unbound()
         touched = self._claims.touched
         for table, keys in self._claims.calmed.items():
             if keys:
                 found, unbound = self.found[table], self.unbound if table == "ips" else {}
                 touched[table].update(key for key in keys if key in found or key[-1] in unbound.get(key[0], ()))
+                touched[table].update(keys & self.migrants.get(table, set()))
                 keys.clear()
         if not any(touched.values()):
             return
@@ -73,6 +78,19 @@ class Troubles:
             self._judge_volume(key)
         for keys in touched.values():
             keys.clear()
+
+    def _find_migrants(self) -> None:
+        """No snapshot lists them. Judging them again also corrects what earlier versions took for finished."""
+        for table in TRAVELLERS:
+            self.migrants[table] = set()
+            left = [number for number, ending in self._claims.notes.endings[table].items() if ending.why == "migrated"]
+            for claim in self._claims.at(table, left):
+                if not parent_of(table, claim):
+                    self._claims.touch(table, claim.row)
+
+    def _note_migrant(self, table: str, key: Key, rows: list[Claim], claims: list[Claim]) -> None:
+        migrant = claims and any(not parent_of(table, claim) for claim in ended_as(rows, "migrated"))
+        (self.migrants[table].add if migrant else self.migrants[table].discard)(key)
 
     def backup_changed(self) -> None:
         """The backup says whether a volume on a silent storage node is multi-attach."""
@@ -88,6 +106,7 @@ class Troubles:
     def _judge_vm(self, key: Key) -> None:
         rows = self._claims.find("vms", key)
         claims = [claim for claim in rows if not claim.ending]
+        self._note_migrant("vms", key, rows, claims)
         reason: Reason = ""
         if len(claims) > 1:
             reason = "moving" if _migration_pair(claims) else "conflict"
@@ -102,6 +121,7 @@ class Troubles:
     def _judge_port(self, key: Key) -> None:
         rows = self._claims.find("ports", key)
         claims = [claim for claim in rows if not claim.ending]
+        self._note_migrant("ports", key, rows, claims)
         verdict = self._inherit("ports", key, rows, claims, clash=len({claim.row[2] for claim in claims}) > 1)
         if self._record("ports", key, claims, verdict):
             self._pass_down("ips", key[0], verdict[0])
