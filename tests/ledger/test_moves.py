@@ -365,6 +365,12 @@ def found_as_a_pair():
     return desk
 
 
+def stopped_and_found_as_a_pair():
+    desk = trio(on("a", "migrating-out"), on("b", "stopped"))
+    leave(desk, power="migrating-out")
+    return desk
+
+
 def arrived_before_it_left():
     desk = trio()
     desk.report("b", on("b"))
@@ -409,11 +415,12 @@ def there_and_back():
     [
         *(reported_late, arrived_cold, arrived_live, arrived_live_slowly, found_as_a_pair, arrived_before_it_left),
         *(arrived_long_before_it_left, defined_first_and_started, by_way_of_a_third, there_and_back),
+        stopped_and_found_as_a_pair,
     ],
 )
 def test_a_vm_that_migrated_and_was_then_deleted_is_absent(history, why):
     desk = history()
-    delete(desk, why=why)
+    delete(desk, power="stopped" if history is stopped_and_found_as_a_pair else "running", why=why)
     desk.roll_call()
     assert readings(desk) == GONE
     trim(desk)
@@ -470,3 +477,24 @@ def test_a_flight_with_the_reports_of_an_ordinary_end_reads_absent_until_it_land
     assert readings(desk) == GONE
     desk.report("c", on("c"))
     assert readings(desk) == ["live"] * 4
+
+
+def former_holder(host):
+    return vm("old", host, ip="10.0.0.5")
+
+
+@pytest.mark.parametrize("why", ["", "deleted"])
+@pytest.mark.parametrize("told", ["passed", "removed"])
+@pytest.mark.parametrize("restored", [False, True])
+def test_late_word_of_the_former_holder_of_an_address_does_not_end_its_migration(why, told, restored):
+    desk = trio(on_b=former_holder("b") if told == "removed" else {})
+    leave(desk)
+    desk.world.catch_up()
+    if restored:
+        trim(desk)
+        desk.world.catch_up()
+    desk.report("b", why=why, **{told: former_holder("b")})
+    desk.roll_call()
+    assert readings(desk) == MOVING
+    desk.decide(requests.Abandon(vm="v"))
+    assert readings(desk) == GONE

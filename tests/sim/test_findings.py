@@ -279,3 +279,7 @@ def test_a_retired_host_that_returns_with_a_migration_leaves_the_vm_moving():
 
 def test_retiring_an_agents_former_self_does_not_end_a_migration_that_its_successor_reports():
     chaos.run(6330503, "medium")
+
+
+def test_an_address_in_flight_is_not_reserved_on_late_word_of_its_former_holder():
+    chaos.run(8100433, "losses")

@@ -51,7 +51,7 @@ class Claims(Reported):
         super().__init__(state, notes)
         self._topology = topology
         self.touched: dict[str, set[Key]] = {table: set() for table in JUDGED}
-        # Keys of rows that have ended for good. That can clear a trouble, but never start one.
+        # Keys of rows that have ended for good. That can clear a trouble, but starts one only after a migration.
         self.calmed: dict[str, set[Key]] = {table: set() for table in ("vms", "ports", "ips")}
         # Hashes that `Troubles` cares about: of a row's parent, or for volumes of the row's own key.
         self.watched: dict[str, set[int]] = {table: set() for table in (*PARENT_COLUMN, "volumes")}

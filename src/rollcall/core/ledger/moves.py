@@ -4,7 +4,8 @@ A departure does not name its destination, and reports of different hosts come i
 them: a departure is known to precede a migration if it was logged before a call that the migration's source answered
 while it still had the thing.
 
-A departure that is not known to precede a migration is taken to end it, unless it is that of another copy.
+A departure that is not known to precede a migration is taken to end it, unless it is that of another copy,
+or of another holder of the same address or port.
 
 A retirement is no departure. It says that a host is gone, not where a VM was just then, so it ends no migration.
 """
@@ -53,21 +54,29 @@ def _departures(table: str, history: list[Claim]) -> tuple[list[_Departure], lis
     return migrations, stops
 
 
-def in_flight(reported: Reported, table: str, history: list[Claim], abandoned: int = 0) -> bool:
-    """Whether a migration began, after the index `abandoned`, that nothing can have ended."""
+def in_flight(reported: Reported, table: str, history: list[Claim], abandoned: int = 0) -> list[Claim]:
+    """The rows that left in a migration, after the index `abandoned`, which nothing can have ended."""
     migrations, stops = _departures(table, history)
-    return any(
-        migration.logged > abandoned
-        and all(_precedes(stop, migration) or _of_a_copy(reported, table, history, stop, migration) for stop in stops)
-        and not (table in TRAVELLERS and _had_arrived(reported, table, history, migration))
+    return [
+        migration.claim
         for migration in migrations
-    )
+        if migration.logged > abandoned
+        and not any(_may_end(reported, table, history, stop, migration) for stop in stops)
+        and not (table in TRAVELLERS and _had_arrived(reported, table, history, migration))
+    ]
 
 
 def written_off(table: str, history: list[Claim]) -> list[Claim]:
     """The rows of retired hosts, unless the thing has been seen to end since."""
     ended = max((stop.logged for stop in _departures(table, history)[1]), default=0)
     return [claim for claim in ended_as(history, "retired") if claim.ending and claim.ending.log_index > ended]
+
+
+def _may_end(reported: Reported, table: str, history: list[Claim], stop: _Departure, migration: _Departure) -> bool:
+    parent = parent_of(table, migration.claim)
+    if parent_of(table, stop.claim) != parent:  # Such as the port that had the address before.
+        return not parent and not _precedes(stop, migration)
+    return not _precedes(stop, migration) and not _of_a_copy(reported, table, history, stop, migration)
 
 
 def _precedes(stop: _Departure, migration: _Departure) -> bool:
@@ -85,7 +94,7 @@ def _stay(reported: Reported, table: str, history: list[Claim], departure: _Depa
 def _of_a_copy(reported: Reported, table: str, history: list[Claim], stop: _Departure, migration: _Departure) -> bool:
     """Whether what stopped was on its host before the migration, and nothing suggests that it was the destination."""
     why, parent = stop.claim.ending and stop.claim.ending.why, parent_of(table, stop.claim)
-    if stop.claim.source is migration.claim.source or why == "detached" or parent != parent_of(table, migration.claim):
+    if stop.claim.source is migration.claim.source or why == "detached":
         return False
     # One report can hide a trip there and back. So a deletion counts, unless both hosts had it at once.
     call = min(stop.after, migration.after) if why else migration.after
@@ -95,10 +104,10 @@ def _of_a_copy(reported: Reported, table: str, history: list[Claim], stop: _Depa
     if parent or table not in TRAVELLERS:
         return bool(parent)  # Its parent's verdict decides.
     powers, left_as = {_power(table, claim) for claim in stay}, _power(table, migration.claim)
-    if powers == {"stopped"} and left_as != "stopped":
-        return True
-    paired = "migrating-in" in powers or left_as == "migrating-out"
-    return not paired and stop.after < migration.logged  # After a roll call it read `live`, like any arrival.
+    if "migrating-in" in powers or left_as == "migrating-out":
+        return False
+    # One that is still there at the next roll call passes for the arrival, unless it never ran as the other did.
+    return stop.after < migration.logged or (powers == {"stopped"} and left_as != "stopped")
 
 
 def _had_arrived(reported: Reported, table: str, history: list[Claim], migration: _Departure) -> bool:

@@ -11,11 +11,11 @@ from rollcall.core.ledger.backup import Backup
 from rollcall.core.ledger.claims import Claims
 from rollcall.core.ledger.columns import PARENT_COLUMN
 from rollcall.core.ledger.hashing import hash_text
-from rollcall.core.ledger.moves import TRAVELLERS, ended_as, in_flight, parent_of, written_off
+from rollcall.core.ledger.moves import ended_as, in_flight, parent_of, written_off
 from rollcall.core.ledger.reported import JUDGED, Claim
 from rollcall.core.ledger.state import State
 from rollcall.core.ledger.topology import Topology
-from rollcall.model.tables import Key, Row, unpack_attributes
+from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 
 # half-moving: one side of a migration with no other side in sight. It counts as moving while that side could be hidden.
 Reason = Literal["", "conflict", "moving", "half-moving"]
@@ -52,7 +52,7 @@ class Troubles:
         self.roots: Counter[Reason] = Counter()
         self.unbound: dict[str, dict[str, int]] = {}  # subnet -> address that its registrar never held -> claimant
         self.shared_volumes: set[str] = set()  # With two attachments or more, so their kind matters.
-        # Those that have migrated and are reported now. That may be a copy, whose end would show them to be moving.
+        # Those with a migration in their history. What is reported of one may be a copy, which hides that it is moving.
         self.migrants: dict[str, set[Key]] = {}
 
     def refresh(self) -> None:
@@ -64,7 +64,7 @@ class Troubles:
             if keys:
                 found, unbound = self.found[table], self.unbound if table == "ips" else {}
                 touched[table].update(key for key in keys if key in found or key[-1] in unbound.get(key[0], ()))
-                touched[table].update(keys & self.migrants.get(table, set()))
+                touched[table].update(keys & self.migrants[table])
                 keys.clear()
         if not any(touched.values()):
             return
@@ -80,17 +80,19 @@ class Troubles:
             keys.clear()
 
     def _find_migrants(self) -> None:
-        """No snapshot lists them. Judging them again also corrects what earlier versions took for finished."""
-        for table in TRAVELLERS:
-            self.migrants[table] = set()
+        """No snapshot lists them. Judging them again corrects what earlier versions took for finished."""
+        for table in self._claims.calmed:
             left = [number for number, ending in self._claims.notes.endings[table].items() if ending.why == "migrated"]
-            for claim in self._claims.at(table, left):
-                if not parent_of(table, claim):
-                    self._claims.touch(table, claim.row)
+            claims = self._claims.at(table, left)
+            self.migrants[table] = {row_key(table, claim.row) for claim in claims}
+            for claim in (claim for claim in claims if not parent_of(table, claim)):
+                self._claims.touch(table, claim.row)
 
-    def _note_migrant(self, table: str, key: Key, rows: list[Claim], claims: list[Claim]) -> None:
-        migrant = claims and any(not parent_of(table, claim) for claim in ended_as(rows, "migrated"))
-        (self.migrants[table].add if migrant else self.migrants[table].discard)(key)
+    def _history(self, table: str, key: Key) -> list[Claim]:
+        rows = self._claims.find(table, key)
+        if ended_as(rows, "migrated"):
+            self.migrants[table].add(key)
+        return rows
 
     def backup_changed(self) -> None:
         """The backup says whether a volume on a silent storage node is multi-attach."""
@@ -104,9 +106,8 @@ class Troubles:
         return keys
 
     def _judge_vm(self, key: Key) -> None:
-        rows = self._claims.find("vms", key)
+        rows = self._history("vms", key)
         claims = [claim for claim in rows if not claim.ending]
-        self._note_migrant("vms", key, rows, claims)
         reason: Reason = ""
         if len(claims) > 1:
             reason = "moving" if _migration_pair(claims) else "conflict"
@@ -119,15 +120,14 @@ class Troubles:
             self._pass_down("attachments", key[0], reason)
 
     def _judge_port(self, key: Key) -> None:
-        rows = self._claims.find("ports", key)
+        rows = self._history("ports", key)
         claims = [claim for claim in rows if not claim.ending]
-        self._note_migrant("ports", key, rows, claims)
         verdict = self._inherit("ports", key, rows, claims, clash=len({claim.row[2] for claim in claims}) > 1)
         if self._record("ports", key, claims, verdict):
             self._pass_down("ips", key[0], verdict[0])
 
     def _judge_address(self, key: Key) -> None:
-        everything = self._claims.find("ips", key)
+        everything = self._history("ips", key)
         rows = [claim for claim in everything if claim.role == "claim"]
         claims = [claim for claim in rows if not claim.ending]
         bindings = [claim for claim in everything if claim.role == "binding"]
@@ -192,7 +192,7 @@ class Troubles:
             inherited = self._of_parents(table, claims)
             return inherited[0] if inherited else ("conflict" if len(claims) > len(parents) else "", own)
         abandoned = self._state.abandoned_ports.get(key[0], 0) if table == "ports" else 0
-        migrated = ended_as(rows, "migrated") if in_flight(self._claims, table, rows, abandoned) else []
+        migrated = in_flight(self._claims, table, rows, abandoned)
         inherited = self._of_parents(table, migrated + written_off(table, rows))
         if moving := [verdict for verdict in inherited if verdict[0] != "conflict"]:
             return moving[0]
