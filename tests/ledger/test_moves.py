@@ -479,6 +479,15 @@ def test_a_flight_with_the_reports_of_an_ordinary_end_reads_absent_until_it_land
     assert readings(desk) == ["live"] * 4
 
 
+def test_a_trip_there_and_back_that_one_report_hides_leaves_no_deleted_vm_moving():
+    desk = trio(on("a", "migrating-in"), on("b", "migrating-out"))
+    switch(desk, "a", "migrating-in", "running")
+    leave(desk)
+    delete(desk, power="migrating-out")
+    desk.roll_call()
+    assert readings(desk) == GONE
+
+
 def former_holder(host):
     return vm("old", host, ip="10.0.0.5")
 

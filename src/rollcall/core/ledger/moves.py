@@ -96,10 +96,10 @@ def _of_a_copy(reported: Reported, table: str, history: list[Claim], stop: _Depa
     why, parent = stop.claim.ending and stop.claim.ending.why, parent_of(table, stop.claim)
     if stop.claim.source is migration.claim.source or why == "detached":
         return False
-    # One report can hide a trip there and back. So a deletion counts, unless both hosts had it at once.
+    # One report can hide a trip there and back. So a deletion counts, unless a roll call found the two in conflict.
     call = min(stop.after, migration.after) if why else migration.after
-    stay = _stay(reported, table, history, stop, call)
-    if not stay or (why and not _stay(reported, table, history, migration, call)):
+    stay, other = (_stay(reported, table, history, departure, call) for departure in (stop, migration))
+    if not stay or (why and (not other or any(_power(table, c).startswith("migrating") for c in stay + other))):
         return False
     if parent or table not in TRAVELLERS:
         return bool(parent)  # Its parent's verdict decides.
