@@ -52,8 +52,37 @@ snapshot agrees with one that replays the log. For that, trimming keeps the supe
 A VM last seen `migrating-out` on the retired host is `moving` too. A port with no VM follows the same rule, so `abandon` now
 takes one.
 
-What no rule can see: a departure that the retired host never reported, and a second copy that first appears on a host just
-while the other is between hosts. That copy reads `live`, so the migration looks finished.
+No rule can see a departure that the retired host never reported.
+
+**Whose end is it?** Any departure that was not known to precede a migration used to end it, so that "migrated, then deleted"
+reads `absent`. But it may be the end of something else. Each kind of history that we suspected gave a wrong `absent`
+once written out. Rows say when they came as well as when they left, which decides these. They now stay `moving`:
+
+| What ended | How the reports show it | Harmless twin, now a queue item |
+| --- | --- | --- |
+| A second copy, with no roll call between the migration and its deletion | A roll call had found both, and neither was `migrating` | The destination had it first, unmarked, across a roll call, and it was deleted within a second of the move |
+| A stopped copy, at any time | The same, and the one that left was not stopped | A running VM moved onto a stopped definition, and was deleted without ever starting |
+| The stay before a move that gave no cause | That host had it before the last call that the migration's source answered | It went there and back and vanished with no cause, all in one report |
+| An address's former port, or a port's former VM | The row names another parent | None: the parent's verdict decides |
+
+A first version also took the two sides of a live migration for a conflict. Three seeds left a deleted VM `moving`, two of them
+through a trip there and back: an agent tells only how a VM left the last time. A deletion can now start a `moving`, so
+the ledger keeps the keys that have a migration in their history, and judges those again when a row ends.
+
+In each of these pairs the reports are the same. The harmless history is an ordinary one, so the store reads `absent` and is wrong
+until the VM lands. Its addresses are `reserved` meanwhile. `tests/ledger/test_moves.py` has all five.
+
+| Reports | Harmless | On its way to C |
+| --- | --- | --- |
+| A and B have it. A: migrated. A roll call. B: deleted | It moved to B, which had it first, and was deleted there | B's was a copy, and running, or as stopped as A's |
+| A: migrated. B has it. A roll call. B is retired | It moved to B and was lost with B | A copy first appeared on B just then |
+| With no roll call between: B saw it come and go with no cause, and A saw it come and migrate | It went from A to B, and was deleted there | It went from B to A, and left A |
+| B had it. B: deleted. A, not asked since: came and migrated | It went from B to A and back, and was deleted | It was deleted on B, and a new VM with its id left A |
+| A: migrated. B: deleted. A, in a new session: came and migrated | A repeats the first migration | A new VM with its id left A |
+
+The last pair could be told apart if the first telling is old and A is known to have heard that it was saved, since a running agent
+then drops it. A restarted agent repeats whatever its machine remembers. An id that is reused after A has answered a roll call
+that followed the deletion, and leaves a host that it had not left before, was right all along.
 
 **Clones wait.** If a second process with a host's identity got a session at once, its first difference would erase the
 other's rows. So it gets none until the first goes silent (a restart) or both answer a challenge (clones). A killed

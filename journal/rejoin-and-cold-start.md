@@ -40,6 +40,30 @@ override lost nothing in any of them.
 A half-filled empty disk looks like an old one after a second restart, and would use up the one rollback that a cold
 start outvotes. So "empty" is stored, and is cleared only after the entries that justify it are synced.
 
+## Whom an override must hear
+
+An override promises the longest history among the running replicas. That rested on one rule: nobody stands while a
+`Hello` that it holds shows a longer log. In seed 7700110 of the whole system's `medium` profile, a late message of a former
+process had wiped the longest replica's `Hello`. The empty disk's vote then elected 31 entries over 75. Some thousands of
+simulated overrides had missed it, because the log's simulation gave them only on a healed network.
+
+So `tests/log/overrides.py` gives one in every seed, naming all replicas, while the faults go on.
+
+| Rule | Of 600 seeds, failed |
+| --- | --- |
+| Stand unless a `Hello` shows a longer log (0.2.0) | 48 |
+| Also wait for a `Hello` of each replica that is present | 47 |
+| Every replica that is present must vote (not built: a vote needs a sync, so one full disk would block it) | |
+| Every replica that is present, or that the override named, must vote or send a `Hello` of the election's own term | 0, and 0 of 8,000 fresh ones |
+
+The second rule mends the seed and little else. A `Hello` can be stale, and "present" is a guess by a clock: one reset
+connection makes the longest replica absent just long enough. The chosen rule uses no clock. A replica that has entered the
+election's term takes no more entries from earlier leaders, so what it then says of its log is final. The names travel
+in the `Hello`, as a last field that 0.2.0 ignores. A candidate that still runs 0.2.0 keeps the old rule.
+
+The cost: if a named replica dies before the election, the operator must give the override again. And if only a full disk has
+the longest log, all wait for room there, since going on would lose those entries.
+
 ## After an override
 
 The absent replica may hold other entries under the same term and index, which Raft would take for a match. Each

@@ -117,11 +117,14 @@ so the tests are the few entries that matter, not the seeds.
 | Reading the rules; then losses 7200309, 7200355 | **A VM in flight read absent** when a host that it had passed through was retired. The other profiles had missed it: they seldom retire a host, and their moves are short | A retirement ends no migration: see [claims-and-verdicts.md](claims-and-verdicts.md). The tests are in `tests/ledger/test_moves.py` |
 | Reading limit 4 | A deleted VM read `moving` for good. Trimming dropped its migration and its deletion, and an agent that had restarted, or had missed an acknowledgement, told the migration again | Both are kept for 120 s, and for as long as that agent is not covered |
 | losses 7301123 | The same, through a gap in that fix: it spared no migration of a retired host, and the host came back | The 120 s hold for those too |
+| losses 8100433 | **An address in flight read reserved.** A host told late that the address's former port had left it, and that passed for the end of the new port's migration | Only a departure of the same port ends it |
+| Reading the rules | **A VM in flight read absent** if a second copy was deleted just then, or its previous move gave no cause | See [claims-and-verdicts.md](claims-and-verdicts.md). The seeds never move a VM that has a copy, so the tests are written histories |
+| medium 0, losses 9100104, 9100197 | Caused by that fix: the two sides of a live migration passed for a VM and its copy, and a deleted VM read `moving` for good | Rows that were `migrating` show no conflict |
 | Two hash seeds | A refusal listed silent hosts in a set's order, so a seed did not replay | Sorted |
 
 It found nothing in the gateway or the agent's guards. In the log, medium 7700110 showed that **an override could lose
-acknowledged entries although every replica was running.** A replica stands only if no log that it has heard of is longer,
-and it had heard from the longest one's replica but held no `Hello` of it. The empty disk's vote then elected it.
+acknowledged entries although every replica was running.** The fix is in
+[rejoin-and-cold-start.md](rejoin-and-cold-start.md#whom-an-override-must-hear).
 
 The random moves at first always gave a cause, and 8,000 short seeds missed the `reserved` fault. A scripted scenario
 found it. Once moves with no cause were added, seeds found three more faults of that family within minutes.

@@ -8,11 +8,24 @@ from rollcall.core.raft.member import Member
 from rollcall.core.raft.messages import Standing
 from tests.log import simulation
 from tests.log.fakes import FakeFolder
+from tests.log.overrides import Overrides
 
 
 @pytest.mark.parametrize("seed", range(60))
 def test_promises_hold_under_faults(seed):
     assert simulation.run(seed)["data"] > 0
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_an_override_that_names_every_replica_loses_nothing_under_faults(seed):
+    assert simulation.run(seed, Overrides)["overrides under faults"]
+
+
+def test_an_override_that_waits_for_nobody_is_caught(monkeypatch):
+    monkeypatch.setattr(Member, "override_among", lambda self: set())
+    with pytest.raises(simulation.Violation, match=LOSS):
+        for seed in range(300):
+            simulation.run(seed, Overrides)
 
 
 def test_a_seed_repeats_exactly():
