@@ -80,9 +80,10 @@ until the VM lands. Its addresses are `reserved` meanwhile. `tests/ledger/test_m
 | B had it. B: deleted. A, not asked since: came and migrated | It went from B to A and back, and was deleted | It was deleted on B, and a new VM with its id left A |
 | A: migrated. B: deleted. A, in a new session: came and migrated | A repeats the first migration | A new VM with its id left A |
 
-The last pair could be told apart if the first telling is old and A is known to have heard that it was saved, since a running agent
-then drops it. A restarted agent repeats whatever its machine remembers. An id that is reused after A has answered a roll call
-that followed the deletion, and leaves a host that it had not left before, was right all along.
+For the last pair we tried taking a second telling for a new migration if the first is over 120 s old and A has answered a call
+since, as a running agent has dropped it by then. But a restarted agent repeats whatever its machine remembers, and an ordinary
+deleted VM then read `moving`. An id that is reused after A has answered a call that followed the deletion, and that leaves a
+host which it had not left before, was right all along.
 
 **Clones wait.** If a second process with a host's identity got a session at once, its first difference would erase the
 other's rows. So it gets none until the first goes silent (a restart) or both answer a challenge (clones). A killed
