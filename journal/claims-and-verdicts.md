@@ -67,7 +67,8 @@ once written out. Rows say when they came as well as when they left, which decid
 
 A first version also took the two sides of a live migration for a conflict. Three seeds left a deleted VM `moving`, two of them
 through a trip there and back: an agent tells only how a VM left the last time. A deletion can now start a `moving`, so
-the ledger keeps the keys that have a migration in their history, and judges those again when a row ends.
+the ledger keeps the keys that have a migration in their history, and judges those again when a row ends. A release or a
+reservation that 0.2.0 logged is checked without these rules, so that a replay does not undo it.
 
 In each of these pairs the reports are the same. The harmless history is an ordinary one, so the store reads `absent` and is wrong
 until the VM lands. Its addresses are `reserved` meanwhile. `tests/ledger/test_moves.py` has all five.
@@ -82,7 +83,7 @@ until the VM lands. Its addresses are `reserved` meanwhile. `tests/ledger/test_m
 
 For the last pair we tried taking a second telling for a new migration if the first is over 120 s old and A has answered a call
 since, as a running agent has dropped it by then. But a restarted agent repeats whatever its machine remembers, and an ordinary
-deleted VM then read `moving`. An id that is reused after A has answered a call that followed the deletion, and that leaves a
+deleted VM then read `moving`. It would also have changed what an old log means. An id that is reused after A has answered a call that followed the deletion, and that leaves a
 host which it had not left before, was right all along.
 
 **Clones wait.** If a second process with a host's identity got a session at once, its first difference would erase the

@@ -131,17 +131,17 @@ class Cover:
         self._statuses: dict[str, tuple[str, ...]] = {}  # By host: where it is counted in `_status_counts`.
         self._status_counts = Counter[str]()
         self._unsure_statuses: set[str] = set()
-        self._cables, self._rules = Cables(topology), RULES
+        self._cables, self.rules = Cables(topology), RULES
         topology.dirty_hosts.update(dict.fromkeys(topology.hosts))
 
     @contextmanager
     def following(self, rules: int) -> Iterator[None]:
         """An entry must do on every replay what it did when it was acknowledged."""
-        before, self._rules = self._rules, rules
+        before, self.rules = self.rules, rules
         try:
             yield
         finally:
-            self._rules = before
+            self.rules = before
 
     def host(self, name: str) -> Windows:
         sources = self._topology.sources.get(name, ())
@@ -177,7 +177,7 @@ class Cover:
 
     def racks(self, racks: tuple[str, ...]) -> Windows:
         self._refresh_cables()
-        if (found := self._joined.get(key := ("racks", self._rules, *racks))) is None:
+        if (found := self._joined.get(key := ("racks", self.rules, *racks))) is None:
             found = self._joined[key] = join((*map(self._rack, racks), *map(self.host, self._outsiders(racks))))
         return found
 
@@ -190,7 +190,7 @@ class Cover:
     def _outsiders(self, racks: tuple[str, ...]) -> list[str]:
         """Silent hosts that are on record elsewhere, but may be in one of these racks."""
         topology, cables = self._topology, self._cables
-        if self._rules == FIRST_RULES:
+        if self.rules == FIRST_RULES:
             silent = self.everyone().missing + self.everyone().attested
             hosts = {host for host in silent if first_placed_in(topology, host).intersection(racks)}
         else:
