@@ -118,9 +118,10 @@ def grant(world: World, source: Source) -> None:
     state = world.state
     connection = connection_of(state, source)
     source.session = source.sequence = source.baseline = 0
+    if connection:  # Before the order too, which passes over whoever is blind.
+        source.trouble, source.trouble_kind = "", ""
     if connection and state.ordered:
         source.session, source.proof = state.index, nonce_at(state, connection.hello.index)
-        source.trouble, source.trouble_kind = "", ""
     world.changed(source)
 
 
