@@ -1,4 +1,7 @@
-"""The `act` of an `exec` source: `machine.py FILE SECONDS`. It changes the JSON in FILE, and notes what it did."""
+"""The `act` of an `exec` source: `machine.py FILE SECONDS`. It changes the JSON in FILE, and notes what it did.
+
+Then it lingers for SECONDS. If they are negative, it waits before it acts instead.
+"""
 
 import contextlib
 import fcntl
@@ -36,5 +39,7 @@ def act(path, order):
 
 
 if __name__ == "__main__":
-    act(sys.argv[1], json.load(sys.stdin))
-    time.sleep(float(sys.argv[2]))
+    order, seconds = json.load(sys.stdin), float(sys.argv[2])
+    time.sleep(max(-seconds, 0))
+    act(sys.argv[1], order)
+    time.sleep(max(seconds, 0))

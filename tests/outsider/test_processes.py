@@ -1,4 +1,9 @@
-"""One process of a replica fails, while the others run on."""
+"""One process of a replica or an agent fails, while the others run on."""
+
+import shutil
+import signal
+import time
+from random import Random
 
 import pytest
 
@@ -28,4 +33,25 @@ def test_the_others_go_on_when_one_process_of_the_leader_fails(tmp_path, part, f
                 process.resume()
             cloud.ready()
             load.goes_on()
+        load.judge()
+
+
+def test_a_create_that_outlives_its_agent_is_neither_refused_nor_repeated(tmp_path):
+    dice = Random(5)
+    with Cloud(tmp_path) as cloud:
+        cloud.start(*cloud.replicas)
+        cloud.add_agents({host: ("hypervisor", {}) for host in "ab"}, act_s=-1.5)
+        cloud.rebuild({"subnets": [row("subnets", "s", "n", "10.1.0.0/16", "", "")]})
+        with Load(cloud, [("s", "10.1")]) as load:
+            for _ in range(12):
+                time.sleep(dice.uniform(1, 3))
+                agent = cloud.running.pop(host := dice.choice("ab"))
+                agent.send_signal(dice.choice([signal.SIGKILL, signal.SIGTERM]))
+                agent.wait()
+                if dice.random() < 0.5:
+                    shutil.rmtree(tmp_path / f"agents/{host}/state", ignore_errors=True)
+                cloud.start_agent(host)
+            load.goes_on()
+        until(lambda: cloud.get(0, "status")[1]["provisioning"] == 0)
+        load.provisions += [(wish, cloud.post(0, "provision", **wish)[1]) for wish, a in load.provisions if "vm" in a]
         load.judge()

@@ -255,6 +255,17 @@ def test_replicas_of_both_releases_agree_on_a_request_that_their_rules_judge_dif
         assert cloud.post(follower, "provision", **WISH)[1] == answer
 
 
+def test_replicas_of_both_releases_agree_on_a_decision_that_an_upgraded_one_took_in(tmp_path):
+    with Cloud(tmp_path, source=OLD) as cloud:
+        beside_a_scrapped_host(cloud)
+        upgrade(cloud, follower := (cloud.leader() + 1) % 3)
+        until(lambda: cloud.hosts_are("covered"))
+        cloud.cli("release", "--subnet", "s2", "10.2.0.9", "--config", cloud.only(follower), codes=(0, 3))
+        answer = cloud.post(cloud.leader(), "provision", **WISH, ip="10.2.0.9")[1]
+        upgrade(cloud, *cloud.replicas)
+        assert cloud.post(follower, "provision", **WISH, ip="10.2.0.9")[1]["outcome"] == answer["outcome"]
+
+
 def test_an_address_that_the_release_freed_after_a_retirement_stays_granted(tmp_path):
     """Releases differ on whether a VM that migrated to a host that was then retired is still moving."""
     with Cloud(tmp_path, source=OLD) as cloud:

@@ -1,0 +1,87 @@
+"""`rollcall override` on real replicas, under load."""
+
+import shutil
+
+import pytest
+
+from tests.outsider.cloud import Cloud, Load, slow, until
+from tests.outsider.estate import row
+
+SUBNETS = [row("subnets", "wide", "n", "10.1.0.0/16", "", "")]
+
+
+def rebuilt(cloud):
+    cloud.start(*cloud.replicas)
+    cloud.add_agents({host: ("hypervisor", {}) for host in "ab"})
+    cloud.rebuild({"subnets": SUBNETS})
+
+
+def override(cloud, replica, codes=(0,)):
+    config = cloud.site / f"replica-{replica}/server.toml"
+    return cloud.cli("override", "--config", config, "--accept-data-loss", codes=codes)
+
+
+def awaits_an_override(cloud, replica, unheard):
+    words = cloud.get(replica, "status")[1].get("replica", {}).get("waiting_for", "")
+    return "rollcall override" in words and ("cannot be heard" in words) == unheard
+
+
+def still_granted(cloud, load, replica):
+    granted = [(wish, answer) for wish, answer in load.provisions if answer.get("outcome") == "created"]
+    return all(cloud.post(replica, "provision", **wish)[1] == answer for wish, answer in granted)
+
+
+@pytest.mark.parametrize(
+    ("replicas", "on"),
+    [(3, 0), *(pytest.param(*each, marks=slow) for each in [(3, 1), (5, 0), (5, 1)])],
+)
+def test_an_override_that_names_every_replica_loses_nothing_that_a_disk_holds(tmp_path, replicas, on):
+    """Replica 0 lags, the last has the only whole log, and the others have lost their disks."""
+    with Cloud(tmp_path, replicas) as cloud:
+        rebuilt(cloud)
+        with Load(cloud, [("wide", "10.1")]) as load:
+            override(cloud, on, codes=(2,))
+            assert "has a quorum" in cloud.log("cli")
+            cloud.kill(0)
+            load.goes_on()
+            for number in cloud.replicas[1:-1]:
+                cloud.kill(number)
+                shutil.rmtree(cloud.site / f"replica-{number}/data")
+            cloud.kill(whole := replicas - 1)
+            cloud.start(*cloud.replicas)
+            until(lambda: awaits_an_override(cloud, on, unheard=False))
+            override(cloud, on)
+            cloud.ready()
+            load.goes_on()
+        load.judge()
+        assert still_granted(cloud, load, 0) and still_granted(cloud, load, whole)
+        assert not cloud.tracebacks()
+
+
+@slow
+def test_after_an_override_that_loses_history_no_address_is_given_twice(tmp_path):
+    with Cloud(tmp_path) as cloud:
+        rebuilt(cloud)
+        cloud.kill(0)
+        with Load(cloud, [("wide", "10.1")]) as load:
+            load.goes_on()
+        for number in (1, 2):
+            cloud.kill(number)
+        shutil.rmtree(cloud.site / "replica-1/data")
+        cloud.start(0, 1)
+        until(lambda: "empty disk" in str(cloud.get(0, "status")[1]) and awaits_an_override(cloud, 0, unheard=True))
+        override(cloud, 0)
+        wishes = [
+            {"request": f"r{n}", "vm": f"v{n}", "vcpus": 1, "ram_mb": 1, "subnet": "wide", "ip": grant["ip"]}
+            for n, grant in enumerate(load.granted)
+        ]
+        cloud.ready(0)
+        assert cloud.post(0, "provision", **wishes[0])[1]["outcome"] == "refused"
+        until(lambda: cloud.get(0, "status")[1]["phase"] == "rolled-back")
+        cloud.start(2)
+        cloud.cli("epoch", "advance")
+        cloud.ready()
+        assert {cloud.post(2, "provision", **wish)[1]["outcome"] for wish in wishes} == {"refused"}
+        until(lambda: cloud.hosts_are("covered"))
+        assert {cloud.get(2, "read", kind="vm", id=grant["vm"])[1]["state"] for grant in load.granted} == {"live"}
+        load.judge()
