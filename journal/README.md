@@ -10,6 +10,10 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [claims-and-verdicts](claims-and-verdicts.md) | How can an answer not depend on the order of reports? |
 | [columnar-ledger](columnar-ledger.md) | How are millions of rows merged in seconds, and where did the time go? |
 | [native-kernel](native-kernel.md) | What is worth writing in C, and why did threads help only then? |
+| [lobby](lobby.md) | How can reads and the roll call avoid waiting for a storm to be merged? |
+| [diff](diff.md) | Where does `diff` spend its time? |
+| [moved-hosts](moved-hosts.md) | Where is a dark host awaited, if it may have changed racks? |
+| [memory-under-churn](memory-under-churn.md) | Why did memory rise in an hour of churn? |
 | [numpy-or-polars](numpy-or-polars.md) | Would Polars do the ledger's work better? |
 | [peers](peers.md) | How does the store compare with PostgreSQL and etcd? |
 | **The log** | |
@@ -19,6 +23,8 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | **Agents, gateways and clients** | |
 | [fencing-and-leases](fencing-and-leases.md) | How does an agent refuse an old controller? |
 | [gateways](gateways.md) | Gateways, or agents that dial the store? |
+| [cut-off-gateways](cut-off-gateways.md) | When should a gateway that is cut off let its agents go? |
+| [lagging-stores](lagging-stores.md) | How did one slow store make the others give stale reads? |
 | [agent-storm](agent-storm.md) | What happens when thousands of agents dial at once? |
 | [order-to-settled](order-to-settled.md) | Where does a rebuild's time go outside the store? |
 | [certificates](certificates.md) | Which keys and authorities, and what does a handshake cost? |
@@ -35,6 +41,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [naming-addresses](naming-addresses.md) | How do sources that see different things agree on an address's key? |
 | [creating-domains](creating-domains.md) | How is a VM created so that its outcome is never wrong? |
 | [holding-legacy-daemons](holding-legacy-daemons.md) | How are nova-compute and the neutron agents fenced? |
+| [systemd-units](systemd-units.md) | What did running the units show, and what may outlive an agent? |
 | [reading-ceph](reading-ceph.md) | How are a pool's images and watchers read? |
 | [reading-dumps](reading-dumps.md) | How is a mysqldump read with no server? |
 | [repairing-openstack](repairing-openstack.md) | How is the database given back to OpenStack? |

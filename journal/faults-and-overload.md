@@ -69,7 +69,7 @@ for the first 30 minutes, with brief peaks near 850.
 
 A full hour on the native ledger (d9f1360) ended 1.7 million rows and gave no wrong answer in 198,000 reads. Disk was flat.
 The median memory of a replica rose by 35 to 43 MiB from the first quarter to the last, in both the store and the log process.
-We have not found why, or whether it levels off.
+[memory-under-churn.md](memory-under-churn.md) has the causes.
 
 ## Revoking a replica
 

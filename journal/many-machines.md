@@ -185,7 +185,7 @@ waited for, and the override. The first answer came under 3 s after those two we
 from about 26 a second to between 4 and 15 with one replica cut off, and to 6 or fewer with two, for up to 8 s. The logs
 show the likely cause. That replica's gateways can reach no store with a quorum, but keep their agents until the lease
 ends, 6 s later, and a provision needs several agents. A gateway that has tried every store in vain could let them go
-sooner. That was not built.
+sooner. That was [built later](cut-off-gateways.md).
 
 ## What limits 100x
 
@@ -198,7 +198,7 @@ store's share at 10x.
 | One thread applies the log and directs the merge | 220 s, or 300 s if time goes on outgrowing the data | The same, with a process for each partition behind one log. More threads in C would gain a sixth at most |
 | Memory | 60 GiB a replica, and 70 in an export | Partitions on several machines |
 | The leader sends the log four times | 7.3 GB x 4, or 125 s at the 236 MB/s measured* | Replicate blocks from where they arrive, and log only their digests |
-| Renewals queue behind reports | Gateways now share one window, and narrow it while renewals are slow. Unmeasured with 42,000 agents | If leases are still lost, keep them in a small state machine that applies the log ahead of the rows |
+| Renewals queue behind reports | Gateways now share one window, and narrow it while renewals are slow. Unmeasured with 42,000 agents | Built since: first reports wait in a [lobby](lobby.md), so renewals are applied ahead of their rows |
 | A roll call of everyone, and the cover recounted after it | 420,000 answers for each agent that reconnects; some agent always has | Cells of about 10,000 hosts, each with its own store, and only fleet-wide subnets above them |
 | The export | 210 s | A stream from each partition |
 | Heartbeats* | 35 cores | Gateways on machines of their own, which works today |
