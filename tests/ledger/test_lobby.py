@@ -170,7 +170,7 @@ def test_waiting_changes_no_answer_in_the_end(seed, monkeypatch):
 
 
 def test_an_agent_gets_its_rows_back_once_they_are_admitted():
-    desk, node = paced(), Node(0, Random(1))
+    desk, node = paced(), Node(0, 3, Random(1))
     desk.join("a", vm("web", "a"))
     node.world = desk.world
     node.on_gateway(1, gateway.Attach("g", 0), 0)

@@ -2,11 +2,10 @@
 
 import pytest
 
-from rollcall.core.ledger import entries, jobs
+from rollcall.core.ledger import entries
 from rollcall.core.queries import queue
 from rollcall.model import requests
 from tests.ledger.desk import Desk, merged, rows, vm
-from tests.ledger.test_replay import released_version, replayed
 from tests.ledger.test_rules import listed
 
 MOVING, GONE = ["unknown moving"] * 4, ["absent", "absent", "absent", "reserved"]
@@ -180,16 +179,6 @@ def test_a_port_that_migrates_alone_is_moving_after_a_retirement_until_it_is_aba
     assert queue.queue(desk.world)[0].commands[-1] == "rollcall abandon p"
     desk.decide(requests.Abandon(vm="p"))
     assert desk.read("port", "p") == "absent"
-
-
-def test_a_snapshot_that_took_a_retirement_for_an_arrival_is_judged_again():
-    desk = reported_late()
-    retire(desk)
-    desk.world.catch_up()
-    for found in desk.world.troubles.found.values():  # As 0.2.0 had it.
-        found.clear()
-    desk.restart()
-    assert readings(desk) == MOVING
 
 
 def deleted():
@@ -508,23 +497,3 @@ def test_late_word_of_the_former_holder_of_an_address_does_not_end_its_migration
     assert readings(desk) == MOVING
     desk.decide(requests.Abandon(vm="v"))
     assert readings(desk) == GONE
-
-
-def test_what_version_0_2_granted_when_a_copy_had_ended_the_migration_stays_granted():
-    desk = a_copy_deleted_just_after()
-    desk.roll_call()
-    release = requests.Release(subnet="s", ips=["10.0.0.5"])
-    assert desk.decide(release).code == "not-reserved"
-    with released_version(desk):
-        assert desk.decide(release).count == 1
-        request = desk.ask("new", ip="10.0.0.5")
-        desk.run(1)
-    assert jobs.outcome(replayed(desk).state, request).outcome == "created"
-
-
-def test_what_version_0_2_refused_for_a_plain_migration_stays_refused():
-    desk = trio()
-    leave(desk)
-    desk.roll_call()
-    with released_version(desk):
-        assert desk.decide(requests.Release(subnet="s", ips=["10.0.0.5"])).code == "not-reserved"

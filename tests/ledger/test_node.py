@@ -11,7 +11,7 @@ from tests.ledger.desk import Desk, vm
 def test_a_store_that_cannot_commit_stops_answering_before_its_agents_could_be_stale():
     desk = Desk()
     desk.join("a", vm("v", "a"))
-    node, answers = Node(1, Random(1)), {}
+    node, answers = Node(1, 3, Random(1)), {}
     node.on_log(log.LogStatus(1, "follower", 1, 0, True))
     node.on_log(log.Committed(desk.log))
     proposed = []

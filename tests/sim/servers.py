@@ -50,7 +50,7 @@ class Store(Process):
         paused_until = replica.paused_until
         super().__init__(replica.sim, replica.number)
         self.paused_until = paused_until
-        self.node = Node(replica.number, self.random)
+        self.node = Node(replica.number, len(self.sim.replicas), self.random)
         self.life, self.era = object(), self.sim.promises.era
         self._ends = {}
         self._due = False

@@ -48,7 +48,7 @@ class _SyncedAsWritten(io.FileIO):
 
 class Driver:
     def __init__(self, config: ServerConfig) -> None:
-        self.node = Node(config.replica, random.Random())
+        self.node = Node(config.replica, len(config.peers), random.Random())
         self.loop = asyncio.get_running_loop()
         self.stopped: asyncio.Future[str] = self.loop.create_future()
         self._config = config

@@ -181,7 +181,8 @@ class StoreService:
         state = self._node.world.state
         if state.backup == backup and number < state.backup_parts and number not in state.unsaved_parts:
             return
-        finished = await self._write(part_id(backup, number), entries.WaitingPart(backup, number, block), serial)
+        kind = entries.BackupPart if state.first_rules and state.ordered else entries.WaitingPart
+        finished = await self._write(part_id(backup, number), kind(backup, number, block), serial)
         state = self._node.world.state
         if not finished or (state.backup == backup and number in state.unsaved_parts):
             raise self._not_done(serial)

@@ -1,6 +1,6 @@
 """Applying the log, entry by entry."""
 
-from rollcall.core.ledger import decisions, entries, history, jobs, lobby, reports, sessions
+from rollcall.core.ledger import decisions, entries, history, jobs, lobby, reports, sessions, upgrade
 from rollcall.core.ledger.world import World
 from rollcall.model.views import AuditRecord
 from rollcall.protocol import gateway, log
@@ -49,8 +49,7 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.CallRound():
             sessions.call(world, entry.hosts)
         case entries.Reserve():
-            with world.cover.following(entry.rules):
-                jobs.reserve(world, entry)
+            jobs.reserve(world, entry)
         case entries.Refuse():
             jobs.refuse(world, entry)
         case entries.Expire():
@@ -65,10 +64,11 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.Pace():
             state.paced = True
         case entries.Begin():
-            decisions.decide(world, entry.id, entry.who, "", lambda: decisions.begin(world, entry.order))
+            decisions.decide(world, entry.id, entry.who, "", lambda: decisions.begin(world, entry.order, entry.rules))
         case entries.Decide(who, decision):
-            with world.cover.following(entry.rules):
-                decisions.decide(world, decision.id, who, decision.why, lambda: decisions.act(world, decision.what))
+            decisions.decide(world, decision.id, who, decision.why, lambda: decisions.act(world, decision.what))
+        case entries.Warm(entries.UPGRADED):
+            upgrade.note_upgraded(world, entry.replica, entry.replicas)
         case entries.Warm():
             state.warm |= entry.generation == state.generation
         case entries.Withdraw():

@@ -6,7 +6,6 @@ there. Such a host is scrapped, off, or in a rack whose list is not whole, and n
 """
 
 from collections import Counter
-from collections.abc import Iterable
 from typing import NamedTuple
 
 from rollcall.core.ledger.topology import Topology
@@ -20,18 +19,6 @@ class Wiring(NamedTuple):
     switches: set[str]  # Its own, and those of other racks that its hosts have been seen to use.
     whole: bool
     misplaced: dict[str, set[str]]  # Hosts on record here, with the other switches that lead to them, or NO_CABLE.
-
-
-def first_placed_in(topology: Topology, host: str) -> set[str]:
-    """The other racks in which versions before 0.3.0 awaited a silent host. Only their log entries still ask."""
-
-    def racks_of_switches(names: Iterable[str]) -> set[str]:
-        return {each.rack for name in names if (each := topology.hosts.get(name)) and each.kind == "switch"} - {""}
-
-    known, cabled = topology.hosts[host], racks_of_switches(topology.map.named_hosts.get(host, ()))
-    if not cabled or known.rack in cabled or known.kind == "switch" or known.reported:
-        return set()
-    return cabled if racks_of_switches(topology.racks[known.rack]) else set()
 
 
 class Cables:

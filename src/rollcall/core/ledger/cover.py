@@ -6,13 +6,12 @@ whatever came and went. In log positions: everyone has answered a call later tha
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
 from itertools import chain, compress
 from typing import NamedTuple
 
-from rollcall.core.ledger.cables import Cables, first_placed_in
-from rollcall.core.ledger.entries import FIRST_RULES, RULES
+from rollcall.core.ledger import first_rules
+from rollcall.core.ledger.cables import Cables
 from rollcall.core.ledger.state import Source, State
 from rollcall.core.ledger.topology import Subnet, Topology
 from rollcall.model.tables import KINDS
@@ -131,17 +130,8 @@ class Cover:
         self._statuses: dict[str, tuple[str, ...]] = {}  # By host: where it is counted in `_status_counts`.
         self._status_counts = Counter[str]()
         self._unsure_statuses: set[str] = set()
-        self._cables, self.rules = Cables(topology), RULES
+        self._cables = Cables(topology)
         topology.dirty_hosts.update(dict.fromkeys(topology.hosts))
-
-    @contextmanager
-    def following(self, rules: int) -> Iterator[None]:
-        """An entry must do on every replay what it did when it was acknowledged."""
-        before, self.rules = self.rules, rules
-        try:
-            yield
-        finally:
-            self.rules = before
 
     def host(self, name: str) -> Windows:
         sources = self._topology.sources.get(name, ())
@@ -177,7 +167,7 @@ class Cover:
 
     def racks(self, racks: tuple[str, ...]) -> Windows:
         self._refresh_cables()
-        if (found := self._joined.get(key := ("racks", self.rules, *racks))) is None:
+        if (found := self._joined.get(key := ("racks", self._state.rules, *racks))) is None:
             found = self._joined[key] = join((*map(self._rack, racks), *map(self.host, self._outsiders(racks))))
         return found
 
@@ -190,9 +180,9 @@ class Cover:
     def _outsiders(self, racks: tuple[str, ...]) -> list[str]:
         """Silent hosts that are on record elsewhere, but may be in one of these racks."""
         topology, cables = self._topology, self._cables
-        if self.rules == FIRST_RULES:
+        if self._state.first_rules:
             silent = self.everyone().missing + self.everyone().attested
-            hosts = {host for host in silent if first_placed_in(topology, host).intersection(racks)}
+            hosts = {host for host in silent if first_rules.moved_to(topology, host).intersection(racks)}
         else:
             hosts = {host for rack in racks for host in cables.cabled_into(rack)}
             if cables.uncabled() and any(map(self._could_hide, racks)):

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from rollcall.core.ledger import jobs, lobby, proofs, runs, sessions, verdicts
+from rollcall.core.ledger import first_rules, jobs, lobby, proofs, runs, sessions, verdicts
 from rollcall.core.ledger.state import Ending, Run, Source, remember
 from rollcall.core.ledger.world import World
 from rollcall.model import requests
@@ -42,8 +42,8 @@ def _names(names: list[str]) -> str:
     return ", ".join(names[:50]) + (f" and {len(names) - 50} more" if len(names) > 50 else "")
 
 
-def begin(world: World, order: requests.Rebuild) -> Result:
-    state = world.state
+def begin(world: World, order: requests.Rebuild, rules: int) -> Result:
+    state, first_order = world.state, not world.state.ordered
     other_backup = bool(order.backup) and order.backup != state.backup
     if other_backup and state.backup and state.signed and not state.backup_missing:
         raise Refused(
@@ -58,6 +58,8 @@ def begin(world: World, order: requests.Rebuild) -> Result:
     elif not state.ordered:
         state.ordered = True
         _regrant(world, lambda source: True)
+    if first_order:  # Nothing has been judged yet.
+        state.rules = rules
     state.highest_generation = max(state.highest_generation, order.backup_epoch)
     if other_backup:
         world.backup.clear()
@@ -212,7 +214,8 @@ def _retire_source(world: World, source: Source) -> None:
         for claim in claims.at(table, claims.numbers_of(table, source)):
             if claim.role == "claim":  # This copy may have hidden another's migration.
                 claims.touch(table, claim.row)
-            claims.end(table, claim, Ending(state.index, "retired", source.round, state.at))
+            after = first_rules.arrival(claims, table, claim) if state.first_rules else source.round
+            claims.end(table, claim, Ending(state.index, "retired", after, state.at))
 
 
 def _roster(world: World, what: requests.Roster) -> Result:
@@ -315,7 +318,12 @@ def _abandon(world: World, name: str) -> Result:
     state, key = world.state, (name,)
     for table, noun, abandoned in (("vms", "VM", state.abandoned), ("ports", "port", state.abandoned_ports)):
         trouble = world.troubles.found[table].get(key)
-        if trouble and trouble.root == (table, key) and not trouble.sources:
+        if (
+            trouble
+            and trouble.root == (table, key)
+            and not trouble.sources
+            and (table == "vms" or not state.first_rules)
+        ):
             abandoned[name] = state.index
             world.claims.touch(table, key)
             return f"Gave up waiting for {noun} {name} to arrive", 1

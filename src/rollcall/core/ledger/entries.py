@@ -8,20 +8,21 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from rollcall.core.ledger.state import FIRST_RULES, RULES
 from rollcall.model.requests import Decision, Provision, Rebuild
 from rollcall.model.views import Problem
 from rollcall.protocol.agent import Message
 from rollcall.protocol.gateway import Batch, Renew, Turned
 
 FORMAT = b"\x01"
-# Those that an entry is checked by. Versions before 0.3.0 have the first, do not write the field, and skip it.
-FIRST_RULES, RULES = 1, 2
+UPGRADED = -1
 
 
 class Begin(Message, frozen=True):
     id: str
     who: str
     order: Rebuild
+    rules: int = FIRST_RULES  # Its writer's, which `encode` fills in. Versions before 0.3.0 skip it.
 
 
 class BackupPart(Message, frozen=True):
@@ -37,7 +38,6 @@ class WaitingPart(BackupPart, frozen=True):
 class Decide(Message, frozen=True):
     who: str
     decision: Decision
-    rules: int = FIRST_RULES
 
 
 class Ask(Message, frozen=True):
@@ -58,7 +58,6 @@ class Reserve(Message, frozen=True):
     tries: int
     host: str
     ip: str
-    rules: int = FIRST_RULES
 
 
 class Refuse(Message, frozen=True):
@@ -78,7 +77,12 @@ class Expire(Message, frozen=True):
 
 
 class Warm(Message, frozen=True):
+    """With `UPGRADED` as its generation, it only says that a replica has the present rules. Versions before 0.3.0
+    pass over that, where an entry of a new kind would stop them."""
+
     generation: int
+    replica: int = 0
+    replicas: int = 0
 
 
 class Withdraw(Message, frozen=True):
@@ -115,7 +119,7 @@ _decoder = msgspec.msgpack.Decoder(tuple[float, Entry])
 def _with_rules(entry: Entry) -> Entry:
     if isinstance(entry, ByClient):
         return replace(entry, entry=_with_rules(entry.entry))
-    return replace(entry, rules=RULES) if isinstance(entry, Decide | Reserve) else entry
+    return replace(entry, rules=RULES) if isinstance(entry, Begin) else entry
 
 
 def encode(entry: Entry, at: float) -> bytes:

@@ -101,7 +101,8 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
     # A host that has not scanned since may yet report that it migrated away, and then the later ending decides.
     heard = min((claim.source.round for claim in rows if not claim.ending and claim.role == "claim"), default=before)
     old = [claim for claim in old if claim.ending and (claim.ending.log_index < heard or claim.ending.why == "changed")]
-    if table == "vms" and (retold := [claim for claim in rows if _may_be_retold(claim, world.state.at)]):
+    remembered = claimed or not world.state.first_rules
+    if table == "vms" and remembered and (retold := [claim for claim in rows if _may_be_retold(claim, world.state.at)]):
         # Without its first telling, a migration would pass for a new one. Without its end, for an unfinished one.
         return [c for c in old if c.ending and (c.ending.why == "changed" or (claimed and c not in retold))]
     if table != "ips":

@@ -66,13 +66,6 @@ def in_flight(reported: Reported, table: str, history: list[Claim], abandoned: i
     ]
 
 
-def is_in_flight_by_later_rules(reported: Reported, table: str, history: list[Claim]) -> bool:
-    """Before 0.3.0 any departure ended a migration that it did not precede, whoever's it was."""
-    migrations, stops = _departures(table, history)
-    ended = all(any(not _precedes(stop, migration) for stop in stops) for migration in migrations)
-    return ended and bool(in_flight(reported, table, history))
-
-
 def written_off(table: str, history: list[Claim]) -> list[Claim]:
     """The rows of retired hosts, unless the thing has been seen to end since."""
     ended = max((stop.logged for stop in _departures(table, history)[1]), default=0)

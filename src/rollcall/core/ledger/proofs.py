@@ -141,7 +141,7 @@ def cover_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
 def is_unnamed(world: World, subnet: Subnet, ip: str, job: Job) -> bool:
     """No claim, reservation or backup row names the address. That it is free takes `address_proof` as well."""
     key, vm = (subnet.name, ip), job.request.vm
-    if world.reserved.addresses.get(key, vm) != vm or verdicts.noted_trouble(world, "ips", key) or ip in job.taken:
+    if world.reserved.addresses.get(key, vm) != vm or key in world.troubles.found["ips"] or ip in job.taken:
         return False
     port = port_id(vm)
     rows = [row for row in world.claims.find("ips", key) if row.role != "binding" or row.row[2] != port]

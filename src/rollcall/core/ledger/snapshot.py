@@ -16,7 +16,6 @@ from xxhash import xxh3_64
 
 from rollcall import native
 from rollcall.core.ledger.column import Column
-from rollcall.core.ledger.moves import TRAVELLERS
 from rollcall.core.ledger.origins import Origins
 from rollcall.core.ledger.reported import Notes
 from rollcall.core.ledger.state import Provenance, State
@@ -78,10 +77,6 @@ def read(file: BinaryIO) -> World:
         world.claims.reindex()
     for table, keys in header.troubled.items():
         world.claims.touched[table].update(keys)
-    for table in TRAVELLERS:  # Versions before 0.3.0 let a retirement end a migration, and did not list those.
-        retired = [number for number, ending in header.notes.endings[table].items() if ending.why == "retired"]
-        for claim in world.claims.at(table, retired):
-            world.claims.touch(table, claim.row)
     return world
 
 

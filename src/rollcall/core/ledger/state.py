@@ -13,6 +13,7 @@ from rollcall.protocol.agent import Hello, Order, Report
 
 K = TypeVar("K")
 V = TypeVar("V")
+FIRST_RULES, RULES = 1, 2  # Raise the second with any change to what an entry does.
 
 
 def remember(memory: dict[K, V], key: K, value: V, limit: int) -> None:
@@ -235,6 +236,13 @@ class State(msgspec.Struct):
     last_ticket: int = 0
     newcomer_index: int = 0  # The last time that a source's first report came.
     waiting_parts: dict[int, bytes] = {}  # Those of `backup_missing` that are saved.
+
+    rules: int = FIRST_RULES
+    upgraded: set[int] = set()  # Replicas that have said that they have the present rules.
+
+    @property
+    def first_rules(self) -> bool:
+        return self.rules == FIRST_RULES
 
     @property
     def unsaved_parts(self) -> set[int]:

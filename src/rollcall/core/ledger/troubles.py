@@ -7,11 +7,12 @@ a second attachment to those attachments.
 from collections import Counter
 from typing import Literal, NamedTuple
 
+from rollcall.core.ledger import first_rules
 from rollcall.core.ledger.backup import Backup
 from rollcall.core.ledger.claims import Claims
 from rollcall.core.ledger.columns import PARENT_COLUMN
 from rollcall.core.ledger.hashing import hash_text
-from rollcall.core.ledger.moves import ended_as, in_flight, parent_of, written_off
+from rollcall.core.ledger.moves import ended_as, in_flight, written_off
 from rollcall.core.ledger.reported import JUDGED, Claim
 from rollcall.core.ledger.state import State
 from rollcall.core.ledger.topology import Topology
@@ -80,13 +81,11 @@ class Troubles:
             keys.clear()
 
     def _find_migrants(self) -> None:
-        """No snapshot lists them. Judging them again corrects what earlier versions took for finished."""
+        """No snapshot lists them."""
         for table in self._claims.calmed:
             left = [number for number, ending in self._claims.notes.endings[table].items() if ending.why == "migrated"]
             claims = self._claims.at(table, left)
             self.migrants[table] = {row_key(table, claim.row) for claim in claims}
-            for claim in (claim for claim in claims if not parent_of(table, claim)):
-                self._claims.touch(table, claim.row)
 
     def _history(self, table: str, key: Key) -> list[Claim]:
         rows = self._claims.find(table, key)
@@ -113,7 +112,7 @@ class Troubles:
             reason = "moving" if _migration_pair(claims) else "conflict"
         elif claims and claims[0].row[6].startswith("migrating"):
             reason = "half-moving"
-        elif not claims and in_flight(self._claims, "vms", rows, self._state.abandoned.get(key[0], 0)):
+        elif not claims and self._in_flight("vms", rows, self._state.abandoned.get(key[0], 0)):
             reason = "moving"
         if self._record("vms", key, claims, (reason, ("vms", key))):
             self._pass_down("ports", key[0], reason)
@@ -192,12 +191,17 @@ class Troubles:
             inherited = self._of_parents(table, claims)
             return inherited[0] if inherited else ("conflict" if len(claims) > len(parents) else "", own)
         abandoned = self._state.abandoned_ports.get(key[0], 0) if table == "ports" else 0
-        migrated = in_flight(self._claims, table, rows, abandoned)
-        inherited = self._of_parents(table, migrated + written_off(table, rows))
+        migrated = self._in_flight(table, rows, abandoned)
+        inherited = self._of_parents(table, migrated + ([] if self._state.first_rules else written_off(table, rows)))
         if moving := [verdict for verdict in inherited if verdict[0] != "conflict"]:
             return moving[0]
         # It left with a parent that has since arrived or ended without it; or it has none, and travels alone.
         return "" if all(claim.row[column] for claim in migrated) else "moving", own
+
+    def _in_flight(self, table: str, rows: list[Claim], abandoned: int) -> list[Claim]:
+        if self._state.first_rules:
+            return ended_as(rows, "migrated") if first_rules.in_flight(rows, abandoned) else []
+        return in_flight(self._claims, table, rows, abandoned)
 
     def _of_parents(self, table: str, claims: list[Claim]) -> list[tuple[Reason, Name]]:
         found, column = self.found[PARENT_TABLE[table]], PARENT_COLUMN[table]

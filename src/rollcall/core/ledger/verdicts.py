@@ -3,8 +3,6 @@
 from typing import NamedTuple
 
 from rollcall.core.ledger.cover import IN_LOBBY, Windows, join
-from rollcall.core.ledger.entries import FIRST_RULES
-from rollcall.core.ledger.moves import is_in_flight_by_later_rules
 from rollcall.core.ledger.reported import Claim
 from rollcall.core.ledger.state import Source
 from rollcall.core.ledger.topology import Subnet
@@ -30,19 +28,8 @@ class Verdict(NamedTuple):
         return self.shown[0].row if self.shown else self.backup[0] if self.backup else None
 
 
-def noted_trouble(world: World, table: str, key: Key) -> Trouble | None:
-    """Whatever the claims show, by the rules of the entry that is being applied."""
-    found = world.troubles.found[table].get(key)
-    if found and not found.sources and world.cover.rules == FIRST_RULES:
-        for its, name in {(table, key), found.root}:
-            rows = [claim for claim in world.claims.find(its, name) if claim.role == "claim"]
-            if all(claim.ending for claim in rows) and is_in_flight_by_later_rules(world.claims, its, rows):
-                return None
-    return found
-
-
 def trouble(world: World, table: str, key: Key) -> Trouble | None:
-    found = noted_trouble(world, table, key)
+    found = world.troubles.found[table].get(key)
     if found and found.reason == "half-moving":
         return found._replace(reason="moving") if halves_count(world) else None
     return found

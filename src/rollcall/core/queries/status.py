@@ -73,6 +73,8 @@ def _notices(world: World, counts: dict[str, int]) -> list[str]:
             f"{counts['declined']} agents refuse this store (see `rollcall hosts`). If no newer store exists, run "
             "`rollcall epoch advance`."
         )
+    if state.ordered and state.first_rules:
+        notices.append("Not every replica has run version 0.3.0 yet. Until all have, the earlier version's rules hold.")
     if state.signed and state.unsaved_parts:
         notices.append(f"{len(state.unsaved_parts)} parts of the backup are to come. If it stopped, run it again.")
     if state.counting and not state.roster and not state.map.backup_hosts:

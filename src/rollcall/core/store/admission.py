@@ -22,12 +22,12 @@ class Pacing:
         self._proposed_at = -inf
 
     def is_due(self, state: State, now: float) -> bool:
-        if state.paced or state.warm or not state.ordered or now < self._proposed_at + RETRY_S:
+        # Under the first rules, no rebuild is ordered yet or some replica may be unable to apply the entry.
+        if state.paced or state.warm or state.first_rules or now < self._proposed_at + RETRY_S:
             return False
         if now > self.read_at + READER_S and not state.jobs and len(state.sources) <= MOST_UNPACED_AGENTS:
             return False
         self._proposed_at = now
-        # Versions before 0.3.0 cannot apply it, so a store that has its reports is spared it while it is upgraded.
         return not all(source.last_report for source in state.sources.values())
 
 

@@ -3,6 +3,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from math import inf
 from random import Random
 
 from rollcall.core.ledger import entries, sessions
@@ -51,7 +52,7 @@ class _Attached:
 
 
 class Node:
-    def __init__(self, replica: int, random: Random) -> None:
+    def __init__(self, replica: int, replicas: int, random: Random) -> None:
         self.world = World()
         self.status = log.LogStatus(replica, "rejoining", 0, None, False, "its log process to start")
         self.to_log: list[log.FromStore] = []
@@ -59,6 +60,7 @@ class Node:
         self.applied_bytes = 0  # The driver resets this when it takes a snapshot.
         self.pacing = Pacing()
         self._random = random
+        self._upgraded, self._told_at = entries.Warm(entries.UPGRADED, replica, replicas), -inf
         self._planner: Planner | None = None
         self._leases = Leases()
         self._links: dict[int, _Attached] = {}
@@ -66,7 +68,6 @@ class Node:
         self._asked, self._answered, self._asked_at = 0, 0, 0.0
         self._writes: dict[str, _Write] = {}
         self._swept_at = 0.0
-        self._replaying, self._replay_asked = True, False  # Until it has once held all that was committed.
         self._fetches: dict[tuple[int, int], gateway.Fetch] = {}  # Of rows that are still in the lobby.
 
     def on_log(self, message: log.Committed | log.IndexIs | log.LogStatus) -> None:
@@ -150,12 +151,9 @@ class Node:
                 done(True)
         for expiry in self._leases.check(self.world.state, now):
             self.propose(expiry, wall, urgent=True)
-        if self._replaying:  # A rebuild that is long over calls for no pace, and an older replica could not apply it.
-            if self.status.serving and not self._replay_asked:
-                self._replay_asked = True
-                self.read(self._replayed, now)
-        elif self.pacing.is_due(self.world.state, now):
+        if self.pacing.is_due(self.world.state, now):
             self.propose(entries.Pace(), wall, urgent=True)
+        self._tell_upgraded(now, wall)
         if self._reads:
             self._serve_reads(now)
         if now >= self._swept_at + 0.1:
@@ -166,8 +164,12 @@ class Node:
             for entry in self._planner.plan(self.world, now):
                 self.propose(entry, wall, urgent=True)
 
-    def _replayed(self, done: bool) -> None:
-        self._replaying, self._replay_asked = not done, False
+    def _tell_upgraded(self, now: float, wall: float) -> None:
+        state = self.world.state
+        untold = state.first_rules and state.ordered and self._upgraded.replica not in state.upgraded
+        if untold and self.status.serving and now >= self._told_at + PROPOSE_AGAIN_S:
+            self._told_at = now
+            self.propose(self._upgraded, wall, urgent=True)
 
     def _send(self, write: _Write, now: float) -> None:
         write.again_at = now + PROPOSE_AGAIN_S * (1 if len(write.data) < 10_000 else 8)
