@@ -144,3 +144,10 @@ at most every 4 ms. That saved the logs up to 10 points in three runs, and added
 
 We did not fold the roll call into the request's entry. It would save one commit of about 3 ms, and change what the entries
 in an existing log mean.
+
+### The last runs missed again
+
+Three untraced runs of a later commit, on another machine and after one untimed drill, missed both targets: provisions
+had a p99 of 232, 127 and 270 ms, and reads 107, 58 and 93 ms. The medians were 72, 55 and 46 ms, and 7.7, 5.8 and 4.4 ms. The
+host was short of CPU in the first two but not in the third, whose usual medians point to a stall of 150 ms or more. Its cause
+is not known.
