@@ -67,8 +67,8 @@ once written out. Rows say when they came as well as when they left, which decid
 
 A first version also took the two sides of a live migration for a conflict. Three seeds left a deleted VM `moving`, two of them
 through a trip there and back: an agent tells only how a VM left the last time. A deletion can now start a `moving`, so
-the ledger keeps the keys that have a migration in their history, and judges those again when a row ends. A release or a
-reservation that 0.2.0 logged is checked without these rules, so that a replay does not undo it.
+the ledger keeps the keys that have a migration in their history, and judges those again when a row ends. An upgraded store takes up
+these rules [once all its replicas have them](changing-rules.md).
 
 In each of these pairs the reports are the same. The harmless history is an ordinary one, so the store reads `absent` and is wrong
 until the VM lands. Its addresses are `reserved` meanwhile. `tests/ledger/test_moves.py` has all five.

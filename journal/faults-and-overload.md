@@ -116,3 +116,33 @@ alone, that judging every key finds no further trouble, and that a replica which
 | 40 seeds so forced, under ThreadSanitizer | Nothing in the kernel; two reports inside Arrow's allocator |
 | 500 hostile logs written by the released ledger, replayed by the new one | The same census, diff, usage and claimers, halfway and at the end |
 | Reading `_cast` | It counted claims in a table of blocks by subnets. A valid report of 20,000 one-row blocks (1.4 MB) took 11 s and 3.1 GiB, on every replica and at every replay. It sorts when the table would be sparse: 0.3 s and 79 MiB. No fuzzer of small inputs could have found that |
+
+## Review of 0.3.0
+
+By a model that had written none of the changes. It also made the fixes below, so those have had no second reader.
+
+| Changed check | As strict as before? |
+| --- | --- |
+| Checker: a newcomer with no rack | Needed, but it also excused one that is only slow. **Narrowed** |
+| Checker: a subnet that no agent saw | Needed. But one that the backup describes otherwise stayed in doubt for the whole run. **Narrowed** to runs that ask about it before it is surely seen |
+| Checker: a silent host with no cable | The format does not demand this one; it follows from [the choice to wait](moved-hosts.md). It was wider than that rule, excusing a rack whose list is partial or never heard. **Narrowed.** 42 drawn estates then passed, 40 of them recabled |
+| Simulation: sources that wait in the lobby | The rule is as strict, but nothing reached it: dropping a later report there, or letting it overtake, passed 24 `medium` seeds. The new `lobby` profile catches those in 15 and 13 of 24. It passed 858 seeds from 9,200,000 |
+| Simulation: the operator abandons; destroyed hosts; knocks | Stricter; only in the new profile; a new effect |
+| `passed_through` and `arrived_live` | Each fails when its rule is taken out |
+| Pinned seed 6330503 | It passed with every retirement ending a migration. A written history now stands beside it |
+| The AWS scenario, with 90 hosts | Yes. The storm gives 7 samples; 60 hosts gave 6 in 0.2.0 and give 5 now |
+| Ledger fuzzer | It never admitted what was left waiting at the end. Now it does, and compares more of the replicas' state |
+| A slow store's batches; removals that take turns | Changed with the new warning of a lagging store. The first sends its report 7 times, as before. The second had stopped counting warnings, and has a bound again |
+| Decoder fuzzer, formats, the agents' world, the soak | Yes. An unchecked backup part still fails the first |
+| Real machines | Yes, and a failed repair now fails. By reading only |
+
+| Fault in the lobby or in replay | Change |
+| --- | --- |
+| **An address was given out twice.** A healthy host had changed racks, and its saved report waited while its new rack counted as covered | Until the first roll call is over, no rack is covered while any report waits |
+| A report that was admitted late passed for the newest word on a resource, or on a subnet that no agent sees any more | Both go by log position |
+| Replicas differed on whether a subnet was complete, by whether they had merged a registrar before a binding came and went. This is older than the lobby | Its rows are merged first |
+| A log of 0.2.0 replayed differently, and an upgraded replica could stop the others | See [changing-rules.md](changing-rules.md) |
+| Forks while the backup is being loaded | None: the snapshots of 150 such forks all led to the same backup |
+
+Of the fixes made by the outside check of 0.2.0, those for steps with no outcome, the diff's addresses, a hung store and overlapping
+steps are right by reading. The two for retirements were not enough, and have been replaced.

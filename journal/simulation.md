@@ -48,6 +48,7 @@ everything.
 | medium | 12 in 6 s, each at most 5 s | 6 or 7 | 3; 5 in a third |
 | long | 30 in 30 s, each at most 12 s | 6, 8 or 10 | 3 or 5 |
 | losses | 4 in 8 s; 60 changes, cold moves of 5 s or so; up to two hypervisors destroyed and retired | 7 or 8 | 3 |
+| lobby | 8 in 6 s; 40 changes; the leader admits one report at a time, up to 1.2 s apart | 7 or 8 | 3 |
 
 `short` is too short for a gateway's lease to expire while faults last. A profile of it is flat: about a third is the log,
 and a sixth each the ledger and the audit. So it is cheap only because it is small. A fake log would have been cheaper, and

@@ -48,6 +48,7 @@ def test_removals_take_turns_and_a_host_that_waits_long_is_not_vouched_for(monke
     for connection in world.store.connections.values():
         turns = groupby(item.quiet for item in said if item.connection == connection.number)
         assert [quiet for quiet, _ in turns] == [True, False]
+    assert len(said) <= 3 * 3  # Each warning may also overtake the queue, once.
 
 
 @pytest.mark.parametrize("table", ["links", "exports", "attachments", "vms"])
