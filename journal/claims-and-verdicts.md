@@ -81,10 +81,11 @@ until the VM lands. Its addresses are `reserved` meanwhile. `tests/ledger/test_m
 | B had it. B: deleted. A, not asked since: came and migrated | It went from B to A and back, and was deleted | It was deleted on B, and a new VM with its id left A |
 | A: migrated. B: deleted. A, in a new session: came and migrated | A repeats the first migration | A new VM with its id left A |
 
-For the last pair we tried taking a second telling for a new migration if the first is over 120 s old and A has answered a call
-since, as a running agent has dropped it by then. But a restarted agent repeats whatever its machine remembers, and an ordinary
-deleted VM then read `moving`. It would also have changed what an old log means. An id that is reused after A has answered a call that followed the deletion, and that leaves a
-host which it had not left before, was right all along.
+The last pair is alike only if A's agent has restarted, the generation has changed, or A has answered no call since it first told.
+Otherwise it knows that the first telling was saved and does not repeat it, so the store takes the second for a new migration.
+We first tried going by age alone, over 120 s. That left an ordinary deleted VM `moving` after a restart, and would have missed
+`losses` seed 9400343, where the two migrations were 4 s apart. An id that is reused after A has answered a call that followed the
+deletion, and that leaves a host which it had not left before, was right all along.
 
 **Clones wait.** If a second process with a host's identity got a session at once, its first difference would erase the
 other's rows. So it gets none until the first goes silent (a restart) or both answer a challenge (clones). A killed

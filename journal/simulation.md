@@ -121,6 +121,7 @@ so the tests are the few entries that matter, not the seeds.
 | losses 8100433 | **An address in flight read reserved.** A host told late that the address's former port had left it, and that passed for the end of the new port's migration | Only a departure of the same port ends it |
 | Reading the rules | **A VM in flight read absent** if a second copy was deleted just then, or its previous move gave no cause | See [claims-and-verdicts.md](claims-and-verdicts.md). The seeds never move a VM that has a copy, so the tests are written histories |
 | medium 0, losses 9100104, 9100197 | Caused by that fix: the two sides of a live migration passed for a VM and its copy, and a deleted VM read `moving` for good | Rows that were `migrating` show no conflict |
+| losses 9400343 | **A VM in flight read absent.** It came back to a host and left again while that host was cut off, and the second migration passed for a repeat | A process that has answered a call since it told one does not repeat it in that generation |
 | Two hash seeds | A refusal listed silent hosts in a set's order, so a seed did not replay | Sorted |
 
 It found nothing in the gateway or the agent's guards. In the log, medium 7700110 showed that **an override could lose
@@ -160,7 +161,8 @@ migration for good, or a position in the machine's journal that outlives the age
 because only simulated machines repeat that much: libvirt's events die with the agent, and a script lists what happened since
 its previous run.
 
-While the store does hold the first telling, it takes a second from the same host, in a baseline, for a repeat. That is wrong if
+While the store does hold the first telling, it takes a second from the same host, in a baseline, for a repeat, unless that process
+must know that the first was saved. That is wrong if
 the VM came back unseen and left again in one absence of that agent, and no other host knows it as migrated: it was deleted and
 made again under the same id, or came back with no cause given.
 

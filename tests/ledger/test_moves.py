@@ -5,7 +5,8 @@ import pytest
 from rollcall.core.ledger import entries
 from rollcall.core.queries import queue
 from rollcall.model import requests
-from tests.ledger.desk import Desk, merged, rows, vm
+from rollcall.model.signed import Generation, sign
+from tests.ledger.desk import KEY, Desk, merged, rows, vm
 from tests.ledger.test_rules import listed
 
 MOVING, GONE = ["unknown moving"] * 4, ["absent", "absent", "absent", "reserved"]
@@ -188,9 +189,11 @@ def deleted():
     return desk
 
 
-def repeat(desk):
+def repeat(desk, boot="restarted"):
     """In a baseline, as an agent does that cannot tell whether the store has heard of it."""
-    desk.connect("a")
+    if "a" in desk.connections:
+        desk.cut("a")
+    desk.connect("a", boot)
     desk.report("a", passed=on("a"), why="migrated")
     desk.roll_call()
 
@@ -199,6 +202,23 @@ def test_a_deleted_vms_migration_is_remembered_for_as_long_as_it_may_be_repeated
     desk = deleted()
     trim(desk)
     repeat(desk)
+    assert readings(desk) == GONE
+
+
+def test_a_running_agent_repeats_a_migration_to_a_new_generation():
+    desk = deleted()
+    desk.decide(requests.Epoch(generation=sign(Generation(101, desk.world.state.store, 0), KEY)))
+    for host in "bc":
+        desk.report(host)
+    repeat(desk, boot="boot-a")
+    assert readings(desk) == GONE
+
+
+def test_a_running_agent_repeats_a_migration_whose_acknowledgement_it_missed():
+    desk = reported_late()
+    desk.report("b", removed=on("b"), why="deleted")
+    desk.roll_call("b", "c")
+    repeat(desk, boot="boot-a")
     assert readings(desk) == GONE
 
 
@@ -299,6 +319,11 @@ def reused_unseen():
     return desk
 
 
+def reused_while_its_agent_was_cut_off():
+    repeat(desk := deleted(), boot="boot-a")
+    return desk
+
+
 def reused_and_seen():
     desk = deleted()
     desk.report("a", on("a"))
@@ -314,6 +339,7 @@ def reused_and_seen():
         *(a_copy_deleted_just_before, a_copy_deleted_just_after, a_copy_deleted_after_a_snapshot),
         *(a_copy_stopped_and_deleted, a_stopped_copy_deleted_after_a_roll_call),
         *(came_with_no_cause, came_with_no_cause_told_late, reused_unseen, reused_and_seen),
+        reused_while_its_agent_was_cut_off,
     ],
 )
 def test_the_end_of_what_was_there_before_ends_no_migration(history):
@@ -447,7 +473,7 @@ def deleted_and_reused_between_roll_calls():
 
 
 def reused_on_the_host_that_it_had_just_left():
-    """Or the agent repeats the first migration."""
+    """Or the restarted agent repeats the first migration."""
     repeat(desk := deleted())
     return desk
 

@@ -148,8 +148,8 @@ def test_a_migration_that_is_told_again_after_trimming_does_not_revive_a_deleted
     desk.report("b", removed=vm("v", "b"), why="deleted")
     desk.roll_call()
     desk.cut("a")
-    desk.connect("a")
-    desk.report("a", passed=vm("v", "a"), why="migrated")  # As it does when the epoch advances.
+    desk.connect("a", "restarted")
+    desk.report("a", passed=vm("v", "a"), why="migrated")
     desk.roll_call()
     assert desk.read("vm", "v") == "absent"
 
@@ -283,3 +283,7 @@ def test_retiring_an_agents_former_self_does_not_end_a_migration_that_its_succes
 
 def test_an_address_in_flight_is_not_reserved_on_late_word_of_its_former_holder():
     chaos.run(8100433, "losses")
+
+
+def test_a_second_migration_from_one_host_is_not_taken_for_a_repeat():
+    chaos.run(9400343, "losses")

@@ -53,7 +53,7 @@ def change_rows(world: World, saved: SavedReport) -> None:
             state.removed_index = max(state.removed_index, index)
 
     gone = {(table, row) for table, rows in removed.items() for row in rows}
-    told = _told_before(world, source, causes) if origin.sequence == 1 and not saved.first else set()
+    told = _told_before(world, source, saved.after, causes) if origin.sequence == 1 and not saved.first else set()
     for cause, tables in departures:
         passed: Tables = {
             table: [row for row in rows if (table, row) not in gone and _departure(table, row, cause) not in told]
@@ -79,11 +79,18 @@ def _departure(table: str, row: Row, why: str) -> tuple[str, Row, str]:
     return table, row[:1] if table == "vms" else row, why
 
 
-def _told_before(world: World, source: Source, left: Collection[tuple[str, Row]]) -> set[tuple[str, Row, str]]:
-    """A restarted agent repeats what its machine remembers. An old departure must not pass for a new one."""
+def _told_before(
+    world: World, source: Source, answered: int, left: Collection[tuple[str, Row]]
+) -> set[tuple[str, Row, str]]:
+    """A restarted agent repeats what its machine remembers. An old departure must not pass for a new one.
+
+    But a process that has answered a call since it told one knows that it was saved. In that generation it never
+    repeats it, so the thing has come back and left again.
+    """
+    heard = range(source.remembers[2], answered) if source.remembers else ()
     return {
         _departure(table, claim.row, claim.ending.why)
         for table in {table for table, _ in left}
         for claim in world.claims.own(source, table, (row for its, row in left if its == table))
-        if claim.ending
+        if claim.ending and claim.ending.log_index not in heard
     }

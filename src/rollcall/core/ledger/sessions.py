@@ -118,6 +118,8 @@ def grant(world: World, source: Source) -> None:
     state = world.state
     connection = connection_of(state, source)
     source.session = source.sequence = source.baseline = 0
+    if not state.first_rules and (not source.remembers or source.remembers[:2] != (source.boot, state.generation)):
+        source.remembers = source.boot, state.generation, state.index
     if connection:  # Before the order too, which passes over whoever is blind.
         source.trouble, source.trouble_kind = "", ""
     if connection and state.ordered:
