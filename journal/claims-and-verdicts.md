@@ -87,6 +87,9 @@ We first tried going by age alone, over 120 s. That left an ordinary deleted VM 
 `losses` seed 9400343, where the two migrations were 4 s apart. An id that is reused after A has answered a call that followed the
 deletion, and that leaves a host which it had not left before, was right all along.
 
+`losses` seed 9610304 still fails on that pair, and the simulation does not excuse it. A VM went from A to B, back to A and away
+again. B was destroyed before it told of that, the store was rolled back, and A told its second migration to a new generation.
+
 **Clones wait.** If a second process with a host's identity got a session at once, its first difference would erase the
 other's rows. So it gets none until the first goes silent (a restart) or both answer a challenge (clones). A killed
 process's connection resets at once, so a plain restart does not wait.
