@@ -266,6 +266,23 @@ def test_replicas_of_both_releases_agree_on_a_decision_that_an_upgraded_one_took
         assert cloud.post(follower, "provision", **WISH, ip="10.2.0.9")[1]["outcome"] == answer["outcome"]
 
 
+def test_every_replica_takes_up_the_new_rules_although_the_last_took_a_snapshot_while_it_was_old(tmp_path):
+    def states():
+        return [cloud.get(number, "read", kind="scope", id="subnet:s2")[1].get("state") for number in cloud.replicas]
+
+    with Cloud(tmp_path, source=OLD) as cloud:
+        beside_a_scrapped_host(cloud)
+        upgrade(cloud, 0, 1)
+        with cloud.editing("a") as tables:
+            tables["vms"] = padded(Random(1), "v", "a")
+        until(lambda: snapshots(cloud, 2))
+        upgrade(cloud, 2)
+        until(lambda: cloud.hosts_are("covered"))
+        cloud.cli("call")
+        until(lambda: states()[0] == "blocked", 10)
+        assert states() == ["blocked"] * 3
+
+
 def test_an_address_that_the_release_freed_after_a_retirement_stays_granted(tmp_path):
     """Releases differ on whether a VM that migrated to a host that was then retired is still moving."""
     with Cloud(tmp_path, source=OLD) as cloud:
