@@ -36,7 +36,9 @@ def released(make, *arguments):
 
 def upgrade(desk, *replicas):
     for replica in replicas:
-        desk.commit(entries.Warm(entries.UPGRADED, replica, 3))
+        desk.commit(entries.Warm(entries.UPGRADED, replica))
+    if len(desk.world.state.upgraded) == 3:
+        desk.commit(entries.Warm(entries.ALL_UPGRADED))
 
 
 def test_a_host_without_a_cable_is_awaited_once_every_replica_is_upgraded_and_earlier_grants_stay():
@@ -104,11 +106,13 @@ def test_an_upgraded_replica_says_so_and_proposes_no_pace_until_all_have():
         node.advance(now, 0)
         return [entries.decode(message.data)[1] for message in node.to_log]
 
-    assert proposed(0) == proposed(1) == [entries.Warm(entries.UPGRADED, 2, 3)]
+    assert proposed(0) == proposed(1) == [entries.Warm(entries.UPGRADED, 2)]
     upgrade(desk, 2, 0)
-    assert proposed(2) == []
-    upgrade(desk, 1)
-    assert proposed(3) == [entries.Pace()]
+    assert proposed(2) == [entries.Warm(entries.UPGRADED, 2)]
+    desk.commit(entries.Warm(entries.UPGRADED, 1))
+    assert proposed(3) == [entries.Warm(entries.ALL_UPGRADED, 2)]
+    desk.commit(entries.Warm(entries.ALL_UPGRADED, 2))
+    assert proposed(4) == [entries.Pace()]
 
 
 def test_a_binding_that_came_and_went_counts_the_same_whether_or_not_its_registrar_was_merged():

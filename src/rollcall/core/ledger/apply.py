@@ -68,7 +68,9 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.Decide(who, decision):
             decisions.decide(world, decision.id, who, decision.why, lambda: decisions.act(world, decision.what))
         case entries.Warm(entries.UPGRADED):
-            upgrade.note_upgraded(world, entry.replica, entry.replicas)
+            state.upgraded.add(entry.replica)
+        case entries.Warm(entries.ALL_UPGRADED):
+            upgrade.take_up_rules(world)
         case entries.Warm():
             state.warm |= entry.generation == state.generation
         case entries.Withdraw():

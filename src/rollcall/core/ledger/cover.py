@@ -62,6 +62,8 @@ def host_status(sources: list[Source]) -> HostStatus:
     source = sources[0]
     if not source.gateway or source.quiet:
         return "silent"
+    if source.sees_again:
+        return "connected"
     return source.trouble_kind or ("covered" if source.covered else "reported" if source.reachable else "connected")
 
 

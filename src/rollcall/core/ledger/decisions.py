@@ -60,6 +60,7 @@ def begin(world: World, order: requests.Rebuild, rules: int) -> Result:
         _regrant(world, lambda source: True)
     if first_order:  # Nothing has been judged yet.
         state.rules = rules
+        _ask_the_blind(world)
     state.highest_generation = max(state.highest_generation, order.backup_epoch)
     if other_backup:
         world.backup.clear()
@@ -68,6 +69,16 @@ def begin(world: World, order: requests.Rebuild, rules: int) -> Result:
         state.backup_index = state.index
     what = f"rebuild in generation {state.generation}" if state.signed else "observation"
     return f"Ordered the {what}, with " + (f"backup {state.backup[:16]}" if state.backup else "no backup"), 0
+
+
+def _ask_the_blind(world: World) -> None:
+    """Some may see by now. They say hello again, and those that are still blind say that too."""
+    for source in world.state.sources.values():
+        source.sees_again = False
+        world.topology.touch(source.host)
+        connection = sessions.connection_of(world.state, source)
+        if connection and source.trouble_kind == "blind" and not world.state.first_rules:
+            sessions.drop(world, connection, "it was blind before the order")
 
 
 def _regrant(world: World, wanted: Callable[[Source], bool]) -> None:

@@ -15,7 +15,7 @@ from rollcall.protocol.agent import Message
 from rollcall.protocol.gateway import Batch, Renew, Turned
 
 FORMAT = b"\x01"
-UPGRADED = -1
+UPGRADED, ALL_UPGRADED = -1, -2
 
 
 class Begin(Message, frozen=True):
@@ -77,12 +77,11 @@ class Expire(Message, frozen=True):
 
 
 class Warm(Message, frozen=True):
-    """With `UPGRADED` as its generation, it only says that a replica has the present rules. Versions before 0.3.0
-    pass over that, where an entry of a new kind would stop them."""
+    """With `UPGRADED` as its generation, it only says that a replica has the present rules, and with `ALL_UPGRADED`
+    that they now apply. Versions before 0.3.0 pass over that, where an entry of a new kind would stop them."""
 
     generation: int
     replica: int = 0
-    replicas: int = 0
 
 
 class Withdraw(Message, frozen=True):

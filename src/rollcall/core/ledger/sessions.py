@@ -120,10 +120,10 @@ def grant(world: World, source: Source) -> None:
     source.session = source.sequence = source.baseline = 0
     if not state.first_rules and (not source.remembers or source.remembers[:2] != (source.boot, state.generation)):
         source.remembers = source.boot, state.generation, state.index
-    if connection:  # Before the order too, which passes over whoever is blind.
-        source.trouble, source.trouble_kind = "", ""
+    source.sees_again = bool(connection) and not state.ordered
     if connection and state.ordered:
         source.session, source.proof = state.index, nonce_at(state, connection.hello.index)
+        source.trouble, source.trouble_kind = "", ""
     world.changed(source)
 
 
@@ -177,6 +177,7 @@ def end_session(world: World, source: Source, message: Blinded | Declined) -> No
     state = world.state
     if isinstance(message, Blinded):
         source.trouble, source.trouble_kind = message.reason[:300] or "its scan failed", "blind"
+        source.sees_again = False
     elif message.session == source.session:
         source.trouble, source.trouble_kind = f"{message.code[:40]} (it remembers {message.generation})", "declined"
         _hear_of(state, message.generation)

@@ -109,6 +109,7 @@ class Source(msgspec.Struct):
     tasks: list[Task] = []
     retired: bool = False  # Only its history remains.
     tickets: list[int] = []  # Of its reports in the lobby.
+    sees_again: bool = False  # Its trouble is past, but only an order ends it. For display: old snapshots lack it.
     remembers: tuple[str, int, int] | None = None  # A boot, a generation, and that pair's first session.
 
     @property

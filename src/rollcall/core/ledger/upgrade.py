@@ -5,10 +5,10 @@ from rollcall.core.ledger.state import RULES
 from rollcall.core.ledger.world import World
 
 
-def note_upgraded(world: World, replica: int, replicas: int) -> None:
+def take_up_rules(world: World) -> None:
+    """This has an entry of its own. Replicas differ on `state.upgraded`, which earlier versions' snapshots lack."""
     state = world.state
-    state.upgraded.add(replica)
-    if state.first_rules and len(state.upgraded) >= replicas:
+    if state.first_rules:
         world.catch_up()
         state.rules = RULES
         for table in JUDGED:  # Fewer things now end a migration.

@@ -28,7 +28,7 @@ def host_view(world: World, name: str) -> HostView:
     for source in sources:
         view.vms += world.state.map.usage.get(source.id, (0,))[0]
         view.free_vcpus, view.free_ram_mb = proofs.room(world, source)
-        if source.trouble:
+        if source.trouble and not source.sees_again:
             view.detail = source.trouble
         elif source.legacy:
             view.detail = f"{', '.join(source.legacy)} could still act"

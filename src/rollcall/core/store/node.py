@@ -60,7 +60,7 @@ class Node:
         self.applied_bytes = 0  # The driver resets this when it takes a snapshot.
         self.pacing = Pacing()
         self._random = random
-        self._upgraded, self._told_at = entries.Warm(entries.UPGRADED, replica, replicas), -inf
+        self._replicas, self._told_at = replicas, -inf
         self._planner: Planner | None = None
         self._leases = Leases()
         self._links: dict[int, _Attached] = {}
@@ -165,11 +165,12 @@ class Node:
                 self.propose(entry, wall, urgent=True)
 
     def _tell_upgraded(self, now: float, wall: float) -> None:
+        """Again and again, since a replica that was old when it took a snapshot has forgotten who said so."""
         state = self.world.state
-        untold = state.first_rules and state.ordered and self._upgraded.replica not in state.upgraded
-        if untold and self.status.serving and now >= self._told_at + PROPOSE_AGAIN_S:
+        if state.first_rules and state.ordered and self.status.serving and now >= self._told_at + PROPOSE_AGAIN_S:
             self._told_at = now
-            self.propose(self._upgraded, wall, urgent=True)
+            news = entries.ALL_UPGRADED if len(state.upgraded) >= self._replicas else entries.UPGRADED
+            self.propose(entries.Warm(news, self.status.replica), wall, urgent=True)
 
     def _send(self, write: _Write, now: float) -> None:
         write.again_at = now + PROPOSE_AGAIN_S * (1 if len(write.data) < 10_000 else 8)
