@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import pytest
@@ -55,3 +56,40 @@ def test_a_create_that_outlives_its_agent_is_neither_refused_nor_repeated(tmp_pa
         until(lambda: cloud.get(0, "status")[1]["provisioning"] == 0)
         load.provisions += [(wish, cloud.post(0, "provision", **wish)[1]) for wish, a in load.provisions if "vm" in a]
         load.judge()
+
+
+@pytest.mark.parametrize("after_the_leader", [0, 1])
+def test_a_store_that_lags_makes_no_other_give_an_old_answer(tmp_path, after_the_leader):
+    """It runs for a fiftieth of the time, while every host's VM is renamed twice a second."""
+    hosts = [f"h{number}" for number in range(9)]
+    with Cloud(tmp_path) as cloud, ThreadPoolExecutor(1) as pool:
+        cloud.start(*cloud.replicas)
+        cloud.add_agents({host: ("hypervisor", {}) for host in hosts})
+        cloud.rebuild({})
+        store, end = cloud.parts((cloud.leader() + after_the_leader) % 3, "rollcall-store")[0], time.monotonic() + 40
+        healthy, ages, renamed = (cloud.leader() + 2) % 3, [], {host: [] for host in hosts}
+
+        def hold_back():
+            while time.monotonic() < end:
+                store.suspend()
+                time.sleep(0.98)
+                store.resume()
+                time.sleep(0.02)
+
+        held = pool.submit(hold_back)
+        while time.monotonic() < end:
+            for host, times in renamed.items():
+                with cloud.editing(host) as tables:
+                    tables["vms"] = [
+                        row("vms", f"{host}.{n}", host, len(times), "p", 1, 1, "running") for n in range(400)
+                    ]
+                times.append(sent := time.monotonic())
+                reading = cloud.get(healthy, "read", kind="vm", id=f"{host}.0")[1]
+                if reading.get("state") == "live":
+                    ages.append(sent - min(times[int(reading["fields"]["name"]) + 1 :], default=sent))
+            time.sleep(0.5)
+        held.result()
+        print(f"{len(ages)} live answers, at most {max(ages):.1f} s out of date")
+        assert max(ages) < 10
+        until(lambda: cloud.hosts_are("covered"))
+        assert not cloud.tracebacks()

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate
@@ -10,7 +11,9 @@ from itertools import accumulate
 import pytest
 
 from tests.outsider.cloud import Cloud, slow, until
+from tests.outsider.estate import write_tables
 from tests.outsider.storm import CLONED, RACKS, TWINS, Storm
+from tests.outsider.test_bulk import heavy_backup
 
 FIRST, COUNT = map(int, os.environ.get("ROLLCALL_STORMS", "1:4").split(":"))
 
@@ -158,3 +161,22 @@ def test_reports_that_wait_for_a_hung_leader_survive_a_snapshot_and_a_restart_of
             cloud.start(*cloud.replicas)
             storm.settle()
         judge(storm)
+
+
+@slow
+@pytest.mark.parametrize("whole", [False, True])
+def test_a_wrong_backup_that_was_only_observed_leaves_no_trace(tmp_path, whole):
+    with Cloud(tmp_path) as cloud:
+        cloud.start(*cloud.replicas)
+        (storm := Storm(cloud, FIRST + 1)).prepare()
+        write_tables(
+            tmp_path / "wrong", {"vms": [cells | {"vm": f"wrong{n}"} for n, cells in enumerate(heavy_backup())]}
+        )
+        with storm.watching():
+            cloud.spawn("observe", "rebuild", "--observe", "--backup", "wrong")
+            until(lambda: cloud.get(0, "status")[1].get("backup_parts"))
+            time.sleep(0.3)
+            cloud.finish("observe") if whole else cloud.kill("observe")
+            storm.blow()
+        judge(storm)
+        assert cloud.get(0, "list", kind="vm", host="a", limit=1)[1]["total"] == 0
