@@ -523,3 +523,20 @@ def test_late_word_of_the_former_holder_of_an_address_does_not_end_its_migration
     assert readings(desk) == MOVING
     desk.decide(requests.Abandon(vm="v"))
     assert readings(desk) == GONE
+
+
+def test_a_second_migration_is_no_repeat_either_if_its_agent_had_connected_before_the_order():
+    desk = Desk(order=False)
+    for host in "abc":
+        desk.connect(host)
+    desk.order(listed("a", "b", "c"))
+    for host in "abc":
+        desk.report(host, on("a") if host == "a" else {})
+    desk.settle()
+    leave(desk)
+    desk.report("b", on("b"))
+    desk.roll_call()
+    delete(desk)
+    desk.roll_call()
+    repeat(desk, boot="boot-a")
+    assert readings(desk) == MOVING

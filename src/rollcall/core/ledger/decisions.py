@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from rollcall.core.ledger import first_rules, jobs, lobby, proofs, runs, sessions, verdicts
+from rollcall.core.ledger import first_rules, jobs, lobby, proofs, runs, sessions, upgrade, verdicts
 from rollcall.core.ledger.state import Ending, Run, Source, remember
 from rollcall.core.ledger.world import World
 from rollcall.model import requests
@@ -58,8 +58,9 @@ def begin(world: World, order: requests.Rebuild, rules: int) -> Result:
     elif not state.ordered:
         state.ordered = True
         _regrant(world, lambda source: True)
-    if first_order:  # Nothing has been judged yet.
-        state.rules = rules
+    if first_order:
+        if rules != state.rules:
+            upgrade.take_up_rules(world)
         _ask_the_blind(world)
     state.highest_generation = max(state.highest_generation, order.backup_epoch)
     if other_backup:

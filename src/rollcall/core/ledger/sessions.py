@@ -118,13 +118,17 @@ def grant(world: World, source: Source) -> None:
     state = world.state
     connection = connection_of(state, source)
     source.session = source.sequence = source.baseline = 0
-    if not state.first_rules and (not source.remembers or source.remembers[:2] != (source.boot, state.generation)):
-        source.remembers = source.boot, state.generation, state.index
+    note_process(state, source)
     source.sees_again = bool(connection) and not state.ordered
     if connection and state.ordered:
         source.session, source.proof = state.index, nonce_at(state, connection.hello.index)
         source.trouble, source.trouble_kind = "", ""
     world.changed(source)
+
+
+def note_process(state: State, source: Source) -> None:
+    if not state.first_rules and (not source.remembers or source.remembers[:2] != (source.boot, state.generation)):
+        source.remembers = source.boot, state.generation, state.index
 
 
 def _stop_waiting(world: World, connection: Connection) -> None:

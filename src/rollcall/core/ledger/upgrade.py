@@ -1,5 +1,6 @@
 """When a store leaves the first rules for the present ones."""
 
+from rollcall.core.ledger import sessions
 from rollcall.core.ledger.reported import JUDGED
 from rollcall.core.ledger.state import RULES
 from rollcall.core.ledger.world import World
@@ -11,6 +12,8 @@ def take_up_rules(world: World) -> None:
     if state.first_rules:
         world.catch_up()
         state.rules = RULES
+        for source in state.sources.values():
+            sessions.note_process(state, source)
         for table in JUDGED:  # Fewer things now end a migration.
             endings = world.claims.notes.endings[table].items()
             for claim in world.claims.at(table, [n for n, ending in endings if ending.why in ("migrated", "retired")]):
