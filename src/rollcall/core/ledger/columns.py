@@ -63,15 +63,12 @@ class Columns:
         size = _WIDTHS[table]
         return tuple(self._texts(self.codes[table].cells[number * size : (number + 1) * size]))
 
-    def rows(self, table: str, rows: Rows, columns: int | None = None) -> list[Row]:
+    def rows(self, table: str, rows: Rows | list[int], columns: int | None = None) -> list[Row]:
         """Whole, or only so many of their first columns."""
+        if isinstance(rows, list) and len(rows) * _WIDTHS[table] < _FEW_CELLS:
+            return [self.row(table, number)[:columns] for number in rows]
         cells = self.matrix(table)[rows, :columns]
         return list(zip(*[iter(self._spell(cells.ravel()))] * cells.shape[1], strict=True))
-
-    def listed(self, table: str, numbers: list[int]) -> list[Row]:
-        if len(numbers) * _WIDTHS[table] < _FEW_CELLS:
-            return [self.row(table, number) for number in numbers]
-        return self.rows(table, np.array(numbers, np.int64))
 
     def _spell(self, codes: NDArray[np.uint32]) -> list[str]:
         if len(codes) < _FEW_CELLS:

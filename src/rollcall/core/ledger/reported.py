@@ -85,7 +85,7 @@ class Reported:
         kept = [number for number in numbers if status[number] != FORGOTTEN]
         return [
             Claim(n, row, sources[source[n]], _ROLE_NAMES[role[n]] if cast else "claim", endings.get(n))
-            for n, row in zip(kept, self.columns.listed(table, kept), strict=True)
+            for n, row in zip(kept, self.columns.rows(table, kept), strict=True)
         ]
 
     def alike(self, table: str, numbers: Iterable[int]) -> list[Claim]:
@@ -104,7 +104,7 @@ class Reported:
         return list(numbers[view(self.status[table])[numbers] == CURRENT].tolist())
 
     def rows_of(self, source: Source) -> Tables:
-        return {table: self.columns.listed(table, self.numbers_of(table, source)) for table in COLUMNS}
+        return {table: self.columns.rows(table, self.numbers_of(table, source)) for table in COLUMNS}
 
     @property
     def rows(self) -> int:

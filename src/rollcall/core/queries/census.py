@@ -114,7 +114,7 @@ def survey(world: World, table: str, standings: Bytes) -> Survey:
 
     backup, met = listed.match(view(ours.keys), ways, skip=_PASSED_OVER)
     old, special_old = _listed_only(listed, met, noted)
-    rows = claims.columns.listed(table, special) + world.backup.columns.listed(table, special_old)
+    rows = claims.columns.rows(table, special) + world.backup.columns.rows(table, special_old)
     named = {row_key(table, row) for row in rows}
 
     ways = pairs.apply(lambda way, of_source: np.where(way, way, of_source), ways, standing)
