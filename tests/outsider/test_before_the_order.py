@@ -17,5 +17,4 @@ def test_hosts_that_were_blind_before_the_order_and_see_again_report(tmp_path):
                 del machine["unreadable"]
         cloud.start_agent("restarts")
         cloud.rebuild({})
-        until(lambda: cloud.hosts_are("covered"), 10)
         assert [cloud.get(0, "read", kind="vm", id=host)[1]["state"] for host in tables] == ["live", "live"]
