@@ -21,3 +21,4 @@ agree on every verdict, scope, request and decision. With the new rules througho
 
 **What remains.** A replica that is never upgraded keeps the store on the first rules. Two small changes are not gated: when kept
 history is reviewed, which matters only if a deleted VM's id is used again, and the session of a host that was blind before the order.
+A rebuild that 0.3.0 orders in mid-upgrade changes the rules at once, which an older replica does not notice.

@@ -133,7 +133,9 @@ By a model that had written none of the changes. It also made the fixes below, s
 | The AWS scenario, with 90 hosts | Yes. The storm gives 7 samples; 60 hosts gave 6 in 0.2.0 and give 5 now |
 | Ledger fuzzer | It never admitted what was left waiting at the end. Now it does, and compares more of the replicas' state |
 | A slow store's batches; removals that take turns | Changed with the new warning of a lagging store. The first sends its report 7 times, as before. The second had stopped counting warnings, and has a bound again |
-| Decoder fuzzer, formats, the agents' world, the soak | Yes. An unchecked backup part still fails the first |
+| Tests of repeated migrations, and of an address that left | Yes. Each changed its history to suit a new rule, and still fails without the rule that it is there for |
+| Hosts that see again before the order | It had gained a wait after the rebuild. **Taken out**; 32 runs passed. The order resets such a host's connection, so by reading a rebuild can settle just before it is back |
+| Decoder fuzzer, formats, the agents' world, the log's simulation, the soak | Yes. An unchecked backup part still fails the first |
 | Real machines | Yes, and a failed repair now fails. By reading only |
 
 | Fault in the lobby or in replay | Change |
@@ -142,6 +144,8 @@ By a model that had written none of the changes. It also made the fixes below, s
 | A report that was admitted late passed for the newest word on a resource, or on a subnet that no agent sees any more | Both go by log position |
 | Replicas differed on whether a subnet was complete, by whether they had merged a registrar before a binding came and went. This is older than the lobby | Its rows are merged first |
 | A log of 0.2.0 replayed differently, and an upgraded replica could stop the others | See [changing-rules.md](changing-rules.md) |
+| **A VM in flight read absent** after a second migration from one host, if its agent had connected before the order. The order granted sessions before it changed the rules | A change of rules notes every agent's process |
+| **An order could stop every replica for good**, if it reset a blind agent for which two clones were waiting | It goes over a copy of the sources |
 | Forks while the backup is being loaded | None: the snapshots of 150 such forks all led to the same backup |
 
 Of the fixes made by the outside check of 0.2.0, those for steps with no outcome, the diff's addresses, a hung store and overlapping

@@ -12,7 +12,7 @@ from rollcall.core.ledger.world import World
 from rollcall.core.store.node import Node
 from rollcall.model import requests
 from rollcall.model.signed import Generation, sign
-from rollcall.protocol import log
+from rollcall.protocol import agent, log
 from tests.ledger import test_moves as moves
 from tests.ledger.desk import KEY, Desk, rows
 from tests.ledger.test_cables import fleet
@@ -121,3 +121,16 @@ def test_a_binding_that_came_and_went_counts_the_same_whether_or_not_its_registr
     desk.world.catch_up()
     desk.report("sw", passed=rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "p", "host": "sw"}]))
     assert replayed(desk).state.vanished == desk.world.state.vanished == {}
+
+
+def test_an_order_that_resets_a_blind_agent_can_make_room_for_its_clones():
+    """An entry that raises would stop every replica, at every replay."""
+    desk = Desk(order=False)
+    desk.connect("a")
+    desk.say("a", agent.Blinded("no libvirt"))
+    for boot in ("second", "third"):
+        desk.connect("a", boot, name=boot)
+    for boot in ("second", "third"):
+        desk.say(boot, agent.Proof(desk.world.state.index))
+    desk.order({})
+    assert [source.boot for source in desk.world.topology.sources["a"]] == ["second", "third"]

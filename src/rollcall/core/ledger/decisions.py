@@ -74,7 +74,7 @@ def begin(world: World, order: requests.Rebuild, rules: int) -> Result:
 
 def _ask_the_blind(world: World) -> None:
     """Some may see by now. They say hello again, and those that are still blind say that too."""
-    for source in world.state.sources.values():
+    for source in list(world.state.sources.values()):  # A drop can let a clone in.
         source.sees_again = False
         world.topology.touch(source.host)
         connection = sessions.connection_of(world.state, source)
