@@ -81,14 +81,23 @@ until the VM lands. Its addresses are `reserved` meanwhile. `tests/ledger/test_m
 | B had it. B: deleted. A, not asked since: came and migrated | It went from B to A and back, and was deleted | It was deleted on B, and a new VM with its id left A |
 | A: migrated. B: deleted. A, in a new session: came and migrated | A repeats the first migration | A new VM with its id left A |
 
-The last pair is alike only if A's agent has restarted, the generation has changed, or A has answered no call since it first told.
-Otherwise it knows that the first telling was saved and does not repeat it, so the store takes the second for a new migration.
-We first tried going by age alone, over 120 s. That left an ordinary deleted VM `moving` after a restart, and would have missed
-`losses` seed 9400343, where the two migrations were 4 s apart. An id that is reused after A has answered a call that followed the
-deletion, and that leaves a host which it had not left before, was right all along.
+The last pair is alike only if A's agent has restarted since the VM last left. An id that is reused after A has answered a call
+that followed the deletion, and that leaves a host which it had not left before, was right all along.
 
-`losses` seed 9610304 still fails on that pair, and the simulation does not excuse it. A VM went from A to B, back to A and away
-again. B was destroyed before it told of that, the store was rolled back, and A told its second migration to a new generation.
+**A repeat, or a second departure?** `losses` seed 9400343 had a VM leave one host twice, 4 s apart. In seed 9610304 it went from A
+to B, back to A and away again. B was destroyed before it told of that, the store was rolled back, and A told its second migration
+to a new generation. Both times the store took it for a repeat, and a VM in flight read `absent`.
+
+| Option | Result |
+| --- | --- |
+| One over 120 s old is new | It left an ordinary deleted VM `moving` after a restart, and misses both seeds |
+| A process that has answered a call since it told one does not repeat it in that generation | It mends the first seed only. It is kept, for reports with no versions |
+| The agent marks what it has not told before (not built) | If that report is lost, the next telling has no mark. An agent cannot know what a store has kept |
+| Each report has the process's version, and each departure the version that first told of it | **Chosen.** A departure is new if that is above the version of the process's last saved report, which rolls back with the log |
+
+A restarted agent gives version 0 to what the machine remembers from before its first scan, since an earlier process may have told
+it. Both fields are optional and last, so 0.2.0 skips them. A report that has lost its version at an old gateway says nothing of
+what the store has heard, so the next baseline is judged without versions. So is everything under the first rules.
 
 **Clones wait.** If a second process with a host's identity got a session at once, its first difference would erase the
 other's rows. So it gets none until the first goes silent (a restart) or both answer a challenge (clones). A killed

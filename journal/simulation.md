@@ -122,6 +122,7 @@ so the tests are the few entries that matter, not the seeds.
 | Reading the rules | **A VM in flight read absent** if a second copy was deleted just then, or its previous move gave no cause | See [claims-and-verdicts.md](claims-and-verdicts.md). The seeds never move a VM that has a copy, so the tests are written histories |
 | medium 0, losses 9100104, 9100197 | Caused by that fix: the two sides of a live migration passed for a VM and its copy, and a deleted VM read `moving` for good | Rows that were `migrating` show no conflict |
 | losses 9400343 | **A VM in flight read absent.** It came back to a host and left again while that host was cut off, and the second migration passed for a repeat | A process that has answered a call since it told one does not repeat it in that generation |
+| losses 9610304 | The same, when the second migration was told to a new generation | A departure names the version that first told of it. The tests are in `tests/ledger/test_moves.py`, and the seed is in `test_seeds.py` |
 | Two hash seeds | A refusal listed silent hosts in a set's order, so a seed did not replay | Sorted |
 
 It found nothing in the gateway or the agent's guards. In the log, medium 7700110 showed that **an override could lose
@@ -161,10 +162,10 @@ migration for good, or a position in the machine's journal that outlives the age
 because only simulated machines repeat that much: libvirt's events die with the agent, and a script lists what happened since
 its previous run.
 
-While the store does hold the first telling, it takes a second from the same host, in a baseline, for a repeat, unless that process
-must know that the first was saved. That is wrong if
-the VM came back unseen and left again in one absence of that agent, and no other host knows it as migrated: it was deleted and
-made again under the same id, or came back with no cause given.
+While the store does hold the first telling, it takes a second from the same host, in a baseline, for a repeat, unless the process
+saw it happen after its last saved report, or must know that the first was saved. That is wrong if the VM came back and left again
+before that agent restarted, with none of it saved, and no other host knows it as migrated: it was deleted and made again under the
+same id, came back with no cause given, or came back from a host that was lost before it could say so.
 
 ## Each rule, removed
 

@@ -7,7 +7,7 @@ import pytest
 from rollcall.core.agent import inventory
 from rollcall.core.agent.audit import DETAILED
 from rollcall.core.agent.effects import Look
-from rollcall.model.machine import Scan
+from rollcall.model.machine import Change, Scan
 from rollcall.protocol.agent import Answer, Blinded, Command, Hello, Offer, Order, Position, Recall, Report
 from rollcall.protocol.gateway import Batch, Fetch
 from tests.agent.fakes import DAY, TODAY, Store, bindings, flat, guest, rows_in, unflat, vm
@@ -114,6 +114,18 @@ def test_departures_survive_a_reconnect_until_saved(store_saved_it):
     world.run(1)
     assert [each for report in world.store.logged(Report) for each in left(report)] == [("migrated", flat(WEB))]
     assert world.store.rows["hv"] == agent.machine.rows and not agent.sent(Recall)
+
+
+def test_a_departure_names_the_version_that_first_told_of_it():
+    held, old = inventory.Inventory(), guest("old", "10.0.0.7")
+    held.apply(Scan(whole=WEB, changes=[Change(old, {}, "migrated")]), 0)
+    held.apply(Scan(whole=None, changes=[Change(WEB, DB, "migrated")]), 0)
+    assert [each.version for each in held.since(0).departures] == [0, 2]
+    held.apply(Scan(whole=None, changes=[Change(DB, {}, "migrated")]), 0)
+    assert [each.version for each in held.everything().departures] == [0, 2, 3]
+    held.apply(Scan(whole=None, changes=[Change({}, WEB), Change(WEB, {}, "migrated")]), 0)
+    told = [(each.version, rows_in(each.blocks)) for each in held.since(0).departures]
+    assert told == [(0, flat(old)), (3, flat(DB)), (5, flat(WEB))]
 
 
 def test_what_a_zombie_acknowledges_is_still_told_to_the_real_store():

@@ -78,7 +78,7 @@ class Desk:
     def say(self, name, message):
         self.send(gateway.Said(self.connections[name], message))
 
-    def report(self, name, added=None, removed=None, why="", passed=None, outcomes=(), **extra):
+    def report(self, name, added=None, removed=None, why="", passed=None, outcomes=(), first_told=0, **extra):
         source, left = self.source(name), merged(removed or {} if why else {}, passed or {})
         report = agent.Report(
             source.session,
@@ -87,7 +87,7 @@ class Desk:
             b"%d" % next(self._numbers),
             added=blocks.encode(added or {}),
             removed=blocks.encode(removed or {}),
-            departures=[agent.Departure(why, blocks.encode(left))] if left else [],
+            departures=[agent.Departure(why, blocks.encode(left), first_told)] if left else [],
             outcomes=list(outcomes),
             **extra,
         )

@@ -189,12 +189,12 @@ def deleted():
     return desk
 
 
-def repeat(desk, boot="restarted"):
+def repeat(desk, boot="restarted", **versions):
     """In a baseline, as an agent does that cannot tell whether the store has heard of it."""
     if "a" in desk.connections:
         desk.cut("a")
     desk.connect("a", boot)
-    desk.report("a", passed=on("a"), why="migrated")
+    desk.report("a", passed=on("a"), why="migrated", **versions)
     desk.roll_call()
 
 
@@ -540,3 +540,29 @@ def test_a_second_migration_is_no_repeat_either_if_its_agent_had_connected_befor
     desk.roll_call()
     repeat(desk, boot="boot-a")
     assert readings(desk) == MOVING
+
+
+@pytest.mark.parametrize(
+    ("saved", "boot", "first_told", "expected"),
+    [
+        pytest.param(1, "boot-a", 3, MOVING, id="not told before"),
+        pytest.param(1, "boot-a", 2, MOVING, id="told in a report that was lost"),
+        pytest.param(1, "boot-a", 1, GONE, id="told in the report that was saved"),
+        pytest.param(1, "restarted", 1, MOVING, id="seen by a restarted agent"),
+        pytest.param(1, "restarted", 0, GONE, id="remembered by the machine"),
+        pytest.param(None, "boot-a", 1, GONE, id="first told through a gateway that drops versions"),
+    ],
+)
+def test_versions_tell_a_second_migration_from_a_repeat_in_a_new_generation(saved, boot, first_told, expected):
+    desk = trio()
+    desk.report("a", removed=on("a"), why="migrated", first_told=saved or 0, version=saved)
+    desk.report("b", on("b"))
+    desk.roll_call()
+    delete(desk)
+    desk.roll_call()
+    desk.restart()
+    desk.decide(requests.Epoch(generation=sign(Generation(101, desk.world.state.store, 0), KEY)))
+    for host in "bc":
+        desk.report(host)
+    repeat(desk, boot, first_told=first_told, version=3)
+    assert readings(desk) == expected

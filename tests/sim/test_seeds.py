@@ -20,6 +20,10 @@ def test_every_promise_holds_and_everything_recovers(profile, batch):
         chaos.run(seed, profile)
 
 
+def test_a_vm_that_leaves_one_host_twice_across_a_new_generation_stays_moving():
+    chaos.run(9610304, "losses")
+
+
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
     script = "from tests.sim.chaos import run; print([run(n, 'medium').promises.trace.hexdigest() for n in range(7)])"
     traces = {

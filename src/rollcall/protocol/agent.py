@@ -56,6 +56,8 @@ class Rejection(msgspec.Struct, frozen=True, array_like=True):
 class Departure(msgspec.Struct, frozen=True, array_like=True):
     why: Why
     blocks: list[bytes]
+    # No report of this process with a lower `version` told of it. 0: an earlier process may have, or it does not say.
+    version: int = 0
 
 
 class Report(Message, frozen=True):
@@ -78,6 +80,7 @@ class Report(Message, frozen=True):
     rejections: list[Rejection] = []
     obeys: bool = True  # False: no memory, and the generation's signature is over a day old.
     legacy: list[str] = []
+    version: int | None = None  # How many changes this process knows of. 0.2.0 neither sends it nor passes it on.
 
 
 class Answer(Message, frozen=True):

@@ -19,13 +19,14 @@ KEEP_ACKNOWLEDGED_S = 60.0  # A store that replaces the one which acknowledged a
 PREPARED_ROWS = blocks.BLOCK_ROWS
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class _Step:
     at: float
     before: bytes
     told: Change  # As the collector told it. It may name rows that no scan saw.
     removed: Tables
     added: Tables
+    first_told: int | None = None  # The version of the first difference that had it. 0: it is older than this process.
 
     @property
     def size(self) -> int:
@@ -144,7 +145,7 @@ class Inventory:
         moved = [weigh(change.added) - weigh(change.removed) for change in history]
         weight = self.rows.weight - sum(moved)
         for change, by in zip(history, moved, strict=True):
-            self._note(_Step(at, digest(weight), change, change.removed, change.added))
+            self._note(_Step(at, digest(weight), change, change.removed, change.added, first_told=0))
             weight += by
 
     def _step(self, change: Change, at: float) -> None:
@@ -176,31 +177,34 @@ class Inventory:
             return []
         causes, left = self._leavers(version)
         in_base = {(table, row) for table, rows in removed.items() for row in rows}
-        leavers: list[tuple[Why, str, Row]] = []
-        for (table, row), thing in left.items():
+        leavers: list[tuple[Why, int, str, Row]] = []
+        for (table, row), (thing, first_told) in left.items():
             why = causes.get(thing, "")
             if (why or (table, row) not in in_base) and not self.rows.has_identity(thing):
-                leavers.append((why, table, row))
+                leavers.append((why, first_told, table, row))
         departures = []
-        for why, run in groupby(leavers, key=lambda leaver: leaver[0]):
+        for (why, first_told), run in groupby(leavers, key=lambda leaver: leaver[:2]):
             tables: Tables = {}
-            for _, table, row in run:
+            for _, _, table, row in run:
                 tables.setdefault(table, []).append(row)
-            departures.append(Departure(why, blocks.encode(tables)))
+            departures.append(Departure(why, blocks.encode(tables), first_told))
         return departures
 
-    def _leavers(self, version: int) -> tuple[dict[Identity, Why], dict[tuple[str, Row], Identity]]:
-        """The rows that left, oldest first, and why each thing last left.
+    def _leavers(self, version: int) -> tuple[dict[Identity, Why], dict[tuple[str, Row], tuple[Identity, int]]]:
+        """Why each thing last left; and the rows that left, oldest first, with when that was first told.
 
         A cause belongs to the thing, not the row: a VM that migrates leaves as a row that the store never saw.
         """
         causes: dict[Identity, Why] = {}
-        left: dict[tuple[str, Row], Identity] = {}
+        left: dict[tuple[str, Row], tuple[Identity, int]] = {}
         for step in self._since(version):
+            if step.first_told is None:
+                step.first_told = self.version
             for table, rows in step.told.removed.items():
                 for row in rows:
                     left.pop((table, row), None)
-                    thing = left[table, row] = identity(table, row)
+                    thing = identity(table, row)
+                    left[table, row] = thing, step.first_told
                     if step.told.why:
                         causes[thing] = step.told.why
             for table, rows in step.told.added.items():

@@ -119,6 +119,7 @@ class Session:
             audit.take() if self.obeys else [],
             self.trust is not Trust.UNPROVEN,
             inventory.legacy,
+            inventory.version,
         )
         self.unsaved = Unsaved(report, inventory.version)
         size = len(msgspec.msgpack.encode(report))

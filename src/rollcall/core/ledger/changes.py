@@ -54,9 +54,10 @@ def change_rows(world: World, saved: SavedReport) -> None:
 
     gone = {(table, row) for table, rows in removed.items() for row in rows}
     told = _told_before(world, source, saved.after, causes) if origin.sequence == 1 and not saved.first else set()
-    for cause, tables in departures:
+    for departure, (cause, tables) in zip(report.departures, departures, strict=True):
+        repeats = () if saved.heard is not None and departure.version > saved.heard else told
         passed: Tables = {
-            table: [row for row in rows if (table, row) not in gone and _departure(table, row, cause) not in told]
+            table: [row for row in rows if (table, row) not in gone and _departure(table, row, cause) not in repeats]
             for table, rows in tables.items()
         }
         if any(passed.values()):
@@ -82,8 +83,9 @@ def _departure(table: str, row: Row, why: str) -> tuple[str, Row, str]:
 def _told_before(
     world: World, source: Source, answered: int, left: Collection[tuple[str, Row]]
 ) -> set[tuple[str, Row, str]]:
-    """A restarted agent repeats what its machine remembers. An old departure must not pass for a new one.
+    """What is taken for a repeat, unless its version shows that it is new.
 
+    A restarted agent repeats what its machine remembers. An old departure must not pass for a new one.
     But a process that has answered a call since it told one knows that it was saved. In that generation it never
     repeats it, so the thing has come back and left again.
     """

@@ -16,7 +16,10 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
         return
     origin = Provenance(source.id, source.session, report.sequence, state.generation, state.term, state.index, state.at)
     if report.added or report.removed or report.departures:
-        lobby.take_report(world, source, SavedReport(report, origin, source.round, first=not source.last_report))
+        saved = SavedReport(report, origin, source.round, first=not source.last_report, heard=_heard(source))
+        lobby.take_report(world, source, saved)
+    if not state.first_rules:
+        source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.legacy = report.obeys, report.legacy
     if report.sequence == 1:
@@ -34,3 +37,10 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
             )
         )
     jobs.settle(world, source, report.outcomes)
+
+
+def _heard(source: Source) -> int | None:
+    if not source.heard:
+        return None
+    boot, version = source.heard
+    return version if boot == source.boot else 0

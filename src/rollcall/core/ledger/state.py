@@ -50,6 +50,7 @@ class SavedReport(msgspec.Struct, frozen=True, array_like=True):
     origin: Provenance
     after: int  # The last call that its source had answered.
     first: bool  # Of all its source's sessions.
+    heard: int | None = None  # The version of its process's previous saved report: 0 if none, None if unknown.
 
     @property
     def size(self) -> int:
@@ -111,6 +112,7 @@ class Source(msgspec.Struct):
     tickets: list[int] = []  # Of its reports in the lobby.
     sees_again: bool = False  # Its trouble is past, but only an order ends it. For display: old snapshots lack it.
     remembers: tuple[str, int, int] | None = None  # A boot, a generation, and that pair's first session.
+    heard: tuple[str, int | None] | None = None  # The boot and the version of `last_report`.
 
     @property
     def reachable(self) -> bool:
