@@ -30,5 +30,9 @@ script but not its children, so the keeper holds a pipe whose closing makes the 
 the same for a scan's programs. The first version waited silently inside the scan, which with a long `timeout_s` left the
 store waiting for a baseline with no reason given. It now goes blind and says why.
 
+**The script's time limit.** `act` first shared the scan's 5 s. With a script that waited 8 s for a daemon, two provisions of
+one address were each told that no VM was created, and both VMs then ran with it. The script now has an hour. One that hangs
+leaves its host blind, which costs only time.
+
 The unit has `KillMode=process` since. `tests/agent/test_restarts.py` signals only the agent, as that does; the changed
 unit has not run under systemd.

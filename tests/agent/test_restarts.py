@@ -39,6 +39,7 @@ class Host:
             command = {json.dumps(["sh", "-c", command])}
             act = {json.dumps(["sh", "-c", act])}
             timeout_s = {timeout_s}
+            act_timeout_s = {timeout_s}
         """)
         self.start()
 

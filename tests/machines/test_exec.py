@@ -82,6 +82,12 @@ def test_the_acting_script_gets_the_rows(machine, tmp_path):
     assert (order["action"], order["host"], order["rows"]["vms"][0]["vm"]) == ("create", "h1", "$(reboot)")
 
 
+def test_the_limit_for_a_scan_does_not_cut_an_action_short(machine, tmp_path):
+    actuator = machine(shell("echo {}", act=["sh", "-c", f"sleep 0.3; touch {tmp_path}/done"], timeout_s=0.05))
+    actuator.act("create", create_order("h1", "a", "10.0.0.5"))
+    assert (tmp_path / "done").exists()
+
+
 @pytest.mark.parametrize(
     ("act", "is_certain"),
     [(None, True), (["/no/such/script"], True), (["sh", "-c", "exit 3"], True), (["sh", "-c", "exit 127"], False)],

@@ -47,8 +47,9 @@ class Script(Source):
 
     def act(self, action: Action, rows: Tables) -> None:
         given = {"action": action, "host": self._host, "rows": {table: fields_of(rows, table) for table in rows}}
+        timeout_s = max(self._described.timeout_s, self._described.act_timeout_s)
         try:
-            run(self._described.act or (), self._described.timeout_s, msgspec.json.encode(given))
+            run(self._described.act or (), timeout_s, msgspec.json.encode(given))
         except ProgramFailed as error:
             if error.status == REFUSED_STATUS or not error.started:
                 raise ActionFailed(str(error)) from error

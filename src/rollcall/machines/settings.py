@@ -25,6 +25,7 @@ class SourceTable(Table, frozen=True, kw_only=True, tag=str.lower):
 class Exec(SourceTable, frozen=True, kw_only=True):
     command: Command
     act: Command | None = None
+    act_timeout_s: Seconds = 3600  # Long, since what a killed script has asked of a daemon may still happen.
     actions: tuple[Action, ...] = _ON_ROWS
 
 
