@@ -87,6 +87,7 @@ With the present rules for retirements and repeats:
 | medium, long | 500 from 7,400,000; 432 from 7,500,000 | 49a44e4 | 0 |
 | losses, long | 1,648 from 7,600,000; 368 from 7,800,000 | 9448b5c | 0 |
 | medium | 1,257 from 7,700,000 | 9448b5c | 1: the override, below |
+| losses, medium, lobby | 2,000 from 9,800,000; 843 from 9,810,000; 279 from 9,820,000 | dbe6ea8 | 0 |
 
 Earlier rounds, on code with the faults below, are not counted.
 The longer profiles found far more for their CPU than the short ones, and deserve more of it.
