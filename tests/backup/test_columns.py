@@ -69,7 +69,8 @@ def test_rows_are_those_of_make_row(tmp_path_factory, file, piece_bytes):
             return
         backup = read_backup([path.parent])
         assert blocks.decode(backup.blocks).get(table, []) == expected
-        assert sum(map(blocks.validate, backup.blocks)) == backup.rows[table] == len(rows)
+        counted = sum(blocks.check(blocks.unpack(block)).rows for block in backup.blocks)
+        assert counted == backup.rows[table] == len(rows)
         assert read_rows(path, table) == expected
         assert [tuple(row.values()) for row in read_table(path, table).to_pylist()] == expected
 

@@ -228,7 +228,8 @@ def test_a_damaged_backup_is_refused_or_gives_sound_blocks(tmp_path):
             (tmp_path / name).write_bytes(mutate(random, data, TEXT) if name == spoiled else data)
         backup = read_backup([tmp_path])
         try:
-            assert sum(map(blocks.validate, backup.blocks)) == sum(backup.rows.values())
+            counted = sum(blocks.check(blocks.unpack(block)).rows for block in backup.blocks)
+            assert counted == sum(backup.rows.values())
             for block in backup.blocks:
                 check_backup_part(blocks.unpack(block))
         except BadInput as error:

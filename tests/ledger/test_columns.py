@@ -108,4 +108,4 @@ def test_a_block_that_points_outside_itself_is_never_read(codes):
 def test_a_block_with_bytes_after_its_frame_is_refused_before_the_log():
     (block,) = blocks.encode({"links": [("a", "b", "")]})
     with pytest.raises(BadInput, match="damaged"):
-        blocks.validate(block + b"more")
+        blocks.check(blocks.unpack(block + b"more"))

@@ -108,11 +108,6 @@ class Extent(NamedTuple):
     characters: int  # Of all rows spelled out, or somewhat more. Many rows may share one long string.
 
 
-def validate(data: bytes) -> int:
-    """Check a block from outside, and count its rows."""
-    return check(unpack(data)).rows
-
-
 def check_shape(block: Block, largest: Callable[[bytes], int] = lambda codes: max(array("I", codes))) -> str:
     """Refuse a block that cannot be read at all, and return its pool as text. `largest` finds the highest code."""
     try:
