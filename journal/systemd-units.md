@@ -34,5 +34,6 @@ store waiting for a baseline with no reason given. It now goes blind and says wh
 one address were each told that no VM was created, and both VMs then ran with it. The script now has an hour. One that hangs
 leaves its host blind, which costs only time.
 
-The unit has `KillMode=process` since. `tests/agent/test_restarts.py` signals only the agent, as that does; the changed
-unit has not run under systemd.
+The unit has `KillMode=process` since. `tests/agent/test_restarts.py` signals only the agent, as that does. We ran the
+changed unit in one emulated guest, with all three replicas beside it. A guest that kept the script's stdout outlived a
+restart, a SIGKILL and a stop of the unit. A `create` that a restart interrupted ran to its end, and its VM then read `live`.
