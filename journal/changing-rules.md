@@ -19,6 +19,6 @@ replayed an old rebuild proposed a `Pace`, which stops every older store.
 **Check.** 0.2.0 wrote 478 logs, half by its fuzzer and half by its simulation's `medium` profile, and both versions replayed each. They
 agree on every verdict, scope, request and decision. With the new rules throughout, 27 differ.
 
-**What remains.** A replica that is never upgraded keeps the store on the first rules. Two small changes are not gated: when kept
-history is reviewed, which matters only if a deleted VM's id is used again, and the session of a host that was blind before the order.
+**What remains.** A replica that is never upgraded keeps the store on the first rules. One small change is not gated: when kept
+history is reviewed, which matters only if a deleted VM's id is used again.
 A rebuild that 0.3.0 orders in mid-upgrade changes the rules at once, which an older replica does not notice.

@@ -149,4 +149,5 @@ By a model that had written none of the changes. It also made the fixes below, s
 | Forks while the backup is being loaded | None: the snapshots of 150 such forks all led to the same backup |
 
 Of the fixes made by the outside check of 0.2.0, those for steps with no outcome, the diff's addresses, a hung store and overlapping
-steps are right by reading. The two for retirements were not enough, and have been replaced.
+steps are right by reading. The two for retirements were not enough, and have been replaced. The later change that lets an agent say which
+departures are new is right by reading too.
