@@ -91,7 +91,7 @@ to a new generation. Both times the store took it for a repeat, and a VM in flig
 | Option | Result |
 | --- | --- |
 | One over 120 s old is new | It left an ordinary deleted VM `moving` after a restart, and misses both seeds |
-| A process that has answered a call since it told one does not repeat it in that generation | It mends the first seed only. It is kept, for reports with no versions |
+| A process that has answered a call since it told one does not repeat it in that generation | It mends the first seed only, and is not always true: in 9830687 and 9830703 one did, and a deleted VM stayed `moving`. It is kept only for reports with no versions |
 | The agent marks what it has not told before (not built) | If that report is lost, the next telling has no mark. An agent cannot know what a store has kept |
 | Each report has the process's version, and each departure the version that first told of it | **Chosen.** A departure is new if that is above the version of the process's last saved report, which rolls back with the log |
 

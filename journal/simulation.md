@@ -87,7 +87,9 @@ With the present rules for retirements and repeats:
 | medium, long | 500 from 7,400,000; 432 from 7,500,000 | 49a44e4 | 0 |
 | losses, long | 1,648 from 7,600,000; 368 from 7,800,000 | 9448b5c | 0 |
 | medium | 1,257 from 7,700,000 | 9448b5c | 1: the override, below |
-| losses, medium, lobby | 2,000 from 9,800,000; 843 from 9,810,000; 279 from 9,820,000 | dbe6ea8 | 0 |
+| losses | 2,000 from 9,800,000 | e82fa17 with the change of dbe6ea8 | 0 |
+| medium, lobby | 843 from 9,810,000; 279 from 9,820,000 | dbe6ea8 | 0 |
+| losses | 796 from 9,830,000 | c51fe36 | 2; fixed, and both replayed clean |
 
 Earlier rounds, on code with the faults below, are not counted.
 The longer profiles found far more for their CPU than the short ones, and deserve more of it.
@@ -124,6 +126,7 @@ so the tests are the few entries that matter, not the seeds.
 | medium 0, losses 9100104, 9100197 | Caused by that fix: the two sides of a live migration passed for a VM and its copy, and a deleted VM read `moving` for good | Rows that were `migrating` show no conflict |
 | losses 9400343 | **A VM in flight read absent.** It came back to a host and left again while that host was cut off, and the second migration passed for a repeat | A process that has answered a call since it told one does not repeat it in that generation |
 | losses 9610304 | The same, when the second migration was told to a new generation | A departure names the version that first told of it. The tests are in `tests/ledger/test_moves.py`, and the seed is in `test_seeds.py` |
+| losses 9830687, 9830703 | Caused by the fix for 9400343: a process did repeat a migration within one generation, and a deleted VM read `moving` for good | Where reports have versions, only they decide |
 | Two hash seeds | A refusal listed silent hosts in a set's order, so a seed did not replay | Sorted |
 
 It found nothing in the gateway or the agent's guards. In the log, medium 7700110 showed that **an override could lose
@@ -164,7 +167,7 @@ because only simulated machines repeat that much: libvirt's events die with the 
 its previous run.
 
 While the store does hold the first telling, it takes a second from the same host, in a baseline, for a repeat, unless the process
-saw it happen after its last saved report, or must know that the first was saved. That is wrong if the VM came back and left again
+saw it happen after its last saved report. That is wrong if the VM came back and left again
 before that agent restarted, with none of it saved, and no other host knows it as migrated: it was deleted and made again under the
 same id, came back with no cause given, or came back from a host that was lost before it could say so.
 

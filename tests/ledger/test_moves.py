@@ -566,3 +566,15 @@ def test_versions_tell_a_second_migration_from_a_repeat_in_a_new_generation(save
         desk.report(host)
     repeat(desk, boot, first_told=first_told, version=3)
     assert readings(desk) == expected
+
+
+@pytest.mark.parametrize(("first_told", "expected"), [(1, GONE), (2, MOVING)])
+def test_versions_decide_within_one_generation_too(first_told, expected):
+    desk = trio()
+    desk.report("a", removed=on("a"), why="migrated", first_told=1, version=1)
+    desk.report("b", on("b"))
+    desk.roll_call()
+    delete(desk)
+    desk.roll_call()
+    repeat(desk, "boot-a", first_told=first_told, version=2)
+    assert readings(desk) == expected

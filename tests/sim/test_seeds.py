@@ -24,6 +24,11 @@ def test_a_vm_that_leaves_one_host_twice_across_a_new_generation_stays_moving():
     chaos.run(9610304, "losses")
 
 
+@pytest.mark.parametrize("seed", [9830687, 9830703])
+def test_a_migration_repeated_within_one_generation_leaves_no_deleted_vm_moving(seed):
+    chaos.run(seed, "losses")
+
+
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
     script = "from tests.sim.chaos import run; print([run(n, 'medium').promises.trace.hexdigest() for n in range(7)])"
     traces = {

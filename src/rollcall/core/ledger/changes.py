@@ -53,7 +53,7 @@ def change_rows(world: World, saved: SavedReport) -> None:
             state.removed_index = max(state.removed_index, index)
 
     gone = {(table, row) for table, rows in removed.items() for row in rows}
-    told = _told_before(world, source, saved.after, causes) if origin.sequence == 1 and not saved.first else set()
+    told = _told_before(world, source, saved, causes) if origin.sequence == 1 and not saved.first else set()
     for departure, (cause, tables) in zip(report.departures, departures, strict=True):
         repeats = () if saved.heard is not None and departure.version > saved.heard else told
         passed: Tables = {
@@ -81,15 +81,16 @@ def _departure(table: str, row: Row, why: str) -> tuple[str, Row, str]:
 
 
 def _told_before(
-    world: World, source: Source, answered: int, left: Collection[tuple[str, Row]]
+    world: World, source: Source, saved: SavedReport, left: Collection[tuple[str, Row]]
 ) -> set[tuple[str, Row, str]]:
     """What is taken for a repeat, unless its version shows that it is new.
 
     A restarted agent repeats what its machine remembers. An old departure must not pass for a new one.
-    But a process that has answered a call since it told one knows that it was saved. In that generation it never
-    repeats it, so the thing has come back and left again.
+    Without versions, one is taken for new if its process has answered a call since it told it, in this generation:
+    such a process knows that it was saved, and seldom repeats it.
     """
-    heard = range(source.remembers[2], answered) if source.remembers else ()
+    versioned = saved.heard is not None and saved.report.version is not None
+    heard = range(source.remembers[2], saved.after) if source.remembers and not versioned else ()
     return {
         _departure(table, claim.row, claim.ending.why)
         for table in {table for table, _ in left}
