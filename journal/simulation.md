@@ -90,6 +90,7 @@ With the present rules for retirements and repeats:
 | losses | 2,000 from 9,800,000 | e82fa17 with the change of dbe6ea8 | 0 |
 | medium, lobby | 843 from 9,810,000; 279 from 9,820,000 | dbe6ea8 | 0 |
 | losses | 796 from 9,830,000 | c51fe36 | 2; fixed, and both replayed clean |
+| losses | 734 from 9,840,000 | c51fe36 with the change of 3247ad9 | 1; fixed, and replayed clean |
 
 Earlier rounds, on code with the faults below, are not counted.
 The longer profiles found far more for their CPU than the short ones, and deserve more of it.
@@ -127,6 +128,7 @@ so the tests are the few entries that matter, not the seeds.
 | losses 9400343 | **A VM in flight read absent.** It came back to a host and left again while that host was cut off, and the second migration passed for a repeat | A process that has answered a call since it told one does not repeat it in that generation |
 | losses 9610304 | The same, when the second migration was told to a new generation | A departure names the version that first told of it. The tests are in `tests/ledger/test_moves.py`, and the seed is in `test_seeds.py` |
 | losses 9830687, 9830703 | Caused by the fix for 9400343: a process did repeat a migration within one generation, and a deleted VM read `moving` for good | Where reports have versions, only they decide |
+| losses 9840479 | A deleted VM read `moving` for good. The store was rolled back to before the VM came to its last host, whose agent found that digest again after the deletion, and so left the deletion out | A digest that is neither the acknowledged one nor that of an unacknowledged report is sought from the journal's start |
 | Two hash seeds | A refusal listed silent hosts in a set's order, so a seed did not replay | Sorted |
 
 It found nothing in the gateway or the agent's guards. In the log, medium 7700110 showed that **an override could lose

@@ -29,6 +29,10 @@ def test_a_migration_repeated_within_one_generation_leaves_no_deleted_vm_moving(
     chaos.run(seed, "losses")
 
 
+def test_a_deletion_is_told_again_to_a_store_that_was_rolled_back_to_the_same_rows():
+    chaos.run(9840479, "losses")
+
+
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
     script = "from tests.sim.chaos import run; print([run(n, 'medium').promises.trace.hexdigest() for n in range(7)])"
     traces = {

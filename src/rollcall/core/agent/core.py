@@ -202,7 +202,7 @@ class AgentCore:
         # A new generation may be how a store goes on after a rollback, in which it lost what it had acknowledged.
         store, generation, version = line.acknowledged
         same = (store, generation) == (admit.store, admit.generation)
-        session = Session(line.number, welcome, admit, version if same else 0)
+        session = Session(line.number, welcome, admit, version if same else 0, line.in_doubt)
         if session.obeys:
             self.fence.adopt(admit, welcome)
             for other in self.lines.values():
@@ -222,6 +222,7 @@ class AgentCore:
                 session.called, self._scan_at = message.round, now.steady
             case wire.Saved() if session.saved(message.sequence):
                 line.acknowledged = (session.store, session.generation, session.version)
+                line.in_doubt = None
                 line.made_progress()
                 if session.obeys:
                     self.inventory.drop_prepared()
@@ -276,6 +277,8 @@ class AgentCore:
 
     def _end_session(self, line: Line, now: Now) -> None:
         if line.session:
+            if line.session.unsaved:
+                line.in_doubt = line.session.unsaved.report.digest
             self._commands.end(line.session, now)
             line.session = None
 

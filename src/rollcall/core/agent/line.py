@@ -39,6 +39,7 @@ class Line:
         self.welcomed = 0  # The latest session offered in answer to it.
         self.session: Session | None = None
         self.acknowledged = ("", 0, 0)  # A store, its generation, and the inventory's version that it has saved.
+        self.in_doubt: bytes | None = None  # The digest of a report whose session ended before it was acknowledged.
         self._random = random
         self._dials = 0
         self._up_at = inf

@@ -21,7 +21,7 @@ class Unsaved:
 
 
 class Session:
-    def __init__(self, link: int, welcome: Welcome, admit: Admit, acknowledged: int) -> None:
+    def __init__(self, link: int, welcome: Welcome, admit: Admit, acknowledged: int, in_doubt: bytes | None) -> None:
         self.link = link
         self.number = welcome.session
         self.trust, self.generation, self.store = admit.trust, admit.generation, admit.store
@@ -33,6 +33,7 @@ class Session:
         self.called = 0
         self.outcomes: dict[str, Outcome] = {}  # Shown by the latest scan, and in no report yet.
         self._base = welcome.digest
+        self._in_doubt = in_doubt
         self._held: Tables | None = None
         self._recalled = False
         self._awaits_slot = False
@@ -101,6 +102,8 @@ class Session:
         if self._base == EMPTY_DIGEST:
             return inventory.everything()
         version = inventory.locate(self._base, self.version)
+        if version not in (None, self.version) and self._base != self._in_doubt:
+            version = inventory.locate(self._base, 0)  # The store may have been rolled back to the same rows.
         return None if version is None else inventory.since(version)
 
     def _report(self, difference: Difference, round: int, inventory: Inventory, audit: Audit) -> Report | Offer:
