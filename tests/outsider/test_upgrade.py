@@ -369,3 +369,14 @@ def test_a_rebuild_that_is_ordered_in_mid_upgrade_loses_nothing(tmp_path, upgrad
                 (tmp_path / f"{number}.log").write_text("")
             storm.settle()
         judge(storm)
+
+
+def test_new_agents_report_to_a_store_whose_replicas_come_back_upgraded_from_each_fault(tmp_path):
+    with Cloud(tmp_path, source=OLD) as cloud:
+        cloud.start(*cloud.replicas, source=OLD)
+        (storm := Storm(cloud, FIRST + 2)).prepare()
+        with storm.watching():
+            storm.blow()
+            upgrade(cloud, *cloud.replicas)
+            storm.settle()
+        judge(storm)
