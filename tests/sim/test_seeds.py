@@ -33,6 +33,10 @@ def test_a_deletion_is_told_again_to_a_store_that_was_rolled_back_to_the_same_ro
     chaos.run(9840479, "losses")
 
 
+def test_an_address_that_is_unbound_while_in_use_and_then_moves_does_not_read_reserved():
+    chaos.run(9850258, "losses")
+
+
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
     script = "from tests.sim.chaos import run; print([run(n, 'medium').promises.trace.hexdigest() for n in range(7)])"
     traces = {

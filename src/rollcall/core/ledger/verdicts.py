@@ -174,11 +174,14 @@ def _unclaimed_address(world: World, key: Key, rows: list[Claim], shown: list[Cl
     bound = any(claim.row[2] for claim in rows if not claim.ending)
     held = is_held(world, key, rows, backup)
     registrar = trusted_registrar(world, subnet) if subnet and not bound else None
-    if registrar and registrar.round > _last_vanished(rows):
+    vanished = _last_vanished(rows)
+    # It may have been unbound while in use, and have moved. Those who can answer must have been asked since.
+    asked = not vanished or world.state.first_rules or world.cover.reach(subnet).round > vanished
+    if registrar and registrar.round > vanished and asked:
         because = "its registrar has not bound it to a port"
     else:
         windows = world.cover.reach(subnet)
-        if not windows.covered(_last_vanished(rows) if held else last_mention(rows)):
+        if not windows.covered(vanished if held else last_mention(rows)):
             return _unconfirmed(windows, shown, backup)
         because = "everyone in its subnet's reach has answered a roll call without it"
     if held:
