@@ -14,6 +14,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [diff](diff.md) | Where does `diff` spend its time? |
 | [moved-hosts](moved-hosts.md) | Where is a dark host awaited, if it may have changed racks? |
 | [memory-under-churn](memory-under-churn.md) | Why did memory rise in an hour of churn? |
+| [changing-rules](changing-rules.md) | How can a release change a rule that old log entries were judged by? |
 | [numpy-or-polars](numpy-or-polars.md) | Would Polars do the ledger's work better? |
 | [peers](peers.md) | How does the store compare with PostgreSQL and etcd? |
 | **The log** | |

@@ -11,9 +11,10 @@ was gone, and a request that had been `created` read `refused` while its VM ran.
 | New rules only in a store that 0.3.0 ordered | An upgraded store would keep them all |
 | One set of rules at a time, changed in the log | **Chosen** |
 
-The ledger starts with the first rules, which are in `first_rules.py`. A first order written by 0.3.0 changes them. So does the last of
-the replicas' announcements. An announcement is a `Warm` of generation -1, because 0.2.0 passes over that and stops at any new kind of
-entry. Until then nothing is paced, and `status` says why. Pacing needed that anyway: an upgraded replica that was read while it
+The ledger starts with the first rules, which are in `first_rules.py`. A first order written by 0.3.0 changes them. So does an entry
+that follows the last of the replicas' announcements. An announcement is a `Warm` of generation -1, because 0.2.0 passes over that and
+stops at any new kind of entry. They are repeated until the change: at first each was made once, and an old replica's snapshot forgot them.
+Until then nothing is paced, and `status` says why. Pacing needed that anyway: an upgraded replica that was read while it
 replayed an old rebuild proposed a `Pace`, which stops every older store.
 
 **Check.** 0.2.0 wrote 478 logs, half by its fuzzer and half by its simulation's `medium` profile, and both versions replayed each. They

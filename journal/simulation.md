@@ -92,6 +92,8 @@ With the present rules for retirements and repeats:
 | losses | 796 from 9,830,000 | c51fe36 | 2; fixed, and both replayed clean |
 | losses | 734 from 9,840,000 | c51fe36 with the change of 3247ad9 | 1; fixed, and replayed clean |
 | losses | 552 from 9,850,000 | 3247ad9 with the fix for 9840479 | 1; fixed by also waiting for a roll call of the reachable hosts in its reach. In 9850258 a live address read `reserved`. Deleting a second copy of its VM unbound it at the registrar. The VM then moved with no cause, and the registrar's word was taken before the new host had reported |
+| short; medium; losses | 4,000; 1,200; 1,200 from 8,100,000 | 5829a97 | 1 of `losses`; fixed |
+| losses; lobby; medium | 700 each from 9,900,000 | With the fix for 9850258 | None |
 
 Earlier rounds, on code with the faults below, are not counted.
 The longer profiles found far more for their CPU than the short ones, and deserve more of it.
