@@ -159,6 +159,21 @@ def test_every_free_address_is_given_once_and_released_ones_again():
     assert desk.provision("last").ip == "10.0.0.3"
 
 
+def test_a_bulk_release_spares_an_unbound_address_that_its_reach_has_not_answered_for():
+    desk = registered(vm("v", "a", ip="10.0.0.5"), bindings=[("10.0.0.5", "v-port")])
+    desk.join("b")
+    desk.roll_call()
+    desk.report("sw", removed=rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "v-port", "host": "sw"}]))
+    desk.report("a", removed=vm("v", "a", ip="10.0.0.5"))
+    desk.roll_call("a", "sw")
+    assert desk.read("ip", "10.0.0.5", "s") == "unknown unconfirmed"
+    desk.decide(requests.Release())
+    assert desk.provision("new", ip="10.0.0.5", host="a").problem.code == "ip-taken"
+    assert desk.read("ip", "10.0.0.5", "s") == "reserved"
+    desk.decide(requests.Release())
+    assert desk.provision("next", ip="10.0.0.5").ip == "10.0.0.5"
+
+
 def test_a_reservation_stands_until_a_later_baseline_settles_it():
     desk = pair()
     request = desk.ask("v", ip="10.0.0.9", host="a")

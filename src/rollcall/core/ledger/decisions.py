@@ -263,9 +263,9 @@ def can_release(world: World, name: str) -> bool:
 
 
 def _answered(world: World, name: str) -> int:
-    """Addresses of the subnet that left their hosts before this have not merely moved, or their bindings would say."""
+    """Addresses of the subnet that left their hosts before this have not merely moved, or someone would have said."""
     subnet, index = world.topology.subnet(name), world.state.index
-    registrar = verdicts.trusted_registrar(world, subnet) if subnet else None
+    registrar = verdicts.trusted_registrar(world, subnet) if subnet and world.state.first_rules else None
     return min(index, (registrar or world.cover.reach(subnet)).round)
 
 
