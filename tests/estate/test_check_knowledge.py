@@ -7,6 +7,7 @@ from tests.estate.sample import Sample, fields
 
 FRESH = "fresh,n4,10.7.0.0/24,ra,"
 CLAIM = "fresh,10.7.0.5,p1,a1,false"
+SURVIVOR = "b2,split,p,2,2000,running,live,,agent:b2"
 
 
 def fault(s, at, name, host):
@@ -89,7 +90,26 @@ def attest(s, *words):
     s.events.append({"at": 10, "operator": ["attest", *words]})
 
 
+def retire(s, *faults, verb="retire"):
+    """Of the two hosts that have `split`, b1 keeps its rows in live/."""
+    for at, name in faults:
+        fault(s, at, name, "b1")
+    s.events.append({"at": 50, "operator": [verb, "--host", "b1"]})
+
+
+def dropped(s):
+    retire(s, (35, "kill_agent"))
+    s.drop("export", "hosts", "b1")
+    s.replace("export", "vms", "b1,split,p,2,2000,running,unknown,conflict,agent:b1", SURVIVOR)
+    s.timings["queue_items"] = 2
+
+
+def read_split(s, at, state="live"):
+    s.read(at, {"vm": "split"}, state, "conflict" * (state == "unknown"), "b2")
+
+
 RIGHT = {
+    "a retired host's copy is no rival": lambda s: (dropped(s), read_split(s, 49, "unknown"), read_split(s, 50.5)),
     "a newcomer that is blind from the start has no rack": lambda s: (newcomer(s, (0, "blind")), block_local(s)),
     "nor has one that is killed before the order": lambda s: (newcomer(s, (0, "kill_agent")), block_local(s)),
     "one that never connected is not waited for": lambda s: (newcomer(s, (0, "cut")), s.grant("local", "10.0.0.50")),
@@ -121,6 +141,21 @@ RIGHT = {
 }
 
 SPOILED = {
+    "a copy is no rival before its host is retired": (Promise.UNKNOWN, lambda s: (dropped(s), read_split(s, 49))),
+    "or on a host that is only attested": (
+        Promise.UNKNOWN,
+        lambda s: (retire(s, (35, "kill_agent"), verb="attest"), read_split(s, 70)),
+    ),
+    "or on one that answered when it was named": (Promise.UNKNOWN, lambda s: (retire(s), read_split(s, 51))),
+    "or on a retired one that has come back": (
+        Promise.UNKNOWN,
+        lambda s: (retire(s, (35, "kill_agent"), (65, "start_agent")), read_split(s, 80)),
+    ),
+    "a retired host's copy is still a conflict": (
+        Promise.DECIDED,
+        lambda s: (dropped(s), read_split(s, 61, "unknown")),
+    ),
+    "or is shown as live": (Promise.UNKNOWN, lambda s: (dropped(s), s.read(61, {"vm": "split"}, "live", host="b1"))),
     "blocked by a newcomer that never connected": (Promise.GRANTED, lambda s: (newcomer(s, (0, "cut")), refuse(s))),
     "blocked by a newcomer before it connects": (
         Promise.GRANTED,

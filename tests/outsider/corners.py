@@ -328,3 +328,39 @@ def slow_host_in_reach(e):
     e.fault(1, "slow", "c", seconds=12)
     e.provision(16, "created", "n", "wide", host="a")
     e.fault(32, "slow", "c", seconds=0)
+
+
+def released_while_an_unbound_address_moves(e):
+    """The move comes while `release` waits for a deletion's roll call, and its destination is slow to report it."""
+    small(e)
+    for step in (1, 2, 3):
+        e.fault(2 * step, "slow", "b", seconds=1.5 * step)
+    e.change(2, "sw-r1", remove={"ips": e.rows("v4", "sw-r1", "reg", "10.4.0.5")["ips"]})
+    e.change(11, "a", remove=e.rows("v1", "a", "s1", "10.1.0.5"), why="deleted")
+    e.operator(12.5, "release --all")
+    e.change(13, "d", remove=e.rows("v4", "d", "reg", "10.4.0.5"))
+    e.change(13, "b", add=e.rows("v4", "b", "reg", "10.4.0.5"))
+    for tenth in range(130, 200, 4):
+        e.read(tenth / 10, "live|unknown", subnet="reg", ip="10.4.0.5")
+        e.provision(tenth / 10, "refused", f"n{tenth}", "reg", ip="10.4.0.5", host="c")
+    e.ends("ips", "reg 10.4.0.5", "live", host="b")
+
+
+def retired_with_its_rows_and_back(e):
+    small(e)
+    e.vm("twin", "b", "wide", "10.3.0.20", power="stopped")
+    e.vm("twin", "c", "wide", "10.3.0.20")
+    e.vm("evacuated", "b", "wide", "10.3.0.21")
+    e.volume("vol", "st", ("v3", "b"), ("v2", "c"))
+    e.fault(1, "kill_agent", "b")
+    e.operator(12, "retire --host b")
+    e.change(14, "a", add=e.rows("evacuated", "a", "wide", "10.3.0.21"))
+    e.fault(26, "start_agent", "b", disk="old")
+    for what in ({"vm": "twin"}, {"subnet": "wide", "ip": "10.3.0.20"}, {"volume": "vol"}):
+        e.read(11.5, "unknown", **what)
+    for what in ({"vm": "twin"}, {"subnet": "wide", "ip": "10.3.0.20"}, {"volume": "vol"}, {"vm": "evacuated"}):
+        e.read(25, "live", **what)
+        e.read(37, "unknown/conflict", **what)
+    e.read(25, "absent", vm="v3")
+    e.read(25, "complete", scope="cloud")
+    e.ends("vms", "v3", "live", host="b")

@@ -30,7 +30,7 @@ class Retired:
             e.ends("vms", vm, "live", host="c")
         e.take_backup()
         e.fault(DESTROYED, "kill_agent", "b")
-        for rows, why in self.lost:
+        for rows, why in self.lost * (seed % 2):  # Its rows may as well stay in the data plane.
             e.change(DESTROYED + 0.1, "b", remove=rows, why=why)
         e.operator(retired := DESTROYED + dice.uniform(0.5, 3), "retire --host b")
         for command in ("call", "call", "release --all", "release --all"):

@@ -42,6 +42,8 @@ class Host:
     down: list[Span] = field(default_factory=list)  # It surely could not be heard.
     troubled: list[Span] = field(default_factory=list)  # It was down, or slow, or about to be.
     vouched: list[Span] = field(default_factory=list)  # An operator attested or retired it.
+    retired: list[Act] = field(default_factory=list)  # The commands that may have made the store drop its rows.
+    silent: list[Span] = field(default_factory=list)  # It was down, and not merely blind.
     delay: float = 0
     dials: float = 0  # It cannot have connected before this.
     always_connected: bool = True  # Its agent was never cut off, killed or paused.
@@ -66,7 +68,8 @@ class Host:
     @cached_property
     def fate(self) -> tuple[object, ...]:
         """Hosts with the same fate are judged alike."""
-        return self.kind, self.expected, self.cloned, self.delay, tuple(self.troubled), tuple(self.vouched)
+        spans = self.troubled, self.vouched, self.silent if self.retired else (), [act.at for act in self.retired]
+        return self.kind, self.expected, self.cloned, self.delay, *map(tuple, spans)
 
 
 def _between(spans: list[Span]) -> list[Span]:
@@ -183,6 +186,8 @@ class Fleet:
                     self.hosts[name].always_connected = False
                 if fault != "slow" and start[1] < earliest:
                     self.hosts[name].down.append((start[1], earliest))
+                    if fault != "blind":
+                        self.hosts[name].silent.append((start[1], earliest))
 
         for line, event in enumerate(self.files.events):
             fault, at, latest = event.get("fault"), event["at"], self.latest(line)
@@ -213,6 +218,8 @@ class Fleet:
                     else:
                         host.vouched.append((act.at, NEVER))
                         host.vouched_by_name |= host.name in words
+                    if act.args[0] == "retire" and any(a <= act.done and act.at - LAG_S <= b for a, b in host.troubled):
+                        host.retired.append(act)
 
     def _find_newcomers(self) -> list[Host]:
         hosts = (self.hosts[name] for name in dict.fromkeys(self.agents))
@@ -348,6 +355,16 @@ class View:
 
     def may_be_vouched(self, host: Host) -> bool:
         return host.vouched_during(self.horizon, self.done)
+
+    def may_have_dropped(self, host: Host) -> bool:
+        """An operator may have retired the host, and it may not have reported since."""
+        return any(act.at <= self.done and self.fresh(host) < act.done for act in host.retired)
+
+    def surely_dropped(self, host: Host) -> bool:
+        """An operator retired the host when the store knew it to be silent, and it has stayed so."""
+        times = (self.fleet.horizon(act.at, act.at) - host.delay for act in host.retired if act.done <= self.sent)
+        silent = any(a <= max(since, 0) and self.done < b for since in times for a, b in host.silent)
+        return silent and not self.fleet.rollbacks
 
     def surely_attests(self, host: Host) -> bool:
         def pending(verb: str, after: float) -> bool:

@@ -149,7 +149,8 @@ class Rules:
 
     def _reasons_of_the_missing(self, table: str, key: Key, allowed: Allowed, view: View) -> set[str]:
         reasons: set[str] = set()
-        left = [life for life in allowed.claims if life.died <= view.done and life.may_be_seen(view)]
+        ended = (life for life in allowed.claims if life.died <= view.done or view.may_have_dropped(life.host))
+        left = [life for life in ended if life.may_be_seen(view)]
         if allowed.sure or self._held_throughout(allowed, view):
             # A departure that the store has not yet matched with this arrival may still show.
             recent = any(life.why == "migrated" and life.gone >= view.horizon for life in left)

@@ -32,13 +32,17 @@ class Life:
         settled = view.fleet.settled
         heard_first = any(start == 0 and settled < end for start, end in self.host.steady)
         at_first = view.settled and heard_first and self.sure <= 0 and settled < self.died
-        return at_first or self.surely_held(view)
+        return at_first or self._surely_reported_last(view)
 
     def may_be_held(self, view: View) -> bool:
         """The store's latest report from the host may have this row."""
-        return self.host.up_during(max(self.born, view.fresh(self.host)), min(self.gone, view.done)) and self.gone > 0
+        heard = self.host.up_during(max(self.born, view.fresh(self.host)), min(self.gone, view.done))
+        return heard and self.gone > 0 and not view.surely_dropped(self.host)
 
     def surely_held(self, view: View) -> bool:
+        return self._surely_reported_last(view) and not view.may_have_dropped(self.host)
+
+    def _surely_reported_last(self, view: View) -> bool:
         return -NEVER < view.fresh(self.host) >= self.sure and view.last_heard(self.host) < self.died
 
     def may_be_current(self, view: View) -> bool:
