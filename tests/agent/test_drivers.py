@@ -12,7 +12,7 @@ from contextlib import asynccontextmanager
 import pytest
 import uvloop
 
-from rollcall.agent.driver import Agent, Observer, Route
+from rollcall.agent.driver import Agent, Observer, Route, Savers
 from rollcall.agent.memory import MEMORY_FILE, read_memory, write_memory
 from rollcall.config import AgentConfig, GatewayConfig, split_address
 from rollcall.core.agent import core
@@ -323,6 +323,33 @@ def test_a_hung_probe_blinds_the_agent_without_stopping_its_loop(play, monkeypat
         assert not site.store.rows
         machine.answers.set()
         await site.has(machine)
+
+    play(script)
+
+
+def test_agents_that_share_savers_start_no_thread_and_are_not_held_up_by_hung_probes(play):
+    class Hanging(Machine):
+        blocking, began, answers = True, threading.Event(), threading.Event()
+
+        def scan(self):
+            self.began.set()
+            self.answers.wait()
+            return super().scan()
+
+    async def script(site):
+        savers = Savers(1)
+        site.start_agent(hung := Hanging(), savers=savers)
+        await until(hung.began.is_set)
+        threads = set(threading.enumerate())
+        machines = {f"hv{n}": Machine(f"hv{n}", guest(f"vm{n}", host=f"hv{n}")) for n in range(10)}
+        for host, machine in machines.items():
+            site.start_agent(machine, host, savers=savers)
+        for host, machine in machines.items():
+            await site.has(machine, host)
+            assert read_memory(site.folder / f"state-{host}").generation == 100
+        assert set(threading.enumerate()) <= threads
+        hung.answers.set()
+        await site.has(hung)
 
     play(script)
 

@@ -1,7 +1,7 @@
 import asyncio
 import threading
 
-from rollcall.agent.threads import Threads
+from rollcall.agent.threads import Savers, Threads
 
 
 def call(threads, work):
@@ -29,3 +29,18 @@ def test_one_thread_serves_call_after_call_and_a_hung_one_holds_up_no_other():
     for thread in asyncio.run(script()):
         thread.join(10)
         assert not thread.is_alive()
+
+
+def test_savers_take_any_number_of_calls_in_turn_on_the_same_few_threads():
+    async def script():
+        savers, both = Savers(2), threading.Barrier(2, timeout=10)
+
+        def save():
+            both.wait()
+            return threading.current_thread()
+
+        assert isinstance(await call(savers, lambda: 1 / 0), ZeroDivisionError)
+        return await asyncio.gather(*(call(savers, save) for _ in range(100)))
+
+    used = set(asyncio.run(script()))
+    assert len(used) == 2 and all(isinstance(thread, threading.Thread) for thread in used)

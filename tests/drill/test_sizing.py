@@ -4,8 +4,8 @@ from rollcall.drill import generate, run, sizing
 from rollcall.drill.waiting import DrillFailed
 
 
-@pytest.mark.parametrize(("agents", "per_process", "needed"), [(4200, 1, 8400), (42_000, 20, 44_100), (5, 2, 8)])
-def test_agents_need_a_thread_each_besides_their_processes(monkeypatch, agents, per_process, needed):
+@pytest.mark.parametrize(("agents", "per_process", "needed"), [(4200, 1, 8400), (42_000, 20, 6300), (5, 2, 9)])
+def test_each_process_needs_its_savers_too(monkeypatch, agents, per_process, needed):
     monkeypatch.setattr(sizing, "_free_processes", lambda: needed)
     sizing.require_threads(agents, per_process)
     monkeypatch.setattr(sizing, "_free_processes", lambda: needed - 1)
@@ -13,13 +13,21 @@ def test_agents_need_a_thread_each_besides_their_processes(monkeypatch, agents, 
         sizing.require_threads(agents, per_process)
 
 
-@pytest.mark.parametrize("per_process", [None, 100])
+@pytest.mark.parametrize(("live_mib", "per_process"), [(0, 7), (3000, 18), (30_000, 1313)])
+def test_processes_get_half_of_the_memory_that_the_rows_leave(monkeypatch, live_mib, per_process):
+    monkeypatch.setattr(sizing, "cores", lambda: 32)
+    monkeypatch.setattr(sizing, "_free_processes", lambda: 32_000)
+    monkeypatch.setattr(sizing, "_free_bytes", lambda: 120 << 30)
+    assert sizing.agents_per_process(42_000, live_mib << 20, 3) == per_process
+
+
+@pytest.mark.parametrize("per_process", [None, 1, 100])
 def test_a_drill_without_room_for_its_threads_is_refused_before_any_replica_starts(tmp_path, monkeypatch, per_process):
     generate.write(tmp_path / "estate", "small", 1, 0.2, "quiet")
-    monkeypatch.setattr(sizing, "_free_processes", lambda: 20)
+    monkeypatch.setattr(sizing, "_free_processes", lambda: 2)
     said, options = [], run.Options(agents_per_process=per_process)
     drill = run.drill(tmp_path / "estate", tmp_path / "out", options, said.append)
-    with pytest.raises(DrillFailed, match="has room for 20") as refusal, drill:
+    with pytest.raises(DrillFailed, match="has room for 2") as refusal, drill:
         pass
     assert "rollcall fleet" in refusal.value.next_step
     assert not said and not list(tmp_path.glob("out/logs/replica-*"))

@@ -44,7 +44,7 @@ def test_it_could_create_if_its_history_had_the_agents_position(tmp_path, positi
         config = AgentConfig(host="hv", gateways=["127.0.0.1:1"], credentials=files.credentials, state=files.state)
         agent = Agent(config, host, host, observer=Recorder(files, numbers), route=Nowhere())
         agent.start()
-        ghost = zombie.Zombie(old, files, host.machine, tls.context(site.zombie, server=True))
+        ghost = zombie.Zombie(old, files, host.machine, tls.context(site.zombie, server=True), zombie.lair(0, 0))
         await ghost.haunt(agent, time.monotonic() + 3.5)
         agent.kill()
 

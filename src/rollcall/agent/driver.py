@@ -15,7 +15,7 @@ import structlog
 
 from rollcall.agent.connection import Connection, Route
 from rollcall.agent.memory import read_memory, write_memory
-from rollcall.agent.threads import Threads, attempt
+from rollcall.agent.threads import Savers, Threads, attempt
 from rollcall.config import AgentConfig, split_address
 from rollcall.core.agent.core import TICK_S, AgentCore
 from rollcall.core.agent.effects import Act, Dial, Effect, HangUp, Judged, Look, Now, Save, Send
@@ -26,7 +26,7 @@ from rollcall.model.machine import ActionFailed, Actuator, Blind, Collector, Sca
 from rollcall.net import tls
 from rollcall.protocol.agent import Declined, FromAgent, Order, Ping, Reset, ToAgent
 
-__all__ = ["Agent", "Observer", "Route", "Threads"]
+__all__ = ["Agent", "Observer", "Route", "Savers"]
 
 log = structlog.get_logger()
 
@@ -60,13 +60,15 @@ class Agent:
         *,
         observer: Observer | None = None,
         route: Route | None = None,
-        threads: Threads | None = None,
+        savers: Savers | None = None,
     ) -> None:
         _check_addresses(config.gateways)
         self._config, self._collector, self._actuator = config, collector, actuator
         self._observer = observer or Observer()
         self._first_route = route
-        self._threads = threads or Threads()
+        self._threads = Threads()
+        self._savers = savers or self._threads
+        self._probes = self._threads if collector.blocking else None
         self._context = tls.context(config.credentials, server=False)
         self._operator = tls.operator_public_key(config.credentials)
         self._routes: dict[int, Route] = {}
@@ -88,7 +90,8 @@ class Agent:
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
         # A collector whose whole scans are known to be slow, such as that of a large storage pool, may say so.
         self._core.scan_deadline_s = max(self._core.scan_deadline_s, getattr(self._collector, "deadline_s", 0.0))
-        self._threads.keep_spare()
+        if self._threads in (self._savers, self._probes):
+            self._threads.keep_spare()
         rehearse()
         self.add_link(config.gateways, self._first_route)
 
@@ -193,11 +196,11 @@ class Agent:
             case Send(link, message):
                 self._send(link, message)
             case Look():
-                self._run(self._collector.scan, self._scanned, in_thread=self._collector.blocking)
+                self._run(self._collector.scan, self._scanned, on=self._probes)
             case Act(action, rows):
-                self._run(partial(self._actuator.act, action, rows), self._acted, in_thread=self._collector.blocking)
+                self._run(partial(self._actuator.act, action, rows), self._acted, on=self._probes)
             case Save(memory):
-                self._run(partial(self._write, memory), self._saved, in_thread=True)
+                self._run(partial(self._write, memory), self._saved, on=self._savers)
             case Judged(link, order, accepted, reason):
                 self._judged(link, order, accepted, reason)
             case Dial(link, address, timeout_s):
@@ -226,14 +229,14 @@ class Agent:
         )
         self._observer.command(link, sender, order, accepted, reason)
 
-    def _run(self, work: Callable[[], T], then: Callable[[T | Exception], None], *, in_thread: bool) -> None:
+    def _run(self, work: Callable[[], T], then: Callable[[T | Exception], None], on: Threads | Savers | None) -> None:
         def finish(result: T | Exception) -> None:
             if not self._killed.is_set():
                 then(result)
                 self._perform()
 
-        if in_thread:
-            self._threads.run(self._loop, work, finish)
+        if on:
+            on.run(self._loop, work, finish)
         else:
             finish(attempt(work))
 

@@ -21,8 +21,6 @@ def attempt(work: Callable[[], T]) -> T | Exception:
 class Threads:
     """Every call has a thread to itself, so one that hangs holds up no other. They are daemons, unlike a pool's, so it
     does not keep the process from ending either. One waits between calls: starting it costs more than a save does.
-
-    Agents on one loop may share these.
     """
 
     def __init__(self) -> None:
@@ -32,7 +30,7 @@ class Threads:
     def keep_spare(self) -> None:
         self._keeps_spare = True
         with suppress(RuntimeError):  # The first call will try again.
-            self._spare = self._spare or _start()
+            self._spare = self._spare or _start(SimpleQueue())
 
     def drop_spare(self) -> None:
         self._keeps_spare = False
@@ -45,7 +43,7 @@ class Threads:
     ) -> None:
         """`then` runs on the loop."""
         try:
-            inbox, self._spare = self._spare or _start(), None
+            inbox, self._spare = self._spare or _start(SimpleQueue()), None
         except RuntimeError as error:  # The machine has run out of threads.
             return then(error)
 
@@ -66,12 +64,35 @@ class Threads:
         return inbox.put(in_background)
 
 
-def _start() -> _Inbox:
+class Savers:
+    """A fixed number of threads for the saves of agents that share a process, and so a disk. Saves wait their turn.
+
+    No scan or action runs here, since one that hung would hold up the other agents.
+    """
+
+    def __init__(self, count: int) -> None:
+        self._inbox: _Inbox = SimpleQueue()
+        for _ in range(count):
+            _start(self._inbox)
+
+    def run(
+        self, loop: asyncio.AbstractEventLoop, work: Callable[[], T], then: Callable[[T | Exception], None]
+    ) -> None:
+        """`then` runs on the loop."""
+
+        def in_background() -> None:
+            result = attempt(work)
+            with suppress(RuntimeError):  # The loop has closed.
+                loop.call_soon_threadsafe(then, result)
+
+        self._inbox.put(in_background)
+
+
+def _start(inbox: _Inbox) -> _Inbox:
     def serve() -> None:
         while call := inbox.get():
             call()
             del call  # Its result may be a whole scan.
 
-    inbox: _Inbox = SimpleQueue()
     threading.Thread(target=serve, daemon=True).start()
     return inbox

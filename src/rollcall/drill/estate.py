@@ -33,6 +33,9 @@ class Estate:
     def live(self, table: str) -> "LiveTable":
         return LiveTable(self.folder / "live" / f"{table}.csv", table)
 
+    def live_bytes(self) -> int:
+        return sum(path.stat().st_size for path in self.folder.glob("live/*.csv"))
+
     @property
     def backup(self) -> list[Path]:
         """What to give the rebuild: nothing if the folder is missing or holds only blank files."""

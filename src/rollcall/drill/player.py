@@ -8,6 +8,7 @@ says that all agents are forked.
 import gc
 import os
 import signal
+import socket
 import ssl
 import sys
 import time
@@ -39,7 +40,10 @@ class Player:
         self._files, self._plan, self._board = files, plan, Board(files.board)
         zombie_tls = tls.context(files.zombie, server=True)
         zombie_tls.verify_mode = ssl.CERT_NONE  # The zombie commands whoever connects. The agent still checks it.
-        self._shared = resident.Shared(files, plan, self._board, Subnets(plan.layout.subnets), zombie_tls)
+        self._zombie_port = socket.socket()  # Only held, so that no other drill chooses the same.
+        self._zombie_port.bind(("127.0.0.1", 0))
+        subnets, port = Subnets(plan.layout.subnets), self._zombie_port.getsockname()[1]
+        self._shared = resident.Shared(files, plan, self._board, subnets, zombie_tls, port)
         self._processes = range(number, len(plan.processes), plan.parents)
         self._process_of = {agent: process for process in self._processes for agent in plan.processes[process]}
         self._agents_on: dict[str, list[int]] = {}

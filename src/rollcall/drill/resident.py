@@ -13,13 +13,14 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from rollcall.agent.driver import Agent, Route, Threads
+from rollcall.agent.driver import Agent, Route, Savers
 from rollcall.config import AgentConfig
+from rollcall.drill import sizing
 from rollcall.drill.board import Board, Field
 from rollcall.drill.files import MachineFiles, Plan, SiteFiles
 from rollcall.drill.machine import Machine, Subnets, effect
 from rollcall.drill.recorder import Recorder
-from rollcall.drill.zombie import Zombie
+from rollcall.drill.zombie import Zombie, lair
 from rollcall.model.machine import ActionFailed, Blind, Scan
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables
@@ -36,6 +37,7 @@ class Shared:
     board: Board
     subnets: Subnets
     zombie_tls: ssl.SSLContext
+    zombie_port: int
 
 
 class SimulatedHost:
@@ -122,7 +124,7 @@ class FaultyRoute(Route):
 
 
 class Resident:
-    def __init__(self, shared: Shared, number: int, threads: Threads) -> None:
+    def __init__(self, shared: Shared, number: int, savers: Savers) -> None:
         plan, files = shared.plan, shared.files.agent(number)
         machine = plan.agents[number]
         host = plan.host(number)
@@ -131,8 +133,9 @@ class Resident:
         simulated = SimulatedHost(host, shared.files.machine(machine), shared.subnets, self._numbers)
         config = AgentConfig(host=host, gateways=plan.gateways, credentials=files.credentials, state=files.state)
         recorder = Recorder(files, self._numbers)
-        self.agent = Agent(config, simulated, simulated, observer=recorder, route=self._route, threads=threads)
-        self._raise_zombie = partial(Zombie, plan.old, files, simulated.machine, shared.zombie_tls)
+        self.agent = Agent(config, simulated, simulated, observer=recorder, route=self._route, savers=savers)
+        address = lair(number, shared.zombie_port)
+        self._raise_zombie = partial(Zombie, plan.old, files, simulated.machine, shared.zombie_tls, address)
         self._haunting: asyncio.Task[None] | None = None
 
     def wake(self) -> None:
@@ -158,9 +161,9 @@ def _weigh_as_one(parents: int) -> None:
 
 async def live(shared: Shared, numbers: list[int]) -> None:
     _weigh_as_one(shared.plan.parents)
-    residents, threads = [], Threads()
+    residents, savers = [], Savers(sizing.savers(len(numbers)))
     for number in numbers:
-        residents.append(Resident(shared, number, threads))
+        residents.append(Resident(shared, number, savers))
         residents[-1].agent.start()
         await asyncio.sleep(0)
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import pyarrow as pa
 import uvloop
 
 from rollcall.drill import out as output
@@ -76,9 +77,11 @@ def drill(folder: Path, out: Path, options: Options, say: Say) -> Iterator[Finis
 
 def _set_up(estate: Estate, janitor: Janitor, cluster: layout.Site, options: Options, gateways: int, say: Say) -> Site:
     began, files = time.monotonic(), SiteFiles.create(janitor.scratch, janitor.folder)
-    per_process = options.agents_per_process or sizing.agents_per_process(len(estate.hosts))
+    affordable = sizing.agents_per_process(len(estate.hosts), estate.live_bytes(), options.replicas)
+    per_process = options.agents_per_process or affordable
     sizing.require_threads(len(estate.hosts), per_process)
     plan = stage.write_site(estate, files, cluster, stage.old_controller(estate, cluster.authority), per_process)
+    pa.default_memory_pool().release_unused()  # Arrow would keep what it took to generate and split the estate.
     say(
         f"Set up in {time.monotonic() - began:.1f} s: {len(plan.agents)} agents in {len(plan.processes)} processes "
         f"(--agents-per-process {per_process}), and {options.replicas} replicas (--gateways {gateways})."

@@ -12,24 +12,33 @@ from rollcall.drill.waiting import DrillFailed
 from rollcall.drill.workers import cores
 
 _PROCESS_BYTES = 10 << 20  # A forked agent with TLS and a thousand rows, with a margin.
+# Bytes of memory for each byte of live/, as measured on Larkspur: in the agents and the conductor, and in a replica.
+_SITE_FACTOR, _REPLICA_FACTOR = 16, 3
+_MOST_SAVERS = 2
 _PROCESSES_PER_CORE = 200  # Each wakes for its heartbeat, and that must leave most of a core free.
 _VERSION_1 = {"memory": ("memory.limit_in_bytes", "memory.usage_in_bytes"), "pids": ("pids.max", "pids.current")}
 _PROCESS_FAULTS = ("kill_agent", "start_agent", "pause_agent", "resume_agent")
 
 
-def agents_per_process(agents: int) -> int:
-    """One, if half of the free memory, the cores and the limit on processes and their threads all allow."""
-    most = min(_free_bytes() // 2 // _PROCESS_BYTES, cores() * _PROCESSES_PER_CORE, _free_processes() // 4)
+def agents_per_process(agents: int, live_bytes: int, replicas: int) -> int:
+    """One, if the cores, the limit on processes and threads, and half of the memory that the rows leave all allow."""
+    spare = _free_bytes() - live_bytes * (_SITE_FACTOR + replicas * _REPLICA_FACTOR)
+    affordable = max(spare // 2 // _PROCESS_BYTES, cores())  # Fewer would save next to nothing, and leave cores idle.
+    most = min(affordable, cores() * _PROCESSES_PER_CORE, _free_processes() // 4)
     return max(1, math.ceil(agents / max(most, 1)))
 
 
+def savers(agents: int) -> int:
+    """The threads that a process with this many agents has besides its own. Simulated machines need none."""
+    return min(agents, _MOST_SAVERS)
+
+
 def require_threads(agents: int, per_process: int) -> None:
-    """Sharing a process spares no thread: at the order every agent saves the new generation, each on one of its own."""
-    needed, free = agents + math.ceil(agents / per_process), _free_processes()
+    needed, free = math.ceil(agents / per_process) * (1 + savers(per_process)), _free_processes()
     if needed > free:
         raise DrillFailed(
             f"{agents:,} agents need {needed:,} processes and threads, and this machine has room for {free:,}",
-            next_step="Use a smaller estate, or spread it over more machines with `rollcall fleet`. "
+            next_step="Put more agents in a process, or spread them over more machines with `rollcall fleet`. "
             "The limit is the least of kernel.pid_max, `ulimit -u` and a container's pids.max.",
         )
 

@@ -8,6 +8,7 @@ import contextlib
 import socket
 import ssl
 import time
+from ipaddress import IPv4Address
 from itertools import count
 
 import msgspec
@@ -32,9 +33,16 @@ def old_memory(old: OldController) -> Memory:
     return Memory(old.generation, OLD_STORE, OBEYED)
 
 
+def lair(agent: int, port: int) -> tuple[str, int]:
+    """Where an agent's zombie listens. A large fleet has more agents than there are ports, but loopback is a /8."""
+    return str(IPv4Address("127.1.0.1") + agent), port
+
+
 class Zombie:
-    def __init__(self, old: OldController, files: AgentFiles, machine: Machine, tls: ssl.SSLContext) -> None:
-        self._old, self._tls, self._host = old, tls, machine.host
+    def __init__(
+        self, old: OldController, files: AgentFiles, machine: Machine, tls: ssl.SSLContext, address: tuple[str, int]
+    ) -> None:
+        self._old, self._tls, self._host, self._address = old, tls, machine.host, address
         backup = msgspec.msgpack.decode(files.haunting.read_bytes(), type=Tables) if files.haunting.exists() else {}
         present = machine.own_rows()
         # Where the backup has nothing on this host, it aims at what is there, or failing that at a made-up VM.
@@ -50,10 +58,9 @@ class Zombie:
         def accept() -> Link[wire.FromAgent]:
             return Link(wire.FromAgent, MAX_FRAME_BYTES, self._hear, self._opened)
 
-        listener = socket.socket()  # Bound here, since uvloop would start four threads to resolve the address.
-        listener.bind(("127.0.0.1", 0))
+        listener = socket.create_server(self._address)  # uvloop would start four threads to resolve the address.
         server = await asyncio.get_running_loop().create_server(accept, sock=listener, ssl=self._tls)
-        link = agent.add_link([f"127.0.0.1:{listener.getsockname()[1]}"])
+        link = agent.add_link(["{}:{}".format(*listener.getsockname())])
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._answered.wait(), _LEAST_S)
         while (left := until - time.monotonic()) > 0:
