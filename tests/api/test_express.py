@@ -96,6 +96,27 @@ def test_a_request_sent_before_the_last_was_answered_keeps_its_turn(replicas):
     assert ids_answered(sock, 3) == ["1", "2", "3"]
 
 
+def test_pipelined_reads_are_served_side_by_side_up_to_a_bound(replicas):
+    echo, release = replicas.services[0].script["read"], asyncio.Event()
+
+    async def held(ref):
+        await release.wait()
+        await asyncio.sleep(int(ref.id) % 3 / 1000)
+        return await echo(ref)
+
+    async def finish():
+        release.set()
+
+    replicas.script(read=held)
+    count = 2 * express.MOST_PIPELINED + 5
+    (sock := raw(replicas)).sendall(b"".join(map(request, range(count))) + request(count, "X-Trace: 1\r\n"))
+    eventually(lambda: len(replicas.got("read")) >= express.MOST_PIPELINED)
+    time.sleep(0.1)
+    assert len(replicas.got("read")) == express.MOST_PIPELINED
+    replicas.run(finish())
+    assert ids_answered(sock, count + 1) == list(map(str, range(count + 1)))
+
+
 def test_a_body_that_looks_like_a_read_is_no_request(replicas):
     (sock := raw(replicas)).sendall(request(1, f"Content-Length: {len(request(2))}\r\n"))
     assert ids_answered(sock, 1) == ["1"]

@@ -152,6 +152,35 @@ def test_in_a_burst_each_call_gets_its_own_answer(replicas):
     asyncio.run(burst())
 
 
+def test_reads_do_not_wait_for_each_other_on_one_connection(replicas, monkeypatch):
+    echo, all_here = replicas.services[0].script["read"], asyncio.Barrier(20)
+
+    async def together(ref):
+        await all_here.wait()
+        return await echo(ref)
+
+    async def burst():
+        async with AsyncClient.from_file(replicas.site.client_config(), 20) as client:
+            await client.connect(1)
+            monkeypatch.setattr(pool.Pool, "_connect", hang)
+            return await asyncio.gather(*(client.read(requests.Ref(kind="vm", id=str(n))) for n in range(20)))
+
+    replicas.script(read=together)
+    assert [reading.id for reading in asyncio.run(burst())] == list(map(str, range(20)))
+
+
+def test_reads_behind_a_hung_one_go_to_another_replica(replicas):
+    echo = replicas.services[0].script["read"]
+    replicas.services[0].script["read"] = lambda ref: hang() if ref.id == "0" else echo(ref)
+
+    async def burst():
+        async with AsyncClient.from_file(replicas.site.client_config(), 20) as client:
+            await client.connect(1)
+            return await asyncio.gather(*(client.read(requests.Ref(kind="vm", id=str(n))) for n in range(20)))
+
+    assert [reading.id for reading in asyncio.run(burst())] == list(map(str, range(20)))
+
+
 def test_no_call_waits_for_a_handshake_while_a_connection_is_free(replicas, monkeypatch):
     """A busy replica answers on the connections that it has long before it accepts new ones."""
     handshakes = []

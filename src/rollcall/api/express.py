@@ -1,11 +1,12 @@
 """Point reads without aiohttp, whose work on a request costs the store more than the read itself.
 
-A connection stays here for as long as each lot of bytes is exactly one plain `GET /v1/read`. At anything else it goes
-to aiohttp for good, so this file needs to know no more of HTTP than that.
+A connection stays here for as long as it brings only plain `GET /v1/read`s. Pipelined ones are served side by side, and
+answered in order. At anything else it goes to aiohttp for good, so this file needs to know no more of HTTP than that.
 """
 
 import asyncio
 import re
+from collections import deque
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from typing import cast
@@ -16,6 +17,7 @@ from rollcall.api.http import Answer
 from rollcall.net import tls
 
 IDLE_S = 120
+MOST_PIPELINED = 64
 # Any other header might announce a body, or the end of the connection.
 _READ = re.compile(
     rb"GET /v1/read\?([\w%&=+.~:-]{1,4096}) HTTP/1\.1\r\nHost: [\w.:\[\]-]{1,300}\r\n"
@@ -36,8 +38,9 @@ class Express(asyncio.Protocol):
     def __init__(self, read: Read, handler: web.RequestHandler) -> None:
         self._read, self._handler = read, handler
         self._loop = asyncio.get_running_loop()
-        self._serving: asyncio.Task[None] | None = None
-        self._held = b""  # What came while a read was being served.
+        self._serving = deque[asyncio.Task[None]]()
+        self._answers: dict[object, bytes] = {}  # By task, until those before it have theirs.
+        self._held = b""  # What must wait until those are answered.
         self._tail = b""
         self._handed_over = False
 
@@ -50,13 +53,15 @@ class Express(asyncio.Protocol):
         self._heard_at = self._loop.time()
 
     def data_received(self, data: bytes) -> None:
-        if self._serving:
-            self._held += data
+        data, at = self._held + data, 0
+        while not self._handed_over and len(self._serving) < MOST_PIPELINED and (request := _READ.match(data, at)):
+            self._heard_at, at = self._loop.time(), request.end()
+            self._serving.append(self._loop.create_task(self._serve(request[1].decode())))
+        self._held = data[at:]
+        if self._held and self._serving:
             self._transport.pause_reading()
-        elif not self._handed_over and (request := _READ.fullmatch(data)):
-            self._heard_at = self._loop.time()
-            self._serving = self._loop.create_task(self._serve(request[1].decode()))
-        else:
+        elif self._held:
+            data, self._held = self._held, b""
             self._hand_over(data)
 
     def _hand_over(self, data: bytes) -> None:
@@ -68,15 +73,16 @@ class Express(asyncio.Protocol):
         self._handler.data_received(data)
 
     async def _serve(self, query: str) -> None:
-        answer = await self._read(self._caller, self._remote, query)
-        self._serving = None
-        if self._transport.is_closing():
+        self._answers[asyncio.current_task()] = _encode(await self._read(self._caller, self._remote, query))
+        answers = []
+        while self._serving and self._serving[0] in self._answers:
+            answers.append(self._answers.pop(self._serving.popleft()))
+        if not answers or self._transport.is_closing():
             return
-        self._transport.write(_encode(answer))
-        if held := self._held:
-            self._held = b""
+        self._transport.write(b"".join(answers))
+        if self._held and not self._serving:
             self._transport.resume_reading()
-            self._hand_over(held)
+            self.data_received(b"")
 
     def _close_if_idle(self) -> None:
         if (left_s := self._heard_at + IDLE_S - self._loop.time()) > 0:

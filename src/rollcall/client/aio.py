@@ -13,6 +13,8 @@ from rollcall.client.pool import Attempt, Pool
 
 T = TypeVar("T")
 
+READS_PIPELINED = 32
+
 
 class AsyncClient(BaseClient):
     """Use it on one event loop."""
@@ -20,8 +22,9 @@ class AsyncClient(BaseClient):
     @cached_property
     def _pools(self) -> dict[tuple[str, str], Pool]:
         """Writes take long, and must not hold reads up. And a connection with only point reads is served faster."""
-        lanes = ("read", "GET", "POST", "PUT")
-        return {(server, lane): Pool(server, self._tls) for server in self.config.servers for lane in lanes}
+        depths = {"read": READS_PIPELINED, "GET": 1, "POST": 1, "PUT": 1}
+        servers = self.config.servers
+        return {(server, lane): Pool(server, self._tls, depth) for server in servers for lane, depth in depths.items()}
 
     async def __aenter__(self) -> Self:
         return self

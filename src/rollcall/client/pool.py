@@ -2,7 +2,7 @@
 
 import asyncio
 import ssl
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import islice
@@ -15,7 +15,8 @@ from rollcall.client.calls import Call
 from rollcall.client.failover import Failure, Reply
 from rollcall.config import split_address
 
-FIRST_CONNECTIONS, MOST_CONNECTIONS = 4, 512
+FIRST_CONNECTIONS = 4
+MOST_REQUESTS = 512  # Sent to one replica and not yet answered.
 MOST_HANDSHAKES = 2
 CONNECT_EVERY_S = 0.01
 
@@ -27,32 +28,31 @@ class Attempt:
 
 
 class _Connection(asyncio.Protocol):
-    """One request at a time. `freed` is called when it could take another, and when it has closed."""
+    """Answers come in the order of the requests. `freed` is called after each, and when it has closed."""
 
     def __init__(self, freed: Callable[["_Connection"], None]) -> None:
         self.transport: asyncio.Transport
         self._freed = freed
         self._parser = httptools.HttpResponseParser(self)
-        self._pending: tuple[Attempt, asyncio.TimerHandle] | None = None
+        self.pending = deque[tuple[Attempt, asyncio.TimerHandle]]()
         self._body: list[bytes] = []
         self._retry_after = ""
 
     def ask(self, attempt: Attempt, request: bytes) -> None:
         timer = asyncio.get_running_loop().call_later(attempt.call.attempt_s, self._fail, TimeoutError())
-        self._pending, self._body, self._retry_after = (attempt, timer), [], ""
+        self.pending.append((attempt, timer))
         self.transport.write(request)
 
     def _end(self, result: Reply | Failure) -> None:
-        pending, self._pending = self._pending, None
-        if pending:
-            attempt, timer = pending
-            timer.cancel()
-            attempt.done(result)
-        self._freed(self)
+        attempt, timer = self.pending.popleft()
+        timer.cancel()
+        attempt.done(result)
 
     def _fail(self, error: Exception) -> None:
         self.transport.abort()
-        self._end(Failure(error, sent=True))
+        while self.pending:
+            self._end(Failure(error, sent=True))
+        self._freed(self)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -66,6 +66,9 @@ class _Connection(asyncio.Protocol):
         except httptools.HttpParserError as error:
             self._fail(error)
 
+    def on_message_begin(self) -> None:
+        self._body, self._retry_after = [], ""
+
     def on_header(self, name: bytes, value: bytes) -> None:
         if name.lower() == b"retry-after":
             self._retry_after = value.decode("latin-1")
@@ -74,9 +77,11 @@ class _Connection(asyncio.Protocol):
         self._body.append(data)
 
     def on_message_complete(self) -> None:
-        if not (self._pending and self._parser.should_keep_alive()):
+        if not (self.pending and self._parser.should_keep_alive()):
             self.transport.abort()
-        self._end(Reply(self._parser.get_status_code(), b"".join(self._body), self._retry_after))
+        if self.pending:
+            self._end(Reply(self._parser.get_status_code(), b"".join(self._body), self._retry_after))
+        self._freed(self)
 
 
 class Pool:
@@ -84,10 +89,12 @@ class Pool:
 
     A handshake costs as much as several reads, and a busy replica is slow to grant one. So no request waits for a
     particular handshake, and connections open a few at a time: a short stall must not set off the next one.
+
+    With a `depth`, a request that finds none free is pipelined. That suits only requests that take equally long.
     """
 
-    def __init__(self, server: str, tls: ssl.SSLContext) -> None:
-        self._server, self._tls = server, tls
+    def __init__(self, server: str, tls: ssl.SSLContext, depth: int = 1) -> None:
+        self._server, self._tls, self._depth = server, tls, depth
         self._waiting = OrderedDict[Attempt, None]()
         self._open: set[_Connection] = set()
         self._idle: dict[_Connection, None] = {}
@@ -126,22 +133,30 @@ class Pool:
         if connection.transport.is_closing():
             self._open.discard(connection)
             self._idle.pop(connection, None)
-        elif connection in self._open:
+        elif connection in self._open and not connection.pending:
             self._idle[connection] = None
         self._serve()
 
     def _serve(self) -> None:
-        while self._waiting and self._idle:
-            connection, _ = self._idle.popitem()
-            if not connection.transport.is_closing():
-                attempt, _ = self._waiting.popitem(last=False)
-                connection.ask(attempt, self._request(attempt.call))
+        while self._waiting and (connection := self._with_room()):
+            attempt, _ = self._waiting.popitem(last=False)
+            connection.ask(attempt, self._request(attempt.call))
         if not self._wants_more():
             return
         if len(self._open) + len(self._opening) < FIRST_CONNECTIONS:
             self._open_one()
         elif not self._timer:
             self._timer = asyncio.get_running_loop().call_later(CONNECT_EVERY_S, self._widen)
+
+    def _with_room(self) -> _Connection | None:
+        while self._idle:
+            connection, _ = self._idle.popitem()
+            if not connection.transport.is_closing():
+                return connection
+        if self._depth == 1:
+            return None
+        roomy = (each for each in self._open if len(each.pending) < self._depth and not each.transport.is_closing())
+        return min(roomy, key=lambda each: len(each.pending), default=None)
 
     def _request(self, call: Call[Any]) -> bytes:
         head = f"{call.method} {call.target} HTTP/1.1\r\nHost: {self._server}\r\n"
@@ -150,7 +165,8 @@ class Pool:
         return f"{head}\r\n".encode() + (call.body or b"")
 
     def _wants_more(self) -> bool:
-        return len(self._opening) < min(len(self._waiting), MOST_HANDSHAKES, MOST_CONNECTIONS - len(self._open))
+        room = MOST_REQUESTS // self._depth - len(self._open)
+        return len(self._opening) < min(len(self._waiting), MOST_HANDSHAKES, room)
 
     def _widen(self) -> None:
         self._timer = None
