@@ -36,6 +36,16 @@ def spent(processes: dict[psutil.Process, str]) -> dict[object, float]:
     return seconds
 
 
+def slowest_reads(history: Path, until: float) -> list[int]:
+    """In milliseconds, of those sent in each quarter second."""
+    slowest = [0] * int(4 * until + 1)
+    for line in map(json.loads, history.read_text().splitlines()):
+        if "state" in line and 0 <= line["sent"] < until:
+            quarter = int(4 * line["sent"])
+            slowest[quarter] = max(slowest[quarter], round(1000 * (line["done"] - line["sent"])))
+    return slowest
+
+
 def main() -> int:
     with tempfile.TemporaryDirectory() as out:
         command = [sys.executable, "-m", "rollcall", "drill", "--out", out, *sys.argv[1:]]
@@ -54,6 +64,7 @@ def main() -> int:
             elif line.startswith(("Generating", "VIOLATED", "Every promise", "The drill", "    ")):
                 print(line[:200].rstrip())
         timings = json.loads(Path(out, "timings.json").read_text())
+        print("Slowest read in each quarter second:", *slowest_reads(Path(out, "history.jsonl"), timings["settled_s"]))
     print(*(f"{name}={timings.get(name)}" for name in SHOWN))
     print(f"settled_s={timings['settled_s']}")
     return drill.wait()

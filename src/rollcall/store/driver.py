@@ -60,6 +60,7 @@ class Driver:
         self._scheduled = False
         self._chores_at = self._busy_at = self._applied_at = time.monotonic()
         self._bytes_seen = self._revoked_told = 0
+        self._turn: asyncio.Task[None] | None = None
         self._snapshot: asyncio.Task[None] | None = None
 
     async def start(self) -> None:
@@ -75,9 +76,22 @@ class Driver:
 
     def soon(self) -> None:
         """Advance the state machine once everything that has arrived is in."""
-        if not self._scheduled:
-            self._scheduled = True
+        if self._scheduled:
+            return
+        self._scheduled = True
+        if self.node.world.state.lobby:
+            self._turn = self.loop.create_task(self._advance_after_reads())
+        else:
             self.loop.call_soon(self._guarded, self._advance)
+
+    async def _advance_after_reads(self) -> None:
+        """This turn may merge a lot, and the loop sends nothing until the end of the pass that wrote it."""
+        await asyncio.sleep(0)  # The reads that came during the last merge begin.
+        if self.node.reads_waiting:
+            self._guarded(self._respond)
+            await asyncio.sleep(0)  # Those that were confirmed write their answers.
+            await asyncio.sleep(0)
+        self._guarded(self._advance)
 
     def fail(self, why: str) -> None:
         """The ledger is only a function of the log, so the cure for any doubt is to start again from the log."""
@@ -104,6 +118,16 @@ class Driver:
             return
         self._take_in(until=time.monotonic() + TURN_S)
         self._loader.top_up(node.world)
+        self._respond()
+        if self._inbox:
+            self.soon()  # Only now, so that the reads that were just confirmed are answered first.
+        elif node.world.state.lobby:
+            node.world.catch_up()  # The next lot is on its way. A store that lags merges several at once, and gains.
+
+    def _respond(self) -> None:
+        node = self.node
+        if node.world.spoiled:
+            return
         for host in node.world.effects.barred:
             logger.warning("refused an agent whose certificate is revoked", host=host)
         node.advance(time.monotonic(), time.time())
@@ -117,13 +141,11 @@ class Driver:
                 link.send(feed)
                 if link.transport.get_write_buffer_size() > MAX_BACKLOG_BYTES:
                     link.close("it does not read its feed")
-        if self._inbox:
-            self.soon()  # Only now, so that the reads that were just confirmed are answered first.
-        elif node.world.state.lobby:
-            node.world.catch_up()  # The next lot is on its way. A store that lags merges several at once, and gains.
 
     def _from_log(self, link: Link[log.ToStore], message: log.ToStore) -> None:
-        if isinstance(message, log.Committed) and len(message.entries) > 1:
+        if isinstance(message, log.IndexIs):  # It names an index, so it need not wait for the entries before it.
+            self._guarded(self.node.on_log, message)
+        elif isinstance(message, log.Committed) and len(message.entries) > 1:
             self._inbox += (log.Committed([entry]) for entry in message.entries)
         else:
             self._inbox.append(message)

@@ -136,6 +136,10 @@ class Node:
             self._send(write, now)
 
     @property
+    def reads_waiting(self) -> int:
+        return len(self._reads)
+
+    @property
     def writes_waiting(self) -> int:
         return len(self._writes)
 
