@@ -1,0 +1,100 @@
+"""A migration told again, and a second one from the same host. ROLLCALL_RELEASED adds a release's agent and gateway."""
+
+import re
+
+import pytest
+
+from tests.outsider.cloud import Cloud, slow, until
+from tests.outsider.test_upgrade import OLD, SUBNETS, vm_on
+
+pytestmark = slow
+PARTS = [("vm", "v5", ""), ("port", "p5", ""), ("ip", "10.1.0.5", "wide")]
+GONE, MOVING, LIVE = ["absent", "absent", "reserved"], ["moving"] * 3, ["live"] * 3
+
+
+def readings(cloud):
+    until(lambda: cloud.hosts_are("covered"))
+    cloud.cli("call")
+    answers = (cloud.get(n, "read", kind=kind, id=id, within=within)[1] for n, (kind, id, within) in enumerate(PARTS))
+    return [answer["reason"] or answer["state"] for answer in answers]
+
+
+def scanned(cloud, host):
+    """Returns once a scan that began after this call has read the machine."""
+    scans = cloud.folder / f"{host}.json.scans"
+    wanted = scans.stat().st_size + 2
+    until(lambda: scans.stat().st_size >= wanted)
+
+
+def arrive(cloud, host):
+    with cloud.editing(host) as tables:
+        tables.update(vm_on(host, 5))
+    scanned(cloud, host)
+
+
+def leave(cloud, host, why):
+    with cloud.editing(host) as tables:
+        tables.clear()
+        tables["changes"] = [{"remove": vm_on(host, 5), "why": why}]
+    scanned(cloud, host)
+    with cloud.editing(host) as tables:
+        tables.clear()
+
+
+def stop_gateway(cloud):
+    cloud.kill("gw")
+    until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("silent"))
+
+
+def start_gateway(cloud, source):
+    cloud.spawn("gw", "gateway", "--config", "gw/gateway.toml", source=source)
+
+
+@pytest.mark.parametrize("gateways", ["new new", "old old", "old new", "new old"])
+@pytest.mark.parametrize("agent", ["new", "old"])
+def test_a_repeat_leaves_a_deleted_vm_absent_and_a_second_departure_is_a_move(tmp_path, agent, gateways):
+    versioned, sources = "old" not in agent + gateways, {"new": None, "old": OLD}
+    if not (versioned or OLD):
+        pytest.skip("set ROLLCALL_RELEASED")
+    first, second = map(sources.get, gateways.split())
+    with Cloud(tmp_path) as cloud:
+        cloud.start(*cloud.replicas)
+        cloud.add_agents({"a": ("hypervisor", {}), "b": ("hypervisor", {})})
+        address = f"127.0.0.1:{cloud.port + 7}"
+        cloud.cli("enroll", "gateway", "gw", "--listen", address, "--out", "gw")
+        start_gateway(cloud, first)
+        for host in "ab":
+            cloud.kill(host)
+            config = tmp_path / f"agents/{host}/agent.toml"
+            text = config.read_text().replace('["cat", ', """["sh", "-c", 'cat "$0" && echo >> "$0.scans"', """)
+            text = re.sub(r"gateways = \[[^]]*]", f'gateways = ["{address}"]', text) if host == "a" else text
+            config.write_text(text + "poll_s = 0.5\n")
+            cloud.start_agent(host, sources[agent])
+        cloud.rebuild({"subnets": SUBNETS[:1]})
+        arrive(cloud, "a")
+        leave(cloud, "a", "migrated")
+        assert readings(cloud) == MOVING
+        arrive(cloud, "b")
+        leave(cloud, "b", "deleted")
+        assert readings(cloud) == GONE
+
+        stop_gateway(cloud)
+        cloud.kill(leader := cloud.leader())
+        cloud.start(leader)
+        cloud.ready()
+        cloud.cli("epoch", "advance")  # So the agent tells all that it remembers.
+        start_gateway(cloud, second)
+        assert readings(cloud) == GONE
+
+        stop_gateway(cloud)
+        arrive(cloud, "a")
+        leave(cloud, "a", "migrated")
+        if versioned:
+            cloud.cli("epoch", "advance")
+        start_gateway(cloud, second)
+        found = readings(cloud)
+        print(f"second departure, {agent} agent, {gateways} gateways: {found}")
+        assert found == MOVING or (not versioned and found == GONE)  # docs/promises.md states this limit.
+        arrive(cloud, "b")
+        assert readings(cloud) == LIVE
+        assert not cloud.tracebacks()
