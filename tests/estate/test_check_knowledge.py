@@ -108,7 +108,26 @@ def read_split(s, at, state="live"):
     s.read(at, {"vm": "split"}, state, "conflict" * (state == "unknown"), "b2")
 
 
+def advance(s, at, state="unknown", reason="unreachable"):
+    """The sample does not record when a command ended, so that is by 40 s."""
+    s.events.append({"at": 30, "operator": ["epoch", "advance"]})
+    s.read(at, {"vm": "plain"}, state, reason)
+
+
+def back(s, verb="retire"):
+    retire(s, (35, "cut"), (65, "heal"), verb=verb)
+    s.timings["rows_resent"] = 2
+
+
 RIGHT = {
+    "a retired host that comes back sends its rows again": back,
+    "and until then they are unconfirmed": lambda s: (
+        fault(s, 35, "cut", "a2"),
+        s.events.append({"at": 50, "operator": ["retire", "--host", "a2"]}),
+        fault(s, 65, "heal", "a2"),
+        s.read(65.1, {"vm": "big"}, "unknown", "unconfirmed"),
+    ),
+    "a host is unreachable until it reports to a new generation": lambda s: advance(s, 30.1),
     "a retired host's copy is no rival": lambda s: (dropped(s), read_split(s, 49, "unknown"), read_split(s, 50.5)),
     "a newcomer that is blind from the start has no rack": lambda s: (newcomer(s, (0, "blind")), block_local(s)),
     "nor has one that is killed before the order": lambda s: (newcomer(s, (0, "kill_agent")), block_local(s)),
@@ -141,6 +160,13 @@ RIGHT = {
 }
 
 SPOILED = {
+    "rows are sent again after an attestation": (Promise.NO_SECOND_STORM, lambda s: back(s, "attest")),
+    "or a retirement that lasts": (Promise.NO_SECOND_STORM, lambda s: (dropped(s), s.timings.update(rows_resent=1))),
+    "a host is unreachable before the epoch advances": (Promise.DECIDED, lambda s: advance(s, 29)),
+    "or long after": (Promise.DECIDED, lambda s: advance(s, 50.5)),
+    "a read gets no answer while it advances": (Promise.DECIDED, lambda s: advance(s, 30.1, None, "")),
+    "or finds a conflict": (Promise.DECIDED, lambda s: advance(s, 30.1, reason="conflict")),
+    "or no VM": (Promise.TRUE, lambda s: advance(s, 30.1, "absent", "")),
     "a copy is no rival before its host is retired": (Promise.UNKNOWN, lambda s: (dropped(s), read_split(s, 49))),
     "or on a host that is only attested": (
         Promise.UNKNOWN,

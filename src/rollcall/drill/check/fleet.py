@@ -90,6 +90,7 @@ class Fleet:
         self.hosts: dict[str, Host] = {}
         self.agents = [row["host"] for row in files.live["hosts"].rows()]
         self.acts = self._acts()
+        self.advances = [act for act in self.acts if act.ok and act.args[:2] == ["epoch", "advance"]]
         self._list_hosts()
         self._play_agent_faults()
         self._vouch()
@@ -286,8 +287,7 @@ class Fleet:
             elif event.get("fault") == "start_replica" and event.get("disk", "keep") != "keep":
                 bad += BAD_DISKS if event.get("replica") == "all" else 1
                 if bad == BAD_DISKS:
-                    advances = (act for act in self.acts if act.ok and act.args[:2] == ["epoch", "advance"])
-                    end = min((act.done for act in advances if act.done > event["at"]), default=NEVER)
+                    end = min((act.done for act in self.advances if act.done > event["at"]), default=NEVER)
                     spans.append((killed_at, end + LAG_S))
         return spans
 
@@ -344,6 +344,8 @@ class View:
         self.horizon = fleet.horizon(done if lost else sent, done)
         shocked = any(start <= done and self.horizon <= end for start, end in fleet.shocks + fleet.outages)
         self.calm = self.settled and not shocked
+        # A new generation ends every session, and no agent counts until it has reported again.
+        self._advancing = any(act.at <= done and self.horizon <= act.done for act in fleet.advances)
         self._fresh: dict[str, float] = {}
 
     def may_reach(self, host: Host) -> bool:
@@ -351,7 +353,7 @@ class View:
 
     def surely_reaches(self, host: Host) -> bool:
         steady = any(a <= max(0, self.horizon) and self.done < b for a, b in host.steady)
-        return self.calm and steady and not self.may_be_vouched(host)
+        return self.calm and steady and not (self._advancing or self.may_be_vouched(host))
 
     def may_be_vouched(self, host: Host) -> bool:
         return host.vouched_during(self.horizon, self.done)

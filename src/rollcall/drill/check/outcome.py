@@ -6,7 +6,7 @@ from collections import Counter
 import numpy as np
 
 from rollcall.drill.check.files import Files
-from rollcall.drill.check.fleet import Fleet, View
+from rollcall.drill.check.fleet import NEVER, Fleet, View
 from rollcall.drill.check.verdicts import Promise, Tally
 
 TIMINGS = ("settled_s", "first_provision_s", "connect_s", "rows_resent", "queue_items", "replica_peak_mib")
@@ -37,6 +37,8 @@ def _rows_of_restarted_agents(fleet: Fleet) -> int:
         name for event in fleet.files.events if event.get("fault") == "start_agent" for name in fleet.named(event)
     )
     starts.update(fleet.agents * len(fleet.rollbacks))  # A store that was rolled back has lost what it saved.
+    retired = ((host, act) for host in fleet.hosts.values() for act in host.retired)
+    starts.update(host.name for host, act in retired if host.up_during(act.at, NEVER))  # It was told to drop these.
     total = 0
     for folder in (fleet.files.live, fleet.files.after) if starts else ():
         for table in (table for table in folder.values() if "host" in table.columns):

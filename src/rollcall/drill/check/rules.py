@@ -175,6 +175,7 @@ class Rules:
             (fresh := view.fresh(host)) > -NEVER
             and first_gap([life for life in allowed.claims if life.host is host and not life.why], fresh) > view.done
             for host in {life.host for life in allowed.held}
+            if not view.may_have_dropped(host)
         )
 
     def _volume_parties(self, volume: str, view: View, surely: bool) -> list[Host]:
