@@ -364,3 +364,17 @@ def retired_with_its_rows_and_back(e):
     e.read(25, "absent", vm="v3")
     e.read(25, "complete", scope="cloud")
     e.ends("vms", "v3", "live", host="b")
+
+
+def unbound_and_gone_before_a_slow_host_returns(e):
+    """It could have gone there, so the registrar's word waits for that host once it can answer."""
+    small(e)
+    e.fault(0, "cut", "b")
+    e.fault(0, "slow", "b", seconds=1)
+    e.change(2, "d", remove=e.rows("v4", "d", "reg", "10.4.0.5"))
+    e.change(2, "sw-r1", remove={"ips": e.rows("v4", "sw-r1", "reg", "10.4.0.5")["ips"]})
+    e.fault(14, "heal", "b")
+    e.read(13, "reserved", subnet="reg", ip="10.4.0.5")
+    for tenth in range(140, 240):
+        e.read(tenth / 10, "reserved|unknown/unconfirmed", subnet="reg", ip="10.4.0.5")
+    e.read(26, "reserved", subnet="reg", ip="10.4.0.5")
