@@ -1,7 +1,7 @@
 """Finds how much the store can take, then offers five times that: `python -m benchmarks.overload [KIND ...]`.
 
-The kinds are reads, provisions, and agents' reports of ports or of ips, each against a new cluster of three. Requests
-all go to the leader, from callers that ignore the retry hint. Exits with 1 if the store does not hold up.
+The kinds are reads, pipelined reads, provisions, and agents' reports of ports or of ips, each against a new cluster of
+three. Requests all go to the leader, from callers that ignore the retry hint. Exits with 1 if the store does not hold up.
 """
 
 import argparse
@@ -19,6 +19,7 @@ import uvloop
 
 from rollcall import config
 from rollcall.client import calls
+from rollcall.client.aio import READS_PIPELINED
 from rollcall.client.failover import Failure
 from rollcall.client.pool import Pool
 from rollcall.model.errors import Unavailable
@@ -34,7 +35,7 @@ KEPT_GOODPUT = 0.6  # Of the capacity, at least.
 HOSTS, RACKS = 200, 5
 CALLERS = 4  # Processes.
 CONNECTIONS = 480  # Of each. Together they stay just under what a replica accepts.
-AT_ONCE = {"reads": 96, "provisions": 60}  # Of each, when finding the capacity.
+AT_ONCE = {"reads": 96, "pipelined": 96, "provisions": 60}  # Of each, when finding the capacity.
 WARM_UP_S = 3
 
 
@@ -51,7 +52,7 @@ def write_estate(folder):
 
 
 def request(kind, number):
-    if kind == "reads":
+    if kind != "provisions":
         return calls.read(Ref(kind="vm", id=f"vm{number % HOSTS}"))
     vm = secrets.token_hex(12)
     return calls.provision(Provision(request=vm, vm=vm, vcpus=1, ram_mb=1, subnet=f"s{number % RACKS}"))
@@ -59,9 +60,11 @@ def request(kind, number):
 
 async def call(kind, server, credentials, seconds, rate):
     """One process's answers a second. With `rate` it sends on schedule, on any connection that is free."""
-    pools = [Pool(server, context) for context in [tls.context(credentials, server=False)] * CONNECTIONS]
-    free, counts, sent = pools[: CONNECTIONS if rate else AT_ONCE[kind]], Counter(), 0
-    for pool in free:
+    depth = READS_PIPELINED if kind == "pipelined" else 1
+    pools = [Pool(server, context, depth) for context in [tls.context(credentials, server=False)] * CONNECTIONS]
+    pools = pools[: CONNECTIONS if rate else AT_ONCE[kind] // depth]
+    free, counts, sent = pools * depth, Counter(), 0
+    for pool in pools:
         await pool.send(request("reads", 0))
     start = time.monotonic() + WARM_UP_S
 
@@ -200,7 +203,7 @@ def holds_up(rig, kind, seconds):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("kinds", nargs="*", default=["reads", "provisions", "ports", "ips"])
+    parser.add_argument("kinds", nargs="*", default=["reads", "pipelined", "provisions", "ports", "ips"])
     parser.add_argument("--seconds", type=int, default=30, help="of overload")
     parser.add_argument("--logs", type=Path, default=Path("out/overload"))
     options, held = parser.parse_args(), []
