@@ -1,7 +1,7 @@
 """Finds how much the store can take, then offers five times that: `python -m benchmarks.overload [KIND ...]`.
 
 The kinds are reads, pipelined reads, provisions, and agents' reports of ports or of ips, each against a new cluster of
-three. Requests all go to the leader, from callers that ignore the retry hint. Exits with 1 if the store does not hold up.
+three. Requests all go to the leader, from callers that ignore the retry hint. Exits with 1 unless the store holds up.
 """
 
 import argparse

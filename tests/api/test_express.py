@@ -96,7 +96,9 @@ def test_a_request_sent_before_the_last_was_answered_keeps_its_turn(replicas):
     assert ids_answered(sock, 3) == ["1", "2", "3"]
 
 
-def test_pipelined_reads_are_served_side_by_side_up_to_a_bound(replicas):
+@pytest.mark.parametrize(("lane", "at_once"), [(512, express.MOST_PIPELINED), (10, 10)])
+def test_pipelined_reads_are_served_side_by_side_and_wait_for_room(replicas, monkeypatch, lane, at_once):
+    monkeypatch.setitem(LANE_LIMITS, "read", lane)
     echo, release = replicas.services[0].script["read"], asyncio.Event()
 
     async def held(ref):
@@ -110,9 +112,9 @@ def test_pipelined_reads_are_served_side_by_side_up_to_a_bound(replicas):
     replicas.script(read=held)
     count = 2 * express.MOST_PIPELINED + 5
     (sock := raw(replicas)).sendall(b"".join(map(request, range(count))) + request(count, "X-Trace: 1\r\n"))
-    eventually(lambda: len(replicas.got("read")) >= express.MOST_PIPELINED)
+    eventually(lambda: len(replicas.got("read")) >= at_once)
     time.sleep(0.1)
-    assert len(replicas.got("read")) == express.MOST_PIPELINED
+    assert len(replicas.got("read")) == at_once
     replicas.run(finish())
     assert ids_answered(sock, count + 1) == list(map(str, range(count + 1)))
 

@@ -14,6 +14,7 @@ from typing import cast
 from aiohttp import web
 
 from rollcall.api.http import Answer
+from rollcall.api.routes import LANE_LIMITS
 from rollcall.net import tls
 
 IDLE_S = 120
@@ -35,8 +36,8 @@ def _encode(answer: Answer) -> bytes:
 
 
 class Express(asyncio.Protocol):
-    def __init__(self, read: Read, handler: web.RequestHandler) -> None:
-        self._read, self._handler = read, handler
+    def __init__(self, read: Read, all_serving: set[object], handler: web.RequestHandler) -> None:
+        self._read, self._all_serving, self._handler = read, all_serving, handler
         self._loop = asyncio.get_running_loop()
         self._serving = deque[asyncio.Task[None]]()
         self._answers: dict[object, bytes] = {}  # By task, until those before it have theirs.
@@ -54,15 +55,21 @@ class Express(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         data, at = self._held + data, 0
-        while not self._handed_over and len(self._serving) < MOST_PIPELINED and (request := _READ.match(data, at)):
+        while not self._handed_over and self._has_room() and (request := _READ.match(data, at)):
             self._heard_at, at = self._loop.time(), request.end()
-            self._serving.append(self._loop.create_task(self._serve(request[1].decode())))
+            self._serving.append(task := self._loop.create_task(self._serve(request[1].decode())))
+            self._all_serving.add(task)
         self._held = data[at:]
         if self._held and self._serving:
             self._transport.pause_reading()
         elif self._held:
             data, self._held = self._held, b""
             self._hand_over(data)
+
+    def _has_room(self) -> bool:
+        """A pipelined read waits rather than be shed, or each connection could ask for many sheds at a time."""
+        roomy = len(self._serving) < MOST_PIPELINED and len(self._all_serving) < LANE_LIMITS["read"]
+        return roomy or not self._serving
 
     def _hand_over(self, data: bytes) -> None:
         self._handed_over = True
@@ -73,7 +80,9 @@ class Express(asyncio.Protocol):
         self._handler.data_received(data)
 
     async def _serve(self, query: str) -> None:
-        self._answers[asyncio.current_task()] = _encode(await self._read(self._caller, self._remote, query))
+        task = asyncio.current_task()
+        self._answers[task] = _encode(await self._read(self._caller, self._remote, query))
+        self._all_serving.remove(task)
         answers = []
         while self._serving and self._serving[0] in self._answers:
             answers.append(self._answers.pop(self._serving.popleft()))

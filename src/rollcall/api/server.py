@@ -189,7 +189,7 @@ async def serve(service: Service, config: ServerConfig) -> Serving:
     """Listen on `listen_api`, and on `listen_health` if it is set. Returns once listening."""
     api = Api(service, config)
     context = tls.context(config.credentials, server=True)
-    secure = Listener(api.application(), context, api.turn_away, partial(Express, api.read))
+    secure = Listener(api.application(), context, api.turn_away, partial(Express, api.read, set()))
     listeners = [await secure.start(config.listen_api)]
     if config.listen_health:
         health = web.Application(middlewares=[http.problems])

@@ -34,18 +34,26 @@ class _Connection(asyncio.Protocol):
         self.transport: asyncio.Transport
         self._freed = freed
         self._parser = httptools.HttpResponseParser(self)
-        self.pending = deque[tuple[Attempt, asyncio.TimerHandle]]()
+        self.pending = deque[Attempt]()
+        self._timer: asyncio.TimerHandle
         self._body: list[bytes] = []
         self._retry_after = ""
 
     def ask(self, attempt: Attempt, request: bytes) -> None:
-        timer = asyncio.get_running_loop().call_later(attempt.call.attempt_s, self._fail, TimeoutError())
-        self.pending.append((attempt, timer))
+        self.pending.append(attempt)
+        if len(self.pending) == 1:
+            self._time_first()
         self.transport.write(request)
 
+    def _time_first(self) -> None:
+        """Those behind it are only queueing. To give up on them would cost an overloaded replica a handshake."""
+        self._timer = asyncio.get_running_loop().call_later(self.pending[0].call.attempt_s, self._fail, TimeoutError())
+
     def _end(self, result: Reply | Failure) -> None:
-        attempt, timer = self.pending.popleft()
-        timer.cancel()
+        self._timer.cancel()
+        attempt = self.pending.popleft()
+        if self.pending:
+            self._time_first()
         attempt.done(result)
 
     def _fail(self, error: Exception) -> None:
