@@ -11,6 +11,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [columnar-ledger](columnar-ledger.md) | How are millions of rows merged in seconds, and where did the time go? |
 | [native-kernel](native-kernel.md) | What is worth writing in C, and why did threads help only then? |
 | [lobby](lobby.md) | How can reads and the roll call avoid waiting for a storm to be merged? |
+| [reads-in-the-storm](reads-in-the-storm.md) | Why did 2,000 reads a second queue behind a rebuild, and what did pipelining break? |
 | [diff](diff.md) | Where does `diff` spend its time? |
 | [moved-hosts](moved-hosts.md) | Where is a dark host awaited, if it may have changed racks? |
 | [memory-under-churn](memory-under-churn.md) | Why did memory rise in an hour of churn? |

@@ -79,7 +79,7 @@ Versions before 0.3.0 cannot apply the new entries. So they are written only in 
 
 Reads are at about 0.5 s, not 0.25. In the storm's first second they wait for a log process that is short of a core. Later a
 read takes several turns of the store's loop, and each turn may hold a lot of 60 to 90 ms. At 2,000 reads a second the p99
-was 1.5 s, since a turn serves only one read for each connection. Nothing holds the leader back for a slower follower.
+was 1.5 s, since a turn served only one read for each connection ([mended later](reads-in-the-storm.md)). Nothing holds the leader back for a slower follower.
 Such a store merges several lots at once, which is faster, and clients ask another replica after 0.3 s.
 
 Of the drill's 4.1 s, 0.4 s is reading the backup, 1.0 s the agents' scans and the log, 2.2 s merging with the
