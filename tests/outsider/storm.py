@@ -10,6 +10,7 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from http.client import parse_headers
 from random import Random
 from urllib.parse import urlencode
 
@@ -173,10 +174,13 @@ class Storm:
     def _read(self, dice, replica):
         with contextlib.closing(self.cloud.connect(replica)) as connection:
             while not self._over.wait(0.005):
-                vm = dice.choice(self.watched)
-                kinds = [("vm", vm.name, ""), ("port", f"p-{vm.name}", ""), ("ip", vm.ip, vm.subnet)]
-                query = dict(zip(("kind", "id", "within"), dice.choice(kinds), strict=True))
-                self._call(self.reads, connection, query | {"vm": vm.name}, f"/v1/read?{urlencode(query)}")
+                self._call(self.reads, connection, *self._question(dice))
+
+    def _question(self, dice):
+        vm = dice.choice(self.watched)
+        kinds = [("vm", vm.name, ""), ("port", f"p-{vm.name}", ""), ("ip", vm.ip, vm.subnet)]
+        query = dict(zip(("kind", "id", "within"), dice.choice(kinds), strict=True))
+        return query | {"vm": vm.name}, f"/v1/read?{urlencode(query)}"
 
     def _provision(self, dice, replica):
         with contextlib.closing(self.cloud.connect(replica)) as connection:
@@ -305,3 +309,28 @@ class Storm:
             body = {"id": (name := uuid.uuid4().hex), "what": act, "why": name}
             with contextlib.closing(cloud.connect(dice.choice(cloud.replicas))) as connection:
                 self._call(self.decisions, connection, body, "/v1/decide", body)
+
+
+class PipelinedStorm(Storm):
+    """Its readers send up to 100 reads, one after another, before they take the answers."""
+
+    def _read(self, dice, replica):
+        while not self._over.wait(0.05):
+            with contextlib.suppress(OSError, ValueError), contextlib.closing(self.cloud.connect(replica)) as link:
+                link.connect()
+                with link.sock.makefile("rb") as stream:
+                    while not self._over.wait(0.05):
+                        self._burst(dice, link.sock, stream)
+
+    def _burst(self, dice, sock, stream):
+        asks = []
+        for _ in range(dice.choice([2, 10, 100])):
+            asked, path = self._question(dice)
+            asks.append((time.monotonic(), asked))
+            sock.sendall(f"GET {path} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+            time.sleep(dice.choice([0, 0, 0.002]))
+        for sent, asked in asks:
+            _, status, _ = stream.readline().split(maxsplit=2)
+            answer = json.loads(stream.read(int(parse_headers(stream).get("Content-Length", ""))))
+            assert status != b"200" or (answer["kind"], answer["id"]) == (asked["kind"], asked["id"]), "out of order"
+            self.reads.append(Call(sent, time.monotonic(), asked, int(status), answer))

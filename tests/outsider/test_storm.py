@@ -12,7 +12,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import write_tables
-from tests.outsider.storm import CLONED, RACKS, TWINS, Storm
+from tests.outsider.storm import CLONED, RACKS, TWINS, PipelinedStorm, Storm
 from tests.outsider.test_bulk import heavy_backup
 
 FIRST, COUNT = map(int, os.environ.get("ROLLCALL_STORMS", "1:4").split(":"))
@@ -138,6 +138,17 @@ def test_every_answer_is_right_whatever_fails_in_mid_storm(tmp_path, seed):
     with Cloud(tmp_path, replicas=5 if seed % 2 else 3) as cloud:
         cloud.start(*cloud.replicas)
         (storm := Storm(cloud, seed)).prepare()
+        with storm.watching():
+            storm.blow()
+        judge(storm)
+
+
+@slow
+@pytest.mark.parametrize("seed", range(FIRST + COUNT, FIRST + COUNT + (COUNT + 1) // 2))
+def test_so_is_every_answer_to_pipelined_reads(tmp_path, seed):
+    with Cloud(tmp_path, replicas=5 if seed % 2 else 3) as cloud:
+        cloud.start(*cloud.replicas)
+        (storm := PipelinedStorm(cloud, seed)).prepare()
         with storm.watching():
             storm.blow()
         judge(storm)
