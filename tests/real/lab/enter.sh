@@ -14,7 +14,9 @@ fi
 
 unset http_proxy https_proxy HTTP_PROXY HTTPS_PROXY all_proxy ALL_PROXY
 export PATH=$PATH:/usr/sbin:/sbin
-for folder in "$ROLLCALL_LAB" /run /dev/shm /etc/ceph; do mount -t tmpfs -o mode=755 lab "$folder"; done
+for folder in "$ROLLCALL_LAB" /run /dev/shm /etc/ceph; do
+    if [ -d "$folder" ]; then mount -t tmpfs -o mode=755 lab "$folder"; fi
+done
 mount -t sysfs lab /sys
 mkdir "$ROLLCALL_LAB"/{logs,tmp} /run/lock
 export TMPDIR=$ROLLCALL_LAB/tmp

@@ -55,7 +55,8 @@ class Node:
         holder = self._spawn("init", ["unshare", *flags, "bash", "-c", "while :; do sleep 3600; done"])
         self._init = wait_for(f"{self.name} to boot", lambda: [c for c in holder.children() if c.children()])[0]
         for folder in PRIVATE_FOLDERS + STATE_FOLDERS:
-            self.run("mount", "-t", "tmpfs", "-o", "mode=755", "lab", folder)
+            if Path(folder).exists():  # The benchmarks need neither libvirt nor OpenStack.
+                self.run("mount", "-t", "tmpfs", "-o", "mode=755", "lab", folder)
         self.run("mount", "-t", "sysfs", "lab", "/sys")
         self.run("mkdir", "/run/lock")
         self.run("hostname", self.name)
