@@ -325,6 +325,44 @@ def test_a_new_gateway_sends_its_agents_away_if_no_store_has_a_leader_or_ever_an
     assert not agent.wires and not world.gateway.core.accepting
 
 
+def restarted_among_three(*, loading="", leaderless="", unreachable=""):
+    world = World()
+    world.loading, world.silent = set(loading), set(unreachable)
+    world.stores = {address: Store() if address in leaderless else world.store for address in "abc"}
+    for address in leaderless:
+        world.stores[address].handle = lambda message: [NoQuorum()]
+    world.gateway = GatewayNode(world, list("abc"))
+    world.gateways = {"gw": world.gateway}
+    return world, world.add_agent()
+
+
+@pytest.mark.parametrize("spoke_first", [False, True], ids=["at once", "after saying that it has no leader"])
+def test_agents_keep_their_connections_while_restarted_stores_load_their_snapshots(spoke_first):
+    world, agent = restarted_among_three(loading="bc" if spoke_first else "abc", leaderless="a")
+    world.run(0.1)
+    world.stores["a"].handle, world.loading = lambda message: [], set("abc")
+    world.run(30)
+    assert not agent.core.lines[0].session and not any(ping.lease_s for ping in world.gateway.told(Ping))
+    world.stores["a"], world.loading = world.store, set()
+    world.run(3)
+    assert world.store.of().saved == 1 and len(agent.did(Dial)) == 1
+
+
+@pytest.mark.parametrize(
+    ("stores", "seconds"),
+    [
+        pytest.param({"unreachable": "abc"}, 6.1, id="no store is in reach"),
+        pytest.param({"leaderless": "a", "unreachable": "bc"}, 6.1, id="it is cut off"),
+        pytest.param({"leaderless": "a", "loading": "bc"}, 6.1, id="it is cut off by proxies that take its calls"),
+        pytest.param({"loading": "abc"}, 66.1, id="they never finish"),
+    ],
+)
+def test_a_new_gateway_sends_its_agents_away_if_stores_that_shake_no_hands_are_no_use(stores, seconds):
+    world, agent = restarted_among_three(**stores)
+    world.run(seconds)
+    assert not agent.wires and not world.gateway.core.accepting
+
+
 def test_an_expired_gateway_keeps_its_connections_and_starts_again():
     world, agent = fleet()
     world.store.expired.add(world.gateway.core.uplink.id)

@@ -164,7 +164,7 @@ class GatewayNode:
             case gateway.DialStore(address):
                 self.address, self.fed = address, None
                 self.inbox.clear()
-                if address not in world.silent:
+                if address not in world.silent | world.loading:
                     self.core.store_connected(world.time)
             case gateway.ProbeStore(address) if address not in world.silent:
                 self.core.probed(world.time)
@@ -187,6 +187,7 @@ class World:
         self.numbers = count(1)
         self.store = store or Store()
         self.stores, self.silent = {"a": self.store, "b": self.store}, set()
+        self.loading = set()  # Stores whose machines take a connection, though they finish no handshake.
         self.agents, self.wires = [], []
         self.gateways = {}
         self.gateway = self.add_gateway("gw")

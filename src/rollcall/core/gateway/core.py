@@ -146,7 +146,7 @@ class GatewayCore:
         self.uplink.on_probed(now)
 
     def knock_answered(self, address: str) -> None:
-        self.uplink.reach.on_answer(address)
+        self.uplink.on_knock_answered(address)
 
     def from_store(self, message: store.ToGateway, now: float) -> None:
         self._check_lease(now)

@@ -2,8 +2,9 @@
 
 from math import inf
 from random import Random
+from typing import Literal
 
-from rollcall.core.gateway.effects import DialStore, Effect, ProbeStore, Submit
+from rollcall.core.gateway.effects import DialStore, Effect, Knock, ProbeStore, Submit
 from rollcall.core.gateway.outbox import Outbox
 from rollcall.core.gateway.reach import Reach
 from rollcall.model.signed import Signed
@@ -28,6 +29,8 @@ class Uplink:
         self._moves = 0  # Since the last progress.
         self._dial_at = inf
         self._dial_reason = ""
+        self._heard_at = now  # From the store in use, or when it was dialled.
+        self._knock: Literal["", "sent", "answered"] = ""  # At that store, since it was dialled.
         self._home_at, self._home_after_s = inf, HOME_AFTER_S
         self._on_trial = False  # It left a store that worked, to try the first one again.
         self.start_again(now, "starting")
@@ -40,7 +43,7 @@ class Uplink:
         self.generation: Signed | None = None
         self.registered = False
         self.lease_until = now + LEASE_S  # Until it is registered, only the time left to get there.
-        self.progress_at = self._started_at = self._connected_at = now
+        self.progress_at = self._started_at = now
         self._renewals: dict[int, float] = {}  # Unconfirmed ones, and when each was sent.
         self._renewal = 0
         self._renewed_at = self._confirmed_sent_at = -inf
@@ -59,7 +62,7 @@ class Uplink:
         return outnumbered and now >= self.reach.stalled_since + CUT_OFF_AFTER_S
 
     def on_connected(self, now: float) -> None:
-        self.connected, self._leaderless, self._connected_at = True, False, now
+        self.connected, self._leaderless, self._heard_at = True, False, now
         self._effects.append(Submit(Attach(self.id, self.position.index)))
         self._renew(now)
         self._resend(now)
@@ -70,7 +73,7 @@ class Uplink:
         self._dial_at, self._dial_reason = now + REDIAL_PAUSE_S * (self._moves > 1), "the connection failed"
 
     def on_no_quorum(self, now: float) -> None:
-        self._leaderless = True
+        self._leaderless, self._heard_at = True, now
         if self._on_trial:
             self._choose_next()
             self._dial(now, "the first store has no quorum")
@@ -79,6 +82,11 @@ class Uplink:
         if self._store and not self._moves:
             self._store, self._on_trial = 0, True
             self._dial(now, "the first store is back")
+
+    def on_knock_answered(self, address: str) -> None:
+        self.reach.on_answer(address)
+        if self._knock and address == self._stores[self._store]:
+            self._knock = "answered"
 
     def on_feed(self, feed: Feed, now: float) -> None:
         # Proposals are dropped when the leader changes, and while there is none.
@@ -102,10 +110,10 @@ class Uplink:
 
     def tick(self, now: float) -> None:
         self.outbox.tick()
-        if self._awaits_replay(now):
-            self.progress_at = now
         if self.registered:
             self.reach.tick(self._waiting_since, now)
+        elif now < self._started_at + LONGEST_REPLAY_S:
+            self._await_replay(now)
         patience_s = MOVE_AFTER_S if self._moves < len(self._stores) else LONGEST_MOVE_AFTER_S
         patience_s += self.outbox.sent_bytes / SLOWEST_BYTES_PER_S
         if self._dial_at <= now:
@@ -137,13 +145,19 @@ class Uplink:
             self._effects.append(Submit(self.outbox.next_batch()))
             self._waiting_since = min(self._waiting_since, now)
 
-    def _awaits_replay(self, now: float) -> bool:
-        """A store with no leader says so. One that takes the call and says nothing is working through its log.
+    def _await_replay(self, now: float) -> None:
+        """A store with no leader says so, again and again. One that takes the call and says nothing is working through
+        its log. One whose machine takes a knock, while the handshake waits, is loading its snapshot.
 
         Before the first lease no agent has a session to lose, and dropping them would only repeat every handshake.
         """
-        silent = self.connected and not self._leaderless and now > self._connected_at + REPLAYING_AFTER_S
-        return silent and not self.registered and now < self._started_at + LONGEST_REPLAY_S
+        if self._dial_at < inf or now <= self._heard_at + REPLAYING_AFTER_S:
+            return
+        if self.connected or (self._knock == "answered" and not self._leaderless):
+            self.progress_at, self._leaderless = now, False
+        elif not self._knock:
+            self._knock = "sent"
+            self._effects.append(Knock(self._stores[self._store]))
 
     def _renew(self, now: float) -> None:
         self._renewal += 1
@@ -181,5 +195,6 @@ class Uplink:
 
     def _dial(self, now: float, reason: str) -> None:
         self.connected, self._dial_at, self._waiting_since = False, inf, now
+        self._heard_at, self._knock = now, ""
         self._home_at = now + self._home_after_s
         self._effects.append(DialStore(self._stores[self._store], reason))
