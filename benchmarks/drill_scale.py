@@ -43,8 +43,10 @@ def sample(processes: dict[psutil.Process, str]) -> Sample:
     sizes, cpu_s = Counter[int](), Counter[int]()
     for process, name in processes.items():
         with contextlib.suppress(psutil.Error, OSError):
-            replica = process.pid if name == "server" else process.ppid()
+            replica = process.ppid()
             sizes[replica] += process.memory_info().rss
+            if name == "log":
+                sizes[replica] += psutil.Process(replica).memory_info().rss
             if name in ("log", "store"):
                 cpu_s[replica] += sum(process.cpu_times()[:2])
             if name == "store":
@@ -55,11 +57,19 @@ def sample(processes: dict[psutil.Process, str]) -> Sample:
 
 
 def watch(drill: psutil.Popen, samples: list[Sample]) -> None:
-    processes = servers(drill)
-    processes |= {process.parent(): "server" for process, name in processes.items() if name == "log"}
+    """Finding the servers among thousands of agents is slow, so it looks again only while one is missing."""
+    processes: dict[psutil.Process, str] = {}
+    expected, looked_at = len(servers(drill)), 0.0
     while drill.poll() is None:
+        if sum(map(psutil.Process.is_running, processes)) < expected and time.time() > looked_at + IDLE_S:
+            with contextlib.suppress(psutil.Error):
+                processes, looked_at = unforked(servers(drill)), time.time()
         samples.append(sample(processes))
         time.sleep(EVERY_S)
+
+
+def unforked(processes: dict[psutil.Process, str]) -> dict[psutil.Process, str]:
+    return {process: name for process, name in processes.items() if process.parent() not in processes}
 
 
 def idle_share(samples: list[Sample]) -> float | None:
