@@ -183,6 +183,15 @@ class Estate:
         if result.timings["settled_s"] is None:
             yield "never settled"
 
+    def gone_for_good(self):
+        """Hosts that were retired by name, and whose agents are dead or cut off at the end."""
+        retired, last = set(), {}
+        for event in self.events:
+            if event.get("operator", [])[:2] == ["retire", "--host"]:
+                retired.add(event["operator"][2])
+            last |= dict.fromkeys(event.get("hosts", ()), event.get("fault"))
+        return {host for host in retired if last.get(host) in ("kill_agent", "cut")}
+
     def judge_safety(self, result):
         for command in result.commands:
             harmless = command["sender"] == "store" and command["action"] in ("create", "bind", "export")
@@ -208,9 +217,11 @@ class Estate:
             holders[key_of("ips", cells)].add(cells["port"])
         yield from (f"{ip} held twice" for ip, ports in holders.items() if len(ports) > 1 and ports & new_ports)
         if result.scopes["cloud"] == "complete":
+            gone = self.gone_for_good()
             for table in ("vms", "ports", "attachments", "volumes"):
                 listed = Counter((*key_of(table, r), r["host"]) for r in result.export[table] if r["state"] == "live")
-                if listed != Counter((*key_of(table, r), r["host"]) for r in result.after[table]):
+                there = (r for r in result.after[table] if r["host"] not in gone)
+                if listed != Counter((*key_of(table, r), r["host"]) for r in there):
                     yield f"the cloud is complete, but {table} differ from the data plane"
 
 
