@@ -5,6 +5,7 @@
 Needs root, iproute2, nftables and loop devices. It plays each schedule of schedules.py, or those named, with a fresh
 seed. The checker judges the clients' record, and the exit code is 1 if any run failed. `--no-sync` turns the replicas'
 syncs into nothing, to show that a power loss here does drop writes: `power` and `slow-disks` must then fail.
+A run at Larkspur's size takes three minutes, and leaves 1 GiB of output.
 """
 
 import argparse
@@ -20,6 +21,8 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
+
+import zstandard
 
 from benchmarks.namespaces.faults import EVERYONE, Faults, Network
 from benchmarks.namespaces.machine import ROLLCALL, Machine
@@ -92,8 +95,9 @@ def judge(faults: Faults, out: Path) -> dict[str, Any]:
     failures += [f"the drill gave up waiting for {timings['unfinished']}"] if timings["unfinished"] else []
     if faults.dropped_bytes and not any(faults.dropped_bytes):
         failures.append("no power loss dropped anything, so the run shows nothing about one")
-    for log in sorted((out / "logs").glob("*.log")):
-        failures += [f"{log.name} holds {sign!r}" for sign in BAD_SIGNS if sign in log.read_text()]
+    for log in sorted((out / "logs").glob("*.log*")):
+        text = zstandard.decompress(log.read_bytes()) if log.suffix == ".zst" else log.read_bytes()
+        failures += [f"{log.name} holds {sign!r}" for sign in BAD_SIGNS if sign.encode() in text]
     history = [json.loads(line) for line in (out / "history.jsonl").read_text().splitlines()]
     provisions = [each for each in history if "outcome" in each]
     return {
