@@ -30,10 +30,11 @@ def acting(cloud, host):
 def test_a_slow_create_keeps_its_address_and_happens_once(tmp_path, seconds, fault):
     with Cloud(tmp_path) as cloud, ThreadPoolExecutor(1) as pool:
         cloud.start(*cloud.replicas)
-        cloud.add_agents({"a": ("hypervisor", {"vms": []}), "b": ("hypervisor", {"vms": []})}, act_s=-seconds)
+        a, b = (f"{host}{cloud.port}" for host in "ab")  # An agent waits for any action under its name on this machine.
+        cloud.add_agents({a: ("hypervisor", {"vms": []}), b: ("hypervisor", {"vms": []})}, act_s=-seconds)
         cloud.rebuild({"subnets": [row("subnets", "s", "n", "10.1.0.0/24", "", "")]})
         cloud.cli("seal", "s")  # So only the reservation stands in the rival's way.
-        wish, answers = WISH | {"request": "r", "vm": "slow", "host": "a"}, []
+        wish, answers = WISH | {"request": "r", "vm": "slow", "host": a}, []
 
         def insist():
             with contextlib.closing(cloud.connect(0)) as connection:
@@ -41,12 +42,12 @@ def test_a_slow_create_keeps_its_address_and_happens_once(tmp_path, seconds, fau
             return answers[-1] in ("created", "refused")
 
         asking = pool.submit(until, insist, 3 * seconds + 30)
-        until(lambda: acting(cloud, "a"))
+        until(lambda: acting(cloud, a))
         if fault == "agent":
-            cloud.running["a"].kill()  # Only its own process, as its unit does.
-            cloud.running["a"].wait()
-            shutil.rmtree(tmp_path / "agents/a/state")
-            cloud.start_agent("a")
+            cloud.running[a].kill()  # Only its own process, as its unit does.
+            cloud.running[a].wait()
+            shutil.rmtree(tmp_path / f"agents/{a}/state")
+            cloud.start_agent(a)
         elif fault == "replicas":
             for number in cloud.replicas:
                 cloud.kill(number)
@@ -55,14 +56,14 @@ def test_a_slow_create_keeps_its_address_and_happens_once(tmp_path, seconds, fau
         elif fault == "epoch":
             cloud.cli("epoch", "advance", codes=(0, 5, 6))
         for number in count():
-            rival = cloud.post(number % 3, "provision", **WISH, request=f"r{number}", vm=f"rival{number}", host="b")
+            rival = cloud.post(number % 3, "provision", **WISH, request=f"r{number}", vm=f"rival{number}", host=b)
             assert rival[1].get("outcome") != "created"
             if asking.done():
                 break
             time.sleep(0.2)
         asking.result()
         assert answers[-1] == "created"
-        assert not acting(cloud, "a") + acting(cloud, "b")
-        assert [(act["action"], act["host"]) for act in cloud.acts()] == [("create", "a")]
+        assert not acting(cloud, a) + acting(cloud, b)
+        assert [(act["action"], act["host"]) for act in cloud.acts()] == [("create", a)]
         until(lambda: cloud.get(1, "read", kind="vm", id="slow")[1].get("state") == "live", 10)
         assert not cloud.tracebacks()
