@@ -18,7 +18,7 @@ These were weighed on the estate format and not timed, since they differ in what
 | The same, but a list counts only if it is *whole* | **Chosen** |
 
 A rack's list is whole if its switches have all reported, there is a cable, and every hypervisor that reported from the rack
-has one. That is the only test of a list that the reports allow. [The outside check](outside-check.md) turned the fourth rule down
+has one. That is the only test of a list that the reports allow. The check of 0.2.0 turned the fourth rule down
 because a scrapped host would block racks without cables. It does, and now that is accepted: those reports are exactly those of a
 host that moved there, and a wrong answer costs more than one `retire`. Where every rack's list is whole, a scrapped host blocks
 only its own rack, and racks that are dark anyway. Attesting such a rack speaks for whatever stands in it.
