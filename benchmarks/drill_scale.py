@@ -39,11 +39,13 @@ class Sample(NamedTuple):
     cpu_s: Counter[int]  # Of the log and the store, by replica.
 
 
-def sample(processes: dict[psutil.Process, str]) -> Sample:
+def sample(drill: psutil.Popen, processes: dict[psutil.Process, str]) -> Sample:
     sizes, cpu_s = Counter[int](), Counter[int]()
     for process, name in processes.items():
         with contextlib.suppress(psutil.Error, OSError):
             replica = process.ppid()
+            if replica == drill.pid:  # It has been killed, and is an orphan.
+                continue
             sizes[replica] += process.memory_info().rss
             if name == "log":
                 sizes[replica] += psutil.Process(replica).memory_info().rss
@@ -64,7 +66,7 @@ def watch(drill: psutil.Popen, samples: list[Sample]) -> None:
         if sum(map(psutil.Process.is_running, processes)) < expected and time.time() > looked_at + IDLE_S:
             with contextlib.suppress(psutil.Error):
                 processes, looked_at = unforked(servers(drill)), time.time()
-        samples.append(sample(processes))
+        samples.append(sample(drill, processes))
         time.sleep(EVERY_S)
 
 
@@ -93,7 +95,7 @@ def report(out: Path, ordered_at: float, samples: list[Sample]) -> None:
         else:
             print(f"{name}: 0")
     settled_at, export_at = (ordered_at + (timings.get(name) or 0) for name in ("settled_s", "ended_s"))
-    for name, first, last in (("before", 0, export_at), ("from", export_at, time.time())):
+    for name, first, last in (("before", 0, export_at), ("during", export_at, export_at + timings.get("export_s", 0))):
         peak = max((each.replica_bytes for each in samples if first <= each.at < last), default=0)
         print(f"replica MiB {name} the export: {peak >> 20}")
     print(f"machine GiB: {max(each.machine_bytes for each in samples) >> 30}")
