@@ -384,6 +384,24 @@ def test_it_moves_to_the_next_store_and_later_back_without_agents_noticing():
     assert world.gateway.address == "a" and len(agent.sent(Hello)) == 1
 
 
+@pytest.mark.parametrize(("lost", "copies"), [(False, 1), (True, 2)], ids=["the log was slow", "a store dropped it"])
+def test_after_moving_it_sends_a_batch_again_only_once_a_renewal_shows_it_lost(lost, copies):
+    world, agent = fleet()
+    before, proposed = len(world.gateway.submitted(Batch)), []
+    world.gateway.loses = lambda message: not proposed.append(message)
+    agent.machine.change(added=guest("new"))
+    agent.core.machine_changed(world.now)
+    world.run(3.9)
+    assert len(world.gateway.did(DialStore)) == 3
+    world.gateway.loses = lambda message: False
+    for message in proposed:
+        if not (lost and isinstance(message, Batch)):
+            world.store.handle(message)
+    world.run(0.1)
+    assert world.store.rows["hv"] == agent.machine.rows
+    assert len(world.gateway.submitted(Batch)) - before == copies
+
+
 def test_it_stays_with_a_store_that_is_slow_but_still_feeds():
     world, agent = fleet()
     world.gateway.loses = loses_batches

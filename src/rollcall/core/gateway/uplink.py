@@ -2,7 +2,7 @@
 
 from math import inf
 from random import Random
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from rollcall.core.gateway.effects import DialStore, Effect, Knock, ProbeStore, Submit
 from rollcall.core.gateway.outbox import Outbox
@@ -21,6 +21,13 @@ REPLAYING_AFTER_S, LONGEST_REPLAY_S = 1.0, 60.0
 CUT_OFF_AFTER_S = 2.5  # An election is over by then.
 
 
+class _Doubt(NamedTuple):
+    """Batches up to `sequence` went to an earlier store, and `renewal` is the first to the present one."""
+
+    renewal: int
+    sequence: int
+
+
 class Uplink:
     def __init__(self, stores: list[str], random: Random, effects: list[Effect], now: float) -> None:
         self.connected = False
@@ -29,6 +36,7 @@ class Uplink:
         self._moves = 0  # Since the last progress.
         self._dial_at = inf
         self._dial_reason = ""
+        self._doubt: _Doubt | None = None
         self._heard_at = now  # From the store in use, or when it was dialled.
         self._knock: Literal["", "sent", "answered"] = ""  # At that store, since it was dialled.
         self._home_at, self._home_after_s = inf, HOME_AFTER_S
@@ -46,6 +54,7 @@ class Uplink:
         self.progress_at = self._started_at = now
         self._renewals: dict[int, float] = {}  # Unconfirmed ones, and when each was sent.
         self._renewal = 0
+        self._doubt = None
         self._renewed_at = self._confirmed_sent_at = -inf
         self._batches_at, self._resend_after_s = now, RESEND_AFTER_S
         self._leaderless = False
@@ -65,7 +74,12 @@ class Uplink:
         self.connected, self._leaderless, self._heard_at = True, False, now
         self._effects.append(Submit(Attach(self.id, self.position.index)))
         self._renew(now)
-        self._resend(now)
+        # What the last store took may still be on its way through a slow log, which copies would only slow further.
+        # This renewal queues behind it, so what is not applied by then is lost.
+        in_flight = self.outbox.in_flight
+        self._doubt = _Doubt(self._renewal, in_flight[-1].sequence) if in_flight else None
+        if self.outbox.owes_warning:
+            self._resend(now)
 
     def on_lost(self, now: float) -> None:
         self.connected, self._waiting_since = False, inf
@@ -102,6 +116,8 @@ class Uplink:
         if dropped and self.registered:
             if self._renewals:
                 self._renew(now)
+            self._resend(now)
+        elif self._doubt and feed.renewed >= self._doubt.renewal and feed.sequence < self._doubt.sequence:
             self._resend(now)
 
     def excuse(self, seconds: float) -> None:
@@ -175,7 +191,7 @@ class Uplink:
         return True
 
     def _resend(self, now: float) -> None:
-        self._batches_at = now
+        self._batches_at, self._doubt = now, None
         self._effects += map(Submit, self.outbox.in_flight)
 
     def _made_progress(self, now: float) -> None:
