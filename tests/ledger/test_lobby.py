@@ -129,6 +129,17 @@ def test_a_decision_sees_what_waited():
     assert [claim.ending.why for claim in desk.world.claims.find("vms", ("new",))] == ["retired"]
 
 
+def test_an_order_that_comes_again_in_the_storm_leaves_the_lobby_to_its_pace():
+    desk = paced()
+    desk.join("a", vm("web", "a"))
+    state = desk.world.state
+    order = requests.Rebuild(generation=state.signed, backup=state.backup, parts=state.backup_parts)
+    desk.commit(entries.Begin("through another replica", "operator", order))
+    assert state.decided["through another replica"][0] and len(state.lobby) == 1
+    desk.commit(entries.Admit(1))
+    assert desk.read("vm", "web") == "live"
+
+
 def test_the_leader_calls_the_roll_before_it_has_admitted_all(monkeypatch):
     monkeypatch.setattr(admission, "LOT_BYTES", 1)
     desk = paced()

@@ -1,5 +1,7 @@
 """Applying the log, entry by entry."""
 
+from functools import partial
+
 from rollcall.core.ledger import decisions, entries, history, jobs, lobby, reports, sessions, upgrade
 from rollcall.core.ledger.world import World
 from rollcall.model.views import AuditRecord
@@ -64,9 +66,11 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.Pace():
             state.paced = True
         case entries.Begin():
-            decisions.decide(world, entry.id, entry.who, "", lambda: decisions.begin(world, entry.order, entry.rules))
+            begin = partial(decisions.begin, world, entry.order, entry.rules)
+            decisions.decide(world, entry.id, entry.who, "", begin, not decisions.is_repeat(world, entry.order))
         case entries.Decide(who, decision):
-            decisions.decide(world, decision.id, who, decision.why, lambda: decisions.act(world, decision.what))
+            act = partial(decisions.act, world, decision.what)
+            decisions.decide(world, decision.id, who, decision.why, act, needs_rows=True)
         case entries.Warm(entries.UPGRADED):
             state.upgraded.add(entry.replica)
         case entries.Warm(entries.ALL_UPGRADED):

@@ -19,13 +19,14 @@ _BAD_APPROVALS = ("bad-plan", "plan-lapsed", "plan-used")
 Result = tuple[str, int]  # A summary, and how many things it concerned.
 
 
-def decide(world: World, id: str, who: str, why: str, act: Callable[[], Result]) -> None:
+def decide(world: World, id: str, who: str, why: str, act: Callable[[], Result], needs_rows: bool) -> None:
     state = world.state
     world.effects.finished.append(id)
     if id in state.decided:
         return
-    lobby.admit_all(world)
-    world.catch_up()
+    if needs_rows:
+        lobby.admit_all(world)
+        world.catch_up()
     try:
         summary, count = act()
     except RollcallError as error:
@@ -40,6 +41,11 @@ def decide(world: World, id: str, who: str, why: str, act: Callable[[], Result])
 
 def _names(names: list[str]) -> str:
     return ", ".join(names[:50]) + (f" and {len(names) - 50} more" if len(names) > 50 else "")
+
+
+def is_repeat(world: World, order: requests.Rebuild) -> bool:
+    """A client that waits long asks another replica too, so the order can come again in the middle of its own storm."""
+    return bool(world.state.signed) and order.backup in ("", world.state.backup)
 
 
 def begin(world: World, order: requests.Rebuild, rules: int) -> Result:
