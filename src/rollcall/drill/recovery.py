@@ -15,7 +15,7 @@ from rollcall.drill.waiting import Clock
 from rollcall.protocol.gateway import LEASE_S
 
 Agent = tuple[str, "memoryview[float]"]
-_EVERY_S = 0.05
+_EVERY_S, _AGENTS_AT_FULL_PACE = 0.05, 2000
 
 
 class Recovery:
@@ -29,8 +29,9 @@ class Recovery:
         return self._watch.seen is not None and not self._unproved
 
     async def follow(self, reach: Reach) -> None:
+        """Each review goes over the agents, and must leave the conductor time to upload the backup."""
         while self._unproved:
-            await asyncio.sleep(_EVERY_S)
+            await asyncio.sleep(_EVERY_S * max(1, len(self._unproved) / _AGENTS_AT_FULL_PACE))
             self.review(reach.at(self._clock.now()))
 
     def review(self, reachable: frozenset[str]) -> None:
