@@ -99,6 +99,15 @@ A restarted agent gives version 0 to what the machine remembers from before its 
 it. Both fields are optional and last, so 0.2.0 skips them. A report that has lost its version at an old gateway says nothing of
 what the store has heard, so the next baseline is judged without versions. So is everything under the first rules.
 
+**An address can outlive its binding,** as when a DHCP server loses a lease. If it then moved to a silent host with no cause,
+the registrar's word made it `reserved`, and a release gave it out again. The outside check found that by reading.
+
+| Option | Why not, or why |
+| --- | --- |
+| Doubt the registrar once an address in use is unbound | One lost lease would close a fleet-wide subnet for as long as any host is down |
+| A bulk release spares whatever left with no cause while anyone in reach is silent | Ordinary deletions would stay reserved, and the queue would go on offering to release them |
+| The registrar does not speak for an address whose host still had it at a roll call after the unbinding | **Chosen.** It blocks that address alone, and needs no new state. Unbinding and leaving within one call still look like a deletion |
+
 **Clones wait.** If a second process with a host's identity got a session at once, its first difference would erase the
 other's rows. So it gets none until the first goes silent (a restart) or both answer a challenge (clones). A killed
 process's connection resets at once, so a plain restart does not wait.

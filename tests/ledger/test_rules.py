@@ -174,6 +174,29 @@ def test_a_bulk_release_spares_an_unbound_address_that_its_reach_has_not_answere
     assert desk.provision("next", ip="10.0.0.5").ip == "10.0.0.5"
 
 
+@pytest.mark.parametrize("trimmed", [False, True])
+@pytest.mark.parametrize(
+    ("outlived", "why", "reading"),
+    [(True, "", "unknown unconfirmed"), (True, "deleted", "absent"), (False, "", "absent")],
+)
+def test_a_registrar_does_not_speak_for_an_address_that_outlived_its_binding(outlived, why, reading, trimmed):
+    desk = registered(vm("v", "a", ip="10.0.0.5"), bindings=[("10.0.0.5", "v-port")])
+    desk.report("sw", removed=rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "v-port", "host": "sw"}]))
+    if outlived:
+        desk.roll_call()
+    desk.report("a", removed=vm("v", "a", ip="10.0.0.5"), why=why)
+    desk.roll_call()
+    desk.decide(requests.Release())
+    if trimmed:
+        desk.roll_call()
+        desk.commit(entries.Forget(desk.world.state.index))
+    assert desk.read("ip", "10.0.0.5", "s") == reading
+    assert (desk.provision("new", ip="10.0.0.5", host="a").outcome == "created") == (reading == "absent")
+    desk.decide(requests.Attest(hosts=["dark"]))
+    desk.roll_call()
+    assert desk.read("ip", "10.0.0.5", "s") == ("live" if reading == "absent" else "absent")
+
+
 def test_a_reservation_stands_until_a_later_baseline_settles_it():
     desk = pair()
     request = desk.ask("v", ip="10.0.0.9", host="a")

@@ -113,7 +113,8 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
         needed += [claim for claim in ended if claim.role == "binding"][-1:]  # The registrar did hold it once.
     if len(ended) == len(rows) and verdicts.is_held(world, key, rows, []):
         needed += ended[-1:]  # It stays reserved.
-        if ended[-1].ending and ended[-1].ending.why == "migrated":  # Alone, that row would read as still moving.
+        migrated = ended[-1].ending and ended[-1].ending.why == "migrated"  # Alone, that row would read as moving.
+        if migrated or verdicts.outlived_binding(world, rows):
             needed += [claim for claim in ended if claim.ending and claim.ending.why != "changed"]
     return [claim for claim in old if claim not in needed]
 

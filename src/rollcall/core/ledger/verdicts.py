@@ -158,8 +158,11 @@ def is_held(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> boo
     released = max(own, state.released_subnets.get(key[0], 0))
     if any(not claim.ending or claim.ending.log_index > released for claim in rows):
         return True
-    if _last_vanished(rows) > max(own, state.released_rounds.get(key[0], 0)):
+    if (vanished := _last_vanished(rows)) > max(own, state.released_rounds.get(key[0], 0)):
         return True  # It was not yet known to be gone when its subnet was released.
+    doubted = vanished > own and outlived_binding(world, rows)
+    if doubted and not world.cover.reach(world.topology.subnet(key[0])).covered(vanished):
+        return True  # That release may have rested on the registrar's word.
     return bool(backup) and state.backup_index > released
 
 
@@ -169,11 +172,23 @@ def _last_vanished(rows: list[Claim]) -> int:
     return max((ending.log_index for ending in ended if ending.why not in ("deleted", "changed")), default=0)
 
 
+def outlived_binding(world: World, rows: list[Claim]) -> bool:
+    """Whether an address was in use a roll call after its registrar let it go, and then left other than by deletion.
+    It may have moved, and the registrar would not know."""
+    bindings = [claim for claim in rows if claim.role == "binding"]
+    if world.state.first_rules or not bindings or not all(binding.ending for binding in bindings):
+        return False
+    left = [claim.ending for claim in rows if claim.ending and claim.role == "claim" and claim.ending.why != "changed"]
+    last = max(left, key=lambda ending: (ending.log_index, ending.why != "deleted", ending.after), default=None)
+    return last is not None and last.why != "deleted" and last.after > last_mention(bindings)
+
+
 def _unclaimed_address(world: World, key: Key, rows: list[Claim], shown: list[Claim], backup: list[Row]) -> Verdict:
     subnet = world.topology.subnet(key[0])
     bound = any(claim.row[2] for claim in rows if not claim.ending)
     held = is_held(world, key, rows, backup)
-    registrar = trusted_registrar(world, subnet) if subnet and not bound else None
+    spoken_for = not bound and not outlived_binding(world, rows)
+    registrar = trusted_registrar(world, subnet) if subnet and spoken_for else None
     vanished = _last_vanished(rows)
     # It may have been unbound while in use, and have moved. Those who can answer must have been asked since.
     asked = not vanished or world.state.first_rules or world.cover.reach(subnet).round > vanished
