@@ -94,6 +94,8 @@ With the present rules for retirements and repeats:
 | losses | 552 from 9,850,000 | 3247ad9 with the fix for 9840479 | 1; fixed by also waiting for a roll call of the reachable hosts in its reach. In 9850258 a live address read `reserved`. Deleting a second copy of its VM unbound it at the registrar. The VM then moved with no cause, and the registrar's word was taken before the new host had reported |
 | short; medium; losses | 4,000; 1,200; 1,200 from 8,100,000 | 5829a97 | 1 of `losses`; fixed |
 | losses; lobby; medium | 700 each from 9,900,000 | With the fix for 9850258 | None |
+| losses; lobby; medium | 1,500 each from 9,950,000, 9,960,000 and 9,970,000 | 793689d | None |
+| losses; medium; long | 3,000 from 9,980,000; 2,000 from 9,990,000; 600 from 10,000,000 | 5544a1b | 1; fixed. In 10000340 a deleted VM stayed `moving`. A restarted agent took over its clone's rows, and repeated a migration that only its own earlier rows showed. Repeats are now looked for under the host's whole identity |
 
 Earlier rounds, on code with the faults below, are not counted.
 The longer profiles found far more for their CPU than the short ones, and deserve more of it.

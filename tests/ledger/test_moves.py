@@ -6,6 +6,7 @@ from rollcall.core.ledger import entries
 from rollcall.core.queries import queue
 from rollcall.model import requests
 from rollcall.model.signed import Generation, sign
+from rollcall.protocol import agent
 from tests.ledger.desk import KEY, Desk, merged, rows, vm
 from tests.ledger.test_rules import listed
 
@@ -202,6 +203,22 @@ def test_a_deleted_vms_migration_is_remembered_for_as_long_as_it_may_be_repeated
     desk = deleted()
     trim(desk)
     repeat(desk)
+    assert readings(desk) == GONE
+
+
+def test_a_restarted_agent_repeats_a_migration_in_the_place_of_its_clone():
+    desk = deleted()
+    desk.connect("a", boot="twin", name="twin")
+    for name in ("a", "twin"):
+        desk.say(name, agent.Proof(desk.world.state.gateways["g"].connections[desk.connections[name]].challenge))
+    desk.report("twin")
+    desk.cut("twin")
+    desk.connect("a", boot="restarted", name="restarted")
+    assert desk.source("restarted") is not desk.source("a")
+    desk.report("restarted", passed=on("a"), why="migrated")
+    desk.cut("a")
+    desk.decide(requests.Retire(hosts=["a"]))
+    desk.roll_call()
     assert readings(desk) == GONE
 
 

@@ -37,6 +37,10 @@ def test_an_address_that_is_unbound_while_in_use_and_then_moves_does_not_read_re
     chaos.run(9850258, "losses")
 
 
+def test_a_migration_repeated_in_the_place_of_a_clone_leaves_no_deleted_vm_moving():
+    chaos.run(10000340, "long")
+
+
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
     script = "from tests.sim.chaos import run; print([run(n, 'medium').promises.trace.hexdigest() for n in range(7)])"
     traces = {

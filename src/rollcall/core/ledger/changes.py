@@ -36,7 +36,7 @@ def change_rows(world: World, saved: SavedReport) -> None:
     for table, rows in removed.items():
         stays = {row_key(table, row) for row in arrivals.get(table, ())}
         held: dict[Row, list[Claim]] = {}
-        for claim in claims.own(source, table, rows):
+        for claim in claims.own([source], table, rows):
             if not claim.ending:
                 held.setdefault(claim.row, []).append(claim)
         for row in rows:
@@ -91,9 +91,11 @@ def _told_before(
     """
     versioned = saved.heard is not None and saved.report.version is not None
     heard = range(source.remembers[2], saved.after) if source.remembers and not versioned else ()
+    # Where a host has clones, a restarted agent may take over the rows of the other machine.
+    tellers = [source] if world.state.first_rules else world.topology.sources[source.host]
     return {
         _departure(table, claim.row, claim.ending.why)
         for table in {table for table, _ in left}
-        for claim in world.claims.own(source, table, (row for its, row in left if its == table))
+        for claim in world.claims.own(tellers, table, (row for its, row in left if its == table))
         if claim.ending and claim.ending.log_index not in heard
     }

@@ -70,13 +70,14 @@ class Claims(Reported):
         if source.id in self._queued_sources:
             self.merge()
 
-    def own(self, source: Source, table: str, rows: Iterable[Row]) -> list[Claim]:
-        """The source's current and ended rows with the same first column as any of these, or the same address."""
-        self.merge_own(source)
-        sources = self.source[table].cells
+    def own(self, owners: list[Source], table: str, rows: Iterable[Row]) -> list[Claim]:
+        """Their current and ended rows with the same first column as any of these, or the same address."""
+        for owner in owners:
+            self.merge_own(owner)
+        sources, ids = self.source[table].cells, {owner.id for owner in owners}
         width, find = len(INDEXED[table]), self.columns.index[table].find
         keys = dict.fromkeys(row[:width] for row in rows)  # Each is looked up once, however many rows share it.
-        numbers = dict.fromkeys(n for key in keys for n in find(hash_key(table, key)) if sources[n] == source.id)
+        numbers = dict.fromkeys(n for key in keys for n in find(hash_key(table, key)) if sources[n] in ids)
         return [claim for claim in self.at(table, numbers) if claim.row[:width] in keys]
 
     def end(self, table: str, claim: Claim, ending: Ending) -> None:
