@@ -42,7 +42,7 @@ failed drills were judged again from their records, not played again.
 | `act_timeout_s` | Right. The harness of `test_restarts` gives it the value that limited an act before, so it is as strict. `test_slow_acts` has creates of 8 and 40 s, alone and under three faults; its plain case fails with a limit of 5 s |
 | The registrar's word after a departure | Right for reads, but it left releases out, as above. A `reserved` address now reads `unconfirmed` again while a host that has come back has yet to answer: for 1 s with a host that is 1 s slow |
 | Versions alone tell a repeat; a rolled-back store is told what came and went | No fault found, and their tests only add cases. With agents and gateways of both releases, no repeat left a deleted VM `moving`. Through an older agent or gateway a second departure in a new session read `absent`, as the manual says |
-| `midstorm` no longer seals | A smaller workload, since the drill fails a rightly refused command. `storm.py` seals in mid-storm on 11 agents; nothing does so on a large fleet |
+| `midstorm` had stopped sealing | A smaller workload, since the drill failed a rightly refused command. It seals again: the checker allows a `seal` to be refused before `settled_s`, and no longer lets a refused command excuse anything |
 
 ### Results
 

@@ -100,7 +100,7 @@ class Sample:
             {"at": 20, "host": "b1", "remove": {"vms": [fields("vms", vm("mover", "b1"))]}, "why": "migrated"},
             {"at": 21, "host": "b2", "add": {"vms": [fields("vms", vm("mover", "b2"))]}},
         ]
-        self.history = []
+        self.history, self.operator = [], []
         self.commands = [self.command("zombie", "delete", "plain", accepted=False)]
         self.timings = {"settled_s": 2, "first_provision_s": 5.1, "connect_s": 1, "rows_resent": 0}
         self.timings |= {"queue_items": 3, "replica_peak_mib": 100}
@@ -152,7 +152,7 @@ class Sample:
                 with (parent / name / f"{table}.csv").open("w", newline="") as file:
                     csv.writer(file).writerows(line.split(",") for line in [header, *rows])
         self.events.sort(key=lambda event: event["at"])
-        for parent, name in ((estate, "events"), (out, "history"), (out, "commands")):
+        for parent, name in ((estate, "events"), (out, "history"), (out, "commands"), (out, "operator")):
             (parent / f"{name}.jsonl").write_text("".join(json.dumps(line) + "\n" for line in getattr(self, name)))
         (out / "timings.json").write_text(json.dumps(self.timings))
         (estate / "planted.json").write_text(json.dumps(self.planted))

@@ -119,7 +119,13 @@ def back(s, verb="retire"):
     s.timings["rows_resent"] = 2
 
 
+def command(s, at, words, code):
+    s.events.append({"at": at, "operator": words.split()})
+    s.operator.append({"at": at, "done": at + 0.2, "exit": code})
+
+
 RIGHT = {
+    "a seal is refused before the rebuild has settled": lambda s: command(s, 1, "seal --all", 3),
     "a retired host that comes back sends its rows again": back,
     "and until then they are unconfirmed": lambda s: (
         fault(s, 35, "cut", "a2"),
@@ -160,6 +166,17 @@ RIGHT = {
 }
 
 SPOILED = {
+    "a seal is refused once the rebuild has settled": (Promise.RECOVERED, lambda s: command(s, 2, "seal --all", 3)),
+    "or fails in another way before": (Promise.RECOVERED, lambda s: command(s, 1, "seal --all", 5)),
+    "a roll call is refused before": (Promise.RECOVERED, lambda s: command(s, 1, "call", 3)),
+    "a seal that was refused opens a subnet": (
+        Promise.SAFE_GRANT,
+        lambda s: (command(s, 1, "seal --all", 3), s.grant("loose", "10.0.0.50")),
+    ),
+    "a release that was refused frees an address": (
+        Promise.SAFE_GRANT,
+        lambda s: (command(s, 1, "release --all", 3), s.grant("local", "10.0.0.9")),
+    ),
     "rows are sent again after an attestation": (Promise.NO_SECOND_STORM, lambda s: back(s, "attest")),
     "or a retirement that lasts": (Promise.NO_SECOND_STORM, lambda s: (dropped(s), s.timings.update(rows_resent=1))),
     "a host is unreachable before the epoch advances": (Promise.DECIDED, lambda s: advance(s, 29)),

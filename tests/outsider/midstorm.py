@@ -56,8 +56,7 @@ def main(estate, seed, replicas, seconds):
     faults = list(replica_faults(dice, replicas, seconds))
     print(*faults, sep="\n")
     events += [*faults, *agent_faults(dice, hosts, seconds), *readers(dice, estate, events, replicas, faults[-1]["at"])]
-    # The checker wants each to succeed. So `seal` and `release`, which may be too early, are left to `storm.py`.
-    for command in dice.sample(["call", "call", "roster confirm", "epoch advance"], dice.randrange(3)):
+    for command in dice.sample(["seal --all", "call", "roster confirm", "epoch advance"], dice.randrange(3)):
         events.append({"at": dice.uniform(0, seconds), "operator": command.split()})
     events.sort(key=lambda event: event["at"])
     (estate / "events.jsonl").write_text("".join(json.dumps(event) + "\n" for event in events))

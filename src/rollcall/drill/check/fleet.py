@@ -30,7 +30,16 @@ class Act:
     args: list[str]
     at: float
     done: float
-    ok: bool
+    exit: int
+
+    @property
+    def ok(self) -> bool:
+        return not self.exit
+
+    @property
+    def refused(self) -> bool:
+        """The store said that nothing was changed."""
+        return self.exit == 3
 
 
 @dataclass(eq=False)
@@ -134,13 +143,13 @@ class Fleet:
         return any(start <= time <= end for start, end in self.rollbacks)
 
     def acted(self, verb: str, before: float) -> bool:
-        return any(verb in act.args[:2] and act.at <= before for act in self.acts)
+        return any(verb in act.args[:2] and act.at <= before and not act.refused for act in self.acts)
 
     def _acts(self) -> list[Act]:
         events = [event for event in self.files.events if "operator" in event]
         records = self.files.operator if len(self.files.operator) == len(events) else [{}] * len(events)
         return [
-            Act(event["operator"], event["at"], record.get("done", event["at"] + LAG_S), not record.get("exit"))
+            Act(event["operator"], event["at"], record.get("done", event["at"] + LAG_S), record.get("exit") or 0)
             for event, record in zip(events, records, strict=True)
         ]
 
