@@ -184,11 +184,12 @@ class Estate:
             yield "never settled"
 
     def gone_for_good(self):
-        """Hosts that were retired by name, and whose agents are dead or cut off at the end."""
+        """Hosts that were retired by name while dead or cut off, and have stayed so."""
         retired, last = set(), {}
         for event in self.events:
             if event.get("operator", [])[:2] == ["retire", "--host"]:
                 retired.add(event["operator"][2])
+            retired.difference_update(event.get("hosts", ()))
             last |= dict.fromkeys(event.get("hosts", ()), event.get("fault"))
         return {host for host in retired if last.get(host) in ("kill_agent", "cut")}
 
