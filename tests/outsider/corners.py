@@ -346,6 +346,22 @@ def released_while_an_unbound_address_moves(e):
     e.ends("ips", "reg 10.4.0.5", "live", host="b")
 
 
+def an_unbound_address_moves_to_a_dark_rack(e):
+    small(e)
+    e.rack("r3", "dark")
+    e.take_backup()
+    e.fault(0, "cut", rack="r3")
+    e.change(2, "sw-r1", remove={"ips": e.rows("v4", "sw-r1", "reg", "10.4.0.5")["ips"]})
+    e.operator(4, "call")
+    e.change(9, "d", remove=e.rows("v4", "d", "reg", "10.4.0.5"))
+    e.change(9, "dark", add=e.rows("v4", "dark", "reg", "10.4.0.5"))
+    e.read(19, "unknown/unconfirmed", subnet="reg", ip="10.4.0.5")
+    e.operator(20, "release --all")
+    e.provision(24, "refused", "same", "reg", ip="10.4.0.5", host="c")
+    e.provision(24, "created", "other", "reg", host="c")
+    e.ends("ips", "reg 10.4.0.5", "unknown/unconfirmed")
+
+
 def retired_with_its_rows_and_back(e):
     small(e)
     e.vm("twin", "b", "wide", "10.3.0.20", power="stopped")
