@@ -1,5 +1,6 @@
 """From a release to this code. ROLLCALL_RELEASED names the `src` folder of a checkout of that release."""
 
+import asyncio
 import base64
 import contextlib
 import json
@@ -12,6 +13,8 @@ from random import Random
 
 import pytest
 
+from rollcall.client.aio import AsyncClient
+from rollcall.model.requests import Ref
 from tests.outsider.cloud import Cloud, Load, until
 from tests.outsider.estate import row, write_tables
 from tests.outsider.storm import RACKS, Storm
@@ -380,3 +383,38 @@ def test_new_agents_report_to_a_store_whose_replicas_come_back_upgraded_from_eac
             upgrade(cloud, *cloud.replicas)
             storm.settle()
         judge(storm)
+
+
+def test_a_client_that_pipelines_gets_its_own_answers_from_replicas_of_either_release(tmp_path):
+    answered = []
+
+    async def read(client, number, faults):
+        while not faults.done():
+            reading = await client.read(Ref(kind="vm", id=f"v{number}"))
+            assert (reading.id, reading.host) == (f"v{number}", HYPERVISORS[number % 4])
+            answered.append(number)
+
+    def goes_on():
+        wanted = len(answered) + 3000
+        until(lambda: len(answered) > wanted)
+
+    def blow():
+        goes_on()
+        for number in cloud.replicas:
+            cloud.signal(number, signal.SIGSTOP)
+            goes_on()
+            cloud.kill(number)
+            cloud.start(number)
+            cloud.ready()
+            goes_on()
+
+    async def script():
+        async with AsyncClient.from_file(cloud.site / "clients/read/client.toml", 30) as client:
+            faults = asyncio.create_task(asyncio.to_thread(blow))
+            await asyncio.gather(faults, *(read(client, number, faults) for number in range(1000, 1300)))
+
+    with Cloud(tmp_path, source=OLD) as cloud:
+        released_cluster(cloud)
+        asyncio.run(script())
+        print(f"{len(answered)} reads")
+        assert not cloud.tracebacks()
