@@ -4,6 +4,7 @@ import asyncio
 import json
 import re
 import time
+from random import Random
 
 import pytest
 
@@ -135,3 +136,32 @@ def test_an_idle_connection_is_closed(replicas, monkeypatch, last_words):
     began = time.monotonic()
     sock.sendall(last_words)
     assert sock.recv(1) == b"" and time.monotonic() < began + 15
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_long_pipeline_keeps_its_order_however_it_is_cut_and_however_late_it_is_read(replicas, seed):
+    dice, echo, count = Random(seed), replicas.services[0].script["read"], 10_000
+    ids = [f"{number}_{'x' * 1000}" for number in range(count)]  # The answers overflow every buffer on the way.
+    unusual = dice.randrange(2 * count)
+    parts = [request(id, "X-Trace: 1\r\n" * (number == unusual)) for number, id in enumerate(ids)]
+    if seed % 2:
+        at = dice.randrange(count)
+        parts[at : at + 1] = parts[at][:20], parts[at][20:]
+
+    async def uneven(ref):
+        await asyncio.sleep(dice.choice([0, 0, 0, 0.001]))
+        return await echo(ref)
+
+    async def ask():
+        connection = replicas.connection()
+        reader, writer = await asyncio.open_connection(connection.host, connection.port, ssl=connection._context)
+        for part in parts:
+            writer.write(part)
+        await asyncio.sleep(seed // 2 / 2)
+        for id in ids:
+            length = re.search(rb"Content-Length: (\d+)", await reader.readuntil(b"\r\n\r\n"))[1]
+            assert json.loads(await reader.readexactly(int(length)))["id"] == id
+        writer.transport.abort()
+
+    replicas.script(read=uneven)
+    asyncio.run(asyncio.wait_for(ask(), 60))
