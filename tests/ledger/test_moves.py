@@ -212,6 +212,7 @@ def test_a_restarted_agent_repeats_a_migration_in_the_place_of_its_clone():
     for name in ("a", "twin"):
         desk.say(name, agent.Proof(desk.world.state.gateways["g"].connections[desk.connections[name]].challenge))
     desk.report("twin")
+    desk.roll_call()
     desk.cut("twin")
     desk.connect("a", boot="restarted", name="restarted")
     assert desk.source("restarted") is not desk.source("a")
