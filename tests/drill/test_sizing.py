@@ -13,12 +13,21 @@ def test_each_process_needs_its_savers_too(monkeypatch, agents, per_process, nee
         sizing.require_threads(agents, per_process)
 
 
-@pytest.mark.parametrize(("live_mib", "per_process"), [(0, 7), (3000, 18), (30_000, 1313)])
-def test_processes_get_half_of_the_memory_that_the_rows_leave(monkeypatch, live_mib, per_process):
+@pytest.mark.parametrize(
+    ("agents", "live_mib", "per_process"),
+    [
+        pytest.param(4200, 300, 1, id="there is room"),
+        pytest.param(4200, 3000, 2, id="processes get half of what the rows leave"),
+        pytest.param(4200, 30_000, 132, id="the rows leave nothing, so one process a core"),
+        pytest.param(32_000, 0, 6, id="memory alone is short"),
+        pytest.param(42_000, 3000, 165, id="the cores are crowded"),
+    ],
+)
+def test_agents_share_processes_by_memory_and_cores(monkeypatch, agents, live_mib, per_process):
     monkeypatch.setattr(sizing, "cores", lambda: 32)
     monkeypatch.setattr(sizing, "_free_processes", lambda: 32_000)
     monkeypatch.setattr(sizing, "_free_bytes", lambda: 120 << 30)
-    assert sizing.agents_per_process(42_000, live_mib << 20, 3) == per_process
+    assert sizing.agents_per_process(agents, live_mib << 20, 3) == per_process
 
 
 @pytest.mark.parametrize("per_process", [None, 1, 100])

@@ -16,6 +16,9 @@ _PROCESS_BYTES = 10 << 20  # A forked agent with TLS and a thousand rows, with a
 _SITE_FACTOR, _REPLICA_FACTOR = 16, 3
 _MOST_SAVERS = 2
 _PROCESSES_PER_CORE = 200  # Each wakes for its heartbeat, and that must leave most of a core free.
+# Beyond this many agents a core, heartbeats take half of it. A few processes then wake less often, and queue fewer
+# fsyncs ahead of the replicas'.
+_CROWD_PER_CORE, _PROCESSES_PER_CROWDED_CORE = 1000, 8
 _VERSION_1 = {"memory": ("memory.limit_in_bytes", "memory.usage_in_bytes"), "pids": ("pids.max", "pids.current")}
 _PROCESS_FAULTS = ("kill_agent", "start_agent", "pause_agent", "resume_agent")
 
@@ -24,7 +27,8 @@ def agents_per_process(agents: int, live_bytes: int, replicas: int) -> int:
     """One, if the cores, the limit on processes and threads, and half of the memory that the rows leave all allow."""
     spare = _free_bytes() - live_bytes * (_SITE_FACTOR + replicas * _REPLICA_FACTOR)
     affordable = max(spare // 2 // _PROCESS_BYTES, cores())  # Fewer would save next to nothing, and leave cores idle.
-    most = min(affordable, cores() * _PROCESSES_PER_CORE, _free_processes() // 4)
+    per_core = _PROCESSES_PER_CROWDED_CORE if agents > cores() * _CROWD_PER_CORE else _PROCESSES_PER_CORE
+    most = min(affordable, cores() * per_core, _free_processes() // 4)
     return max(1, math.ceil(agents / max(most, 1)))
 
 
