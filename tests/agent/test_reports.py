@@ -5,10 +5,12 @@ from random import Random
 import pytest
 
 from rollcall.core.agent import inventory
-from rollcall.core.agent.audit import DETAILED
+from rollcall.core.agent.audit import DETAILED, Audit
 from rollcall.core.agent.effects import Look
+from rollcall.core.agent.fence import Admit, Trust
+from rollcall.core.agent.session import Session
 from rollcall.model.machine import Change, Scan
-from rollcall.protocol.agent import Answer, Blinded, Command, Hello, Offer, Order, Position, Recall, Report
+from rollcall.protocol.agent import Answer, Blinded, Command, Hello, Offer, Order, Position, Recall, Report, Welcome
 from rollcall.protocol.gateway import Batch, Fetch
 from tests.agent.fakes import DAY, TODAY, Store, bindings, flat, guest, rows_in, unflat, vm
 from tests.agent.world import World
@@ -126,6 +128,30 @@ def test_a_departure_names_the_version_that_first_told_of_it():
     held.apply(Scan(whole=None, changes=[Change({}, WEB), Change(WEB, {}, "migrated")]), 0)
     told = [(each.version, rows_in(each.blocks)) for each in held.since(0).departures]
     assert told == [(0, flat(old)), (3, flat(DB)), (5, flat(WEB))]
+
+
+def test_the_machines_history_is_no_news_after_a_first_scan_that_was_empty():
+    held = inventory.Inventory()
+    held.apply(Scan({}), 0)
+    held.prepare()
+    held.apply(Scan(whole=WEB), 0)
+    assert rows_in(held.everything().added) == flat(WEB)
+    held = inventory.Inventory()
+    held.apply(Scan({}), 0)
+    held.apply(Scan(whole=WEB, changes=[Change(DB, {}, "migrated")]), 0)
+    assert [each.version for each in held.everything().departures] == [0]
+
+
+@pytest.mark.parametrize(("heard", "told"), [(0, [("migrated", flat(DB))]), (2, []), (None, [])])
+def test_what_came_and_went_is_told_again_to_a_store_that_has_lost_it(heard, told):
+    held = inventory.Inventory()
+    held.apply(Scan(whole=WEB), 0)
+    held.apply(Scan(whole=None, changes=[Change({}, DB), Change(DB, {}, "migrated")]), 0)
+    welcome = Welcome(1, 1, None, 1, b"", Position(), held.digest, heard)
+    session = Session(0, welcome, Admit(Trust.OBEY, 1, "store"), acknowledged=2, in_doubt=None)
+    session.scan_begins()
+    session.scan_ended()
+    assert left(session.next_message(held, Audit(), 0)) == told
 
 
 def test_what_a_zombie_acknowledges_is_still_told_to_the_real_store():

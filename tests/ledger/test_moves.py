@@ -223,6 +223,20 @@ def test_a_restarted_agent_repeats_a_migration_in_the_place_of_its_clone():
     assert readings(desk) == GONE
 
 
+def test_a_repeat_is_known_by_its_version_once_its_first_telling_is_trimmed(monkeypatch):
+    monkeypatch.setattr("rollcall.core.ledger.history.RETOLD_S", -1)
+    desk = trio()
+    desk.report("a", removed=on("a"), why="migrated", first_told=1, version=1)
+    desk.report("b", on("b"))
+    desk.roll_call()
+    delete(desk)
+    desk.roll_call()
+    trim(desk)
+    assert not desk.world.claims.find("vms", ("v",))
+    repeat(desk, "boot-a", first_told=1, version=1)
+    assert desk.read("vm", "v") == "absent"
+
+
 def test_a_running_agent_repeats_a_migration_to_a_new_generation():
     desk = deleted()
     desk.decide(requests.Epoch(generation=sign(Generation(101, desk.world.state.store, 0), KEY)))

@@ -41,6 +41,18 @@ def test_a_migration_repeated_in_the_place_of_a_clone_leaves_no_deleted_vm_movin
     chaos.run(10000340, "long")
 
 
+@pytest.mark.parametrize(
+    ("seed", "profile"),
+    [
+        pytest.param(10010901, "long", id="repeated after a wrong clock had its first telling trimmed"),
+        pytest.param(10011775, "long", id="repeated by an agent whose first scan was empty"),
+        pytest.param(10020074, "lobby", id="lost in a rollback that left the same rows"),
+    ],
+)
+def test_a_migration_that_is_told_late_leaves_no_deleted_vm_moving(seed, profile):
+    chaos.run(seed, profile)
+
+
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
     script = "from tests.sim.chaos import run; print([run(n, 'medium').promises.trace.hexdigest() for n in range(7)])"
     traces = {

@@ -133,6 +133,7 @@ class Welcome(Message, frozen=True):
     proof: bytes  # The store's nonce at the index that Hello named; empty if its history lacks that index.
     position: Position
     digest: bytes  # Of the rows that the store holds for this agent.
+    heard: int | None = None  # The version of this process's last saved report: 0 if none, None if unknown.
 
 
 class Ping(Message, frozen=True):

@@ -95,6 +95,7 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     orders: list[Order] = []  # Waiting for an outcome in this session.
     ended: str = ""  # Why the store has dropped this connection. Sent once: reset the agent.
     barred: bool = False  # With `ended`: its certificate is revoked, so close the link.
+    heard: int | None = None  # For `Welcome`.
 
 
 class Feed(Message, frozen=True):

@@ -67,9 +67,10 @@ class Inventory:
 
     def apply(self, scan: Scan, at: float) -> None:
         self.legacy = sorted(scan.legacy)
+        if scan.whole is not None and not (self.version or self.rows.weight):  # An empty scan was no beginning.
+            self._load(scan.whole, scan.changes, at)
+            return
         if not self._loaded:
-            if scan.whole is not None:
-                self._load(scan.whole, scan.changes, at)
             return
         for change in scan.changes:
             self._step(change, at)
@@ -141,6 +142,7 @@ class Inventory:
         A history with gaps gives digests that match nothing, which only costs a `Recall`.
         """
         self._loaded = True
+        self.drop_prepared()
         self.rows.add(whole)
         moved = [weigh(change.added) - weigh(change.removed) for change in history]
         weight = self.rows.weight - sum(moved)

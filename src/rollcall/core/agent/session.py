@@ -28,7 +28,8 @@ class Session:
         self.lease_until = -inf
         self.lapsed_renewals = 0  # In a row, that had run out when they arrived.
         self.sequence = 0  # Of the last report built.
-        self.version = acknowledged  # The store has heard of every step before this one.
+        # The store has heard of every step before this one. If it was rolled back, that is less than it acknowledged.
+        self.version = acknowledged if welcome.heard is None else min(acknowledged, welcome.heard)
         self.unsaved: Unsaved | None = None
         self.called = 0
         self.outcomes: dict[str, Outcome] = {}  # Shown by the latest scan, and in no report yet.

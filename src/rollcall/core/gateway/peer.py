@@ -106,6 +106,7 @@ class Peer:
                     standing.proof,
                     uplink.position,
                     standing.digest,
+                    standing.heard,
                 )
             )
             self.ping(now)

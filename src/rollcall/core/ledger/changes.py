@@ -55,6 +55,8 @@ def change_rows(world: World, saved: SavedReport) -> None:
     gone = {(table, row) for table, rows in removed.items() for row in rows}
     told = _told_before(world, source, saved, causes) if origin.sequence == 1 and not saved.first else set()
     for departure, (cause, tables) in zip(report.departures, departures, strict=True):
+        if 0 < departure.version <= (saved.heard or 0):
+            continue  # It was in a saved report, whether or not its rows are still remembered.
         repeats = () if saved.heard is not None and departure.version > saved.heard else told
         passed: Tables = {
             table: [row for row in rows if (table, row) not in gone and _departure(table, row, cause) not in repeats]

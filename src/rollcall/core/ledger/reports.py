@@ -16,7 +16,7 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
         return
     origin = Provenance(source.id, source.session, report.sequence, state.generation, state.term, state.index, state.at)
     if report.added or report.removed or report.departures:
-        saved = SavedReport(report, origin, source.round, first=not source.last_report, heard=_heard(source))
+        saved = SavedReport(report, origin, source.round, first=not source.last_report, heard=source.heard_version)
         lobby.take_report(world, source, saved)
     if not state.first_rules:
         source.heard = source.boot, report.version
@@ -37,10 +37,3 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
             )
         )
     jobs.settle(world, source, report.outcomes)
-
-
-def _heard(source: Source) -> int | None:
-    if not source.heard:
-        return None
-    boot, version = source.heard
-    return version if boot == source.boot else 0

@@ -216,6 +216,7 @@ def standing(state: State, connection: Connection) -> Standing:
         source.called,
         challenge,
         orders,
+        heard=source.heard_version,
     )
 
 

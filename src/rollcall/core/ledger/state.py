@@ -115,6 +115,11 @@ class Source(msgspec.Struct):
     heard: tuple[str, int | None] | None = None  # The boot and the version of `last_report`.
 
     @property
+    def heard_version(self) -> int | None:
+        """Of its present process's last saved report: 0 if none, None if unknown."""
+        return self.heard and (self.heard[1] if self.heard[0] == self.boot else 0)
+
+    @property
     def reachable(self) -> bool:
         heard = bool(self.baseline) and not self.quiet and not self.tickets
         return heard and max(self.round, self.baseline) >= self.resumed
