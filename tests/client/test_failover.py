@@ -11,7 +11,7 @@ from rollcall.client.aio import AsyncClient
 from rollcall.client.failover import Failover
 from rollcall.config import split_address
 from rollcall.model import requests, views
-from rollcall.model.errors import Forbidden, Refused, Unavailable
+from rollcall.model.errors import Forbidden, Refused, RollcallError, Unavailable
 from rollcall.net import pki
 from tests.api.scripted import hang, status
 
@@ -45,6 +45,18 @@ def test_a_read_passes_a_paused_replica(replicas, ask):
     replicas.stop(0)
     with socket.create_server(split_address(replicas.site.replicas[0].api)):  # The kernel accepts; nobody answers.
         assert ask(READ).state == "live"
+
+
+def test_a_call_passes_replicas_that_fail_on_it_unless_all_do(replicas, ask):
+    for service in replicas.services[:2]:
+        service.script["read"] = service.script["backup_part"] = RuntimeError("this process is ending")
+    assert ask(READ).state == "live"
+    assert ask(calls.backup_part("backup", 0, b"block")) is None
+    replicas.script(read=KeyError("a bug"))
+    before = len(replicas.got("read"))
+    with pytest.raises(RollcallError) as caught:
+        ask(READ)
+    assert caught.value.code == "internal" and len(replicas.got("read")) == before + 3
 
 
 def test_a_provision_goes_to_another_replica_while_the_first_is_pending(replicas, ask):

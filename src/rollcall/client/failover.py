@@ -64,6 +64,7 @@ class Failover(Generic[T]):
         self._troubles: dict[str, str] = {}
         self._distrusted: set[str] = set()
         self._maybe_received = False
+        self._breakdowns = 0
         self._answers: list[T] = []  # The best so far, if any.
         self._final = False
         self._error: RollcallError | None = None
@@ -137,10 +138,14 @@ class Failover(Generic[T]):
         error = reply.error()
         self._troubles[server] = error.message
         self._maybe_received |= not 400 <= reply.status < 500
-        if not isinstance(error, Unavailable):
+        if isinstance(error, Unavailable):
+            if reply.status == SHED and reply.retry_after.isdecimal():
+                self._idle[server] += int(reply.retry_after)
+            return
+        self._breakdowns += 1
+        # A replica's own failure says nothing of the others: its process may be ending.
+        if reply.status < 500 or self._breakdowns >= len(self._client.config.servers):
             self._error = error
-        elif reply.status == SHED and reply.retry_after.isdecimal():
-            self._idle[server] += int(reply.retry_after)
 
     def _evidence(self) -> list[str]:
         troubles = self._troubles | dict.fromkeys(self._pending, "no answer")
