@@ -142,6 +142,16 @@ def test_the_machines_history_is_no_news_after_a_first_scan_that_was_empty():
     assert [each.version for each in held.everything().departures] == [0]
 
 
+@pytest.mark.parametrize("changes", [[], [Change(DB, {}, "migrated")]], ids=["alone", "with history"])
+def test_rows_that_follow_an_empty_first_scan_are_a_difference(changes):
+    held = inventory.Inventory()
+    held.apply(Scan({}), 0)
+    reported, digest = held.version, held.digest
+    held.apply(Scan(whole=WEB, changes=changes), 0)
+    assert rows_in(held.since(reported).added) == flat(WEB)
+    assert held.locate(digest, 0) == reported
+
+
 @pytest.mark.parametrize(("heard", "told"), [(0, [("migrated", flat(DB))]), (2, []), (None, [])])
 def test_what_came_and_went_is_told_again_to_a_store_that_has_lost_it(heard, told):
     held = inventory.Inventory()

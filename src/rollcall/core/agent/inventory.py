@@ -67,13 +67,14 @@ class Inventory:
 
     def apply(self, scan: Scan, at: float) -> None:
         self.legacy = sorted(scan.legacy)
-        if scan.whole is not None and not (self.version or self.rows.weight):  # An empty scan was no beginning.
-            self._load(scan.whole, scan.changes, at)
-            return
         if not self._loaded:
+            if scan.whole is not None:
+                self._load(scan.whole, scan.changes, at)
             return
+        # An empty scan was no beginning, so this one may bring the machine's history.
+        old = scan.whole is not None and not (self.version or self.rows.weight)
         for change in scan.changes:
-            self._step(change, at)
+            self._step(change, at, first_told=0 if old else None)
         if scan.whole is not None:
             gone, new = self.rows.compare(scan.whole)
             if gone or new:
@@ -142,7 +143,6 @@ class Inventory:
         A history with gaps gives digests that match nothing, which only costs a `Recall`.
         """
         self._loaded = True
-        self.drop_prepared()
         self.rows.add(whole)
         moved = [weigh(change.added) - weigh(change.removed) for change in history]
         weight = self.rows.weight - sum(moved)
@@ -150,10 +150,10 @@ class Inventory:
             self._note(_Step(at, digest(weight), change, change.removed, change.added, first_told=0))
             weight += by
 
-    def _step(self, change: Change, at: float) -> None:
+    def _step(self, change: Change, at: float, first_told: int | None = None) -> None:
         before = self.digest
         removed = self.rows.remove(change.removed)
-        self._note(_Step(at, before, change, removed, self.rows.add(change.added)))
+        self._note(_Step(at, before, change, removed, self.rows.add(change.added), first_told))
 
     def _note(self, step: _Step) -> None:
         self._steps.append(step)
