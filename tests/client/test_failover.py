@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 
 import pytest
 
@@ -57,6 +58,19 @@ def test_a_call_passes_replicas_that_fail_on_it_unless_all_do(replicas, ask):
     with pytest.raises(RollcallError) as caught:
         ask(READ)
     assert caught.value.code == "internal" and len(replicas.got("read")) == before + 3
+
+
+def test_one_replica_that_keeps_failing_does_not_end_a_call_while_the_others_elect(replicas, ask):
+    echo, elected_at = replicas.services[1].script["read"], time.monotonic() + 2.5
+
+    async def electing(ref):
+        if time.monotonic() < elected_at:
+            raise Unavailable("no quorum")
+        return await echo(ref)
+
+    replicas.script(read=electing)
+    replicas.services[0].script["read"] = RuntimeError("this process is ending")
+    assert ask(READ).state == "live"
 
 
 def test_a_provision_goes_to_another_replica_while_the_first_is_pending(replicas, ask):

@@ -23,6 +23,7 @@ T = TypeVar("T")
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 0.4
 ONE_PASS_S = 3.0  # How long a stale status waits for a fresh one.
 BUSY_FOR_S = 2.0  # After this, even a busy replica is doubted: one connection alone may be dead.
+BROKEN_FOR_S = 1.0  # How long a replica that failed on a call is spared its repeat.
 SHED = 429
 _ERRORS: dict[int, type[RollcallError]] = {403: Forbidden, 409: Refused, SHED: Unavailable, 503: Unavailable}
 
@@ -64,13 +65,13 @@ class Failover(Generic[T]):
         self._troubles: dict[str, str] = {}
         self._distrusted: set[str] = set()
         self._maybe_received = False
-        self._breakdowns = 0
+        self._broken: set[str] = set()
         self._answers: list[T] = []  # The best so far, if any.
         self._final = False
         self._error: RollcallError | None = None
 
     def due(self, now: float) -> str | None:
-        server = next((server for server, at in self._idle.items() if at <= now), None)
+        server = next((server for server, at in self._askable().items() if at <= now), None)
         if server is None or now < self._next_at:
             return None
         if (lively_until := self._lively_until()) > now:
@@ -81,6 +82,12 @@ class Failover(Generic[T]):
         self._next_at = now + self._call.patience_s * len(self._pending)
         return server
 
+    def _askable(self) -> dict[str, float]:
+        """A replica that failed on this call is asked again only when no other may yet answer."""
+        if not (self._broken and self._pending):
+            return self._idle
+        return {server: at for server, at in self._idle.items() if server not in self._broken}
+
     def _lively_until(self) -> float:
         """A replica that is answering other calls is busy, not hung. Asking another as well would only add load."""
         heard = (self._client.answered_at.get((server, self._call.method), -math.inf) for server in self._pending)
@@ -88,7 +95,7 @@ class Failover(Generic[T]):
 
     @property
     def wake_at(self) -> float:
-        return min(self._deadline, max(self._next_at, min(self._idle.values(), default=math.inf)))
+        return min(self._deadline, max(self._next_at, min(self._askable().values(), default=math.inf)))
 
     def over(self, now: float) -> bool:
         all_tried = self._troubles.keys() >= set(self._client.config.servers)
@@ -142,9 +149,10 @@ class Failover(Generic[T]):
             if reply.status == SHED and reply.retry_after.isdecimal():
                 self._idle[server] += int(reply.retry_after)
             return
-        self._breakdowns += 1
+        self._broken.add(server)
+        self._idle[server] += BROKEN_FOR_S
         # A replica's own failure says nothing of the others: its process may be ending.
-        if reply.status < 500 or self._breakdowns >= len(self._client.config.servers):
+        if reply.status < 500 or self._broken.issuperset(self._client.config.servers):
             self._error = error
 
     def _evidence(self) -> list[str]:
