@@ -128,12 +128,12 @@ The plan was to repeat all of the above, with 10x on 250 machines. No machines c
 and 12, were refused, and each was charged at 33 core-hours. That left too little of the allowance to risk a fourth. So
 the tunnels' part in the slow 10x runs is still not established, and nothing below crossed a real link.
 
-### A whole drill at 10x does not fit one machine
+### A whole drill at 10x did not fit one machine
 
 `drill --scale 10 --agents-per-process 20` connected its 42,000 agents in 42 s, in 2,100 processes. The guess was that
 sharing processes would keep it under the machine's 32,768 process ids. But every agent saves the new generation on a
 thread of its own, and all do so at the order. Nothing on the machine could fork, and the drill ended in a traceback. It
-now counts those threads, and refuses beforehand.
+then counted those threads, and refused beforehand. [Later](ten-times-on-one-machine.md) it came to need fewer, and ran.
 
 ### The store's share
 
@@ -190,18 +190,18 @@ sooner. That was [built later](cut-off-gateways.md).
 ## What limits 100x
 
 On paper: 420,000 agents and 250 million records. Rows marked * are from the runs of 0.1.0, the others from ten times the
-store's share at 10x.
+[drills at 10x on one machine](ten-times-on-one-machine.md), whose agents shared the store's cores and disk.
 
 | Limit | At 100x | What to do |
 | --- | --- | --- |
 | Row numbers have 28 bits | 262 million address rows, of 268 million possible | Partition the ledger by key |
-| One thread applies the log and directs the merge | 220 s, or 300 s if time goes on outgrowing the data | The same, with a process for each partition behind one log. More threads in C would gain a sixth at most |
-| Memory | 60 GiB a replica, and 70 in an export | Partitions on several machines |
+| One thread applies the log and directs the merge | 400 to 500 s by the best runs, and more if time goes on outgrowing the data | The same, with a process for each partition behind one log. Merging is only a third of that thread's work, so hosts must be partitioned too |
+| Memory | 80 GiB a replica, and 90 in an export | Partitions on several machines |
 | The leader sends the log four times | 7.3 GB x 4, or 125 s at the 236 MB/s measured* | Replicate blocks from where they arrive, and log only their digests |
-| Renewals queue behind reports | Gateways now share one window, and narrow it while renewals are slow. Unmeasured with 42,000 agents | Built since: first reports wait in a [lobby](lobby.md), so renewals are applied ahead of their rows |
+| Steps that do not yield: a lot, a grant to every agent, a decision that empties the [lobby](lobby.md) | Lots grow with the fleet, and reads in the storm already wait 2 s at 10x. Ten times that outlasts a lease of 6 s | Bound each step, or apply renewals beside the ledger |
 | A roll call of everyone, and the cover recounted after it | 420,000 answers for each agent that reconnects; some agent always has | Cells of about 10,000 hosts, each with its own store, and only fleet-wide subnets above them |
-| The export | 210 s | A stream from each partition |
-| Heartbeats* | 35 cores | Gateways on machines of their own, which works today |
+| The export | 230 to 300 s | A stream from each partition |
+| Heartbeats | About 35 cores of gateways, as in 0.1.0 | Gateways on machines of their own, which works today |
 
-Cells would remove all of these at once. A cell of 12,600 agents is 3x: its store's share takes 4 to 6 s, and 0.1.0 settled
-one on 117 machines in 24 s. Before any of it, run 10x on separate machines again, since leases may still fail first.
+Cells would remove all of these at once. A cell of 12,600 agents is 3x: it settled in 11 and 15 s on one machine, and 0.1.0 settled
+one on 117 machines in 24 s. Before any of it, run 10x on separate machines again: on one, leases were still lost when its cores were full.
