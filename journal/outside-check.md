@@ -90,6 +90,7 @@ estates or their generators. Where the last column names another folder of tests
 | Reads are linearizable at every replica | Checker; audit |
 | Without a quorum nothing is answered, and `status` is marked stale | Audit, for a dead majority; `test_partitions`, `test_reads`. No verdict |
 | A gateway that is cut off lets its agents go to the others | `test_partitions` |
+| A killed or paused gateway costs only time, and a killed, blind or forgetful agent only its own host | Checker; `--chaos`, `midstorm` |
 | An override that names every replica loses nothing; after one that does lose, no address is given twice | `test_override` |
 | A store that lags makes no other give an old answer | `test_processes` |
 | Faults in mid-storm cost only time. A report in the lobby survives them, shows whole or not at all, and alike on every replica | `test_storm`; `midstorm` |
@@ -102,6 +103,7 @@ estates or their generators. Where the last column names another folder of tests
 | A second departure is a move, and a repeated one is not | `test_departures` |
 | A dark host is awaited wherever the cables allow it to be, and nowhere else | Checker; `test_cabling`; `recabled` |
 | A reserved address stays so until released, and a release frees none that reads `unknown` | Checker; `release`, `released_while_an_unbound_address_moves` |
+| An address that outlived its binding is awaited from its whole reach | `an_unbound_address_moves_to_a_dark_rack` |
 | A `complete` scope has everything once | Checker; every estate that completes |
 | No address, volume, VM id or capacity is given twice; a repeat gets the same VM | Checker; audit; `nearly_full` |
 | `refused` never makes a VM; `uncertain` keeps its reservation | Checker; audit; `host_dies_during_a_provision` |
@@ -127,6 +129,11 @@ estates or their generators. Where the last column names another folder of tests
 | What a release granted or decided still holds, and the rules change on all replicas at once | `test_upgrade` |
 | Approvals are exact, fresh and used once; certificates, roles and revocation | `tests/agent`, `tests/faults` |
 | Leases, terms, wrong clocks, one-way cuts, power cuts, and full or damaged disks | `tests/sim`, `tests/log` |
+| An agent cannot speak for another host, or make the ledger fail; a store whose merge failed answers nothing | `tests/faults` |
+| An agent with no memory obeys only a fresh signature; an observer is not obeyed, and proves nothing | `tests/agent`, `tests/ledger` |
+| A gateway keeps its agents while its store replays, and sends batches again only if they were lost | `tests/agent` |
+| A client passes a hung or failing replica, and says `refused` only if the store did | `tests/client` |
+| Only ports that ask for credentials leave loopback | `tests/server` |
 | Overload sheds with 429; a second rebuild fences the first | `tests/api`, `tests/scenarios` |
 | Files as people save them | `tests/backup` |
 | Real machines, legacy daemons and the OpenStack repair | `tests/real` |
@@ -135,10 +142,14 @@ estates or their generators. Where the last column names another folder of tests
 ## What remains
 
 - A dark host that has changed racks is missed where [the cables cannot show it](moved-hosts.md#what-remains).
-- An address that is unbound while in use, and moves with no cause to a *silent* host, reads `reserved`, and a release frees it.
-  This is from reading. To wait for silent hosts there would let one dark rack hold up what a registrar is meant to decide.
-- Through an agent or gateway older than 0.3.0, a VM that leaves one host twice can read `absent` in flight.
-- Nothing was run on separate machines, above Larkspur's size, or with power cuts. The simulation was not run again.
+- An address that is unbound and leaves its host with no cause, both within one roll call, passes for deleted. If it has moved to
+  a *silent* host, a release frees it. One that was still in use at a roll call after its unbinding is now
+  [awaited](claims-and-verdicts.md).
+- After any `seal` that succeeds, the checker asks for no proof in any subnet without a registrar, even in one that the seal left
+  out. It still fails an address that is given out twice.
+- Through an agent, gateway or replica older than 0.3.0, a VM that leaves one host twice can read `absent` in flight.
+- This check ran nothing on [separate machines](many-machines.md), above Larkspur's size, or with power cuts, and did not run
+  the simulation again.
 - `test_bulk` fails on a machine so busy that a scan takes over 5 s.
 - Only `unbind` steps were run side by side with real processes. `unexport`, `hold` and `unhold` take the same path.
 - A replica that is too old for the log or a snapshot answers nothing, but its log can still be elected. Nothing is lost.
