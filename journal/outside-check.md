@@ -77,6 +77,47 @@ a scan of a large host took over 5 s, the host went blind, and its rows rightly 
 | 9 `midstorm` drills | 29,116 | 771 | 309 | 0 | 0 |
 | 44 runs of `test_storm`, whose clients ask one replica once | 330,113 | 1,953 | 8,098 | 6 | 4,258 |
 
+### After the last fixes
+
+Another model, which had written none of the code or the checks, read the last changes and repeated the check.
+
+| Change | Finding |
+| --- | --- |
+| A client asks another replica after a 500 | **Incomplete.** It counted answers, so one ending store could use up all three while the others were electing, and the call failed with `internal`. It now counts replicas. That fix has a test, but no second reader |
+| Rows that follow an empty first scan are reported | No fault found |
+| A `seal` may be refused before `settled_s` | As strict as the format, which owes a grant only once settled. Any other failure, and any later refusal, still fails the drill. That a refused command excuses nothing is stricter |
+| `estate.py` leaves out a retired host's rows only if it has not been back | Stricter |
+| `test_sizing` has other cases | They follow a changed rule, and still reach each of its branches. No other existing test lost a case or an assertion |
+
+The runs are of 0ef37bb, on 24 cores of the same machine, at a load of about 200 for most of the time. Each was made once.
+
+| Run | Seeds | Result |
+| --- | --- | --- |
+| `tests/outsider` without a release or `test_bulk` | Storms from 4100000 | 151 pass, **2 fail**; 7 need a release |
+| `test_bulk` | Fixed | 5 pass, **2 fail** |
+| From 0.2.0; from 0.1.0 | From 4100000 | 27 pass; 27 pass |
+| `test_storm` | From 4200000 | 21 pass |
+| `drawn`, `recabled`, `retired`, `decided` | From 4100100, 4100200, 4100300 and 4100700 | 15, 20, 12 and 10: all pass |
+| `--chaos` and `midstorm`, 4 seeds each | From 4100400 and 4100500 | All kept |
+| Larkspur, `--chaos` with five replicas, on 10 cores | 4300600 | All kept. Settled after 6.5 s |
+| Larkspur, `midstorm`, on 10 cores: every replica killed 1.2 s after the order, for 2.7 s | 4300601 | All kept. Settled after 19.5 s, with no row sent again |
+
+| Recorded | Reads answered | Created | Refused | Uncertain | Provisions with no answer |
+| --- | --- | --- | --- | --- | --- |
+| 5 chaos drills | 75,419 | 3,223 | 3,433 | 0 | 0 |
+| 5 `midstorm` drills | 15,338 | 380 | 220 | 0 | 0 |
+| 33 runs of `test_storm` | 350,496 | 1,357 | 4,919 | 17 | 3,059 |
+
+Each failure came from rows that read `unknown`. None of the four tests was changed or run again, and none is fixed.
+
+| Failed | Cause |
+| --- | --- |
+| `test_rows_ended_in_bulk_disturb_no_other_host` | **The store.** It stood still for about 15 s after a `retire` of 200,000 rows. Every gateway lost its lease, and other hosts' VMs read `unreachable`. That one entry takes 7 s of CPU in a ledger alone, against a lease of 6 s. On 7cb6715, where the test passed, it takes 6 s. The manual now gives this limit |
+| `test_exports_lists_and_diffs_follow_a_model_through_churn_and_restarts` | Two large hosts went blind, since their scans took over 5 s, and a deleted VM read `unknown` |
+| `test_spreadsheets`, `test_postgres[script]` | A large host was blind in the same way for one of the two exports that each compares |
+
+Two `midstorm` drills drew a `seal`. Both came before the order was saved, and were refused. So no large fleet was sealed in mid-storm.
+
 ## The promises, and what checks each
 
 From the design, the README and the manual. *Checker* is a verdict of every drill, *audit* is `audit.py`, and plain names are
@@ -119,7 +160,7 @@ estates or their generators. Where the last column names another folder of tests
 | A minority's hung disks cost an election at most. With a majority's, nothing is acknowledged and reads stop | Checker; `leaders_disk_hangs`, `two_disks_of_five_hang`, `most_disks_hang`, `hung_disk_and_a_dead_replica`, `killed_while_every_disk_hangs` |
 | One hung or dead process of the leader does not stop the others | `test_processes` |
 | Exports, lists, diffs and point reads agree with the machines, at every replica, after churn, restarts and emptied disks | `test_bulk`, against dictionaries: 78,000 VMs on hosts of 0 to 40,000, with awkward text |
-| Rows ended in bulk make no other host unreachable | `test_bulk`: 200,000 by one report, and 200,000 by `retire` |
+| Rows ended in bulk make no other host unreachable | `test_bulk`: 200,000 by one report, and 200,000 by `retire`. **Not kept** for that `retire`, as above |
 | A backup arrives whole although a replica is killed or paused during the upload | `test_bulk` |
 | An export is of one log position, and appears whole or not at all | `test_bulk`: the reader or the replica is killed in mid-stream |
 | Every export format holds the same rows | `test_exports` |
@@ -150,7 +191,8 @@ estates or their generators. Where the last column names another folder of tests
 - Through an agent, gateway or replica older than 0.3.0, a VM that leaves one host twice can read `absent` in flight.
 - This check ran nothing on [separate machines](many-machines.md), above Larkspur's size, or with power cuts, and did not run
   the simulation again.
-- `test_bulk` fails on a machine so busy that a scan takes over 5 s.
+- `retire` ends and judges all of a host's rows in one entry, so 200,000 can outlast the gateways' leases. It needs to go in steps.
+- `test_bulk` and `test_exports` fail on a machine so busy that a scan takes over 5 s.
 - Only `unbind` steps were run side by side with real processes. `unexport`, `hold` and `unhold` take the same path.
 - A replica that is too old for the log or a snapshot answers nothing, but its log can still be elected. Nothing is lost.
 - Events that end with no quorum leave the drill with no export, and it exits with 1.
