@@ -229,8 +229,10 @@ def _retire_source(world: World, source: Source) -> None:
     source.retired = True
     jobs.abandon_tasks(world, source)
     for table in COLUMNS:
-        for claim in claims.at(table, claims.numbers_of(table, source)):
-            if claim.role == "claim":  # This copy may have hidden another's migration.
+        numbers = claims.numbers_of(table, source)
+        accompanied = claims.accompanied(table, numbers)
+        for claim in claims.at(table, numbers):
+            if claim.role == "claim" and claim.number in accompanied:  # It may have hidden another's migration.
                 claims.touch(table, claim.row)
             after = first_rules.arrival(claims, table, claim) if state.first_rules else source.round
             claims.end(table, claim, Ending(state.index, "retired", after, state.at))

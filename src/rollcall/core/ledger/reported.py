@@ -95,6 +95,11 @@ class Reported:
             table, chain.from_iterable(map(index.find, dict.fromkeys(map(index.keys.cells.__getitem__, numbers))))
         )
 
+    def accompanied(self, table: str, numbers: list[int]) -> set[int]:
+        """Those of these rows that may share their first column or address with another."""
+        index, rows = self.columns.index[table], np.array(numbers, np.int64)
+        return set(rows[(index.before(rows) >= 0) | (index.newest(view(index.keys)[rows]) != rows)].tolist())
+
     def provenance(self, table: str, claim: Claim) -> Provenance:
         return self.notes.reports[self.report[table][claim.number]]
 
