@@ -58,5 +58,6 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [drill-observer-effect](drill-observer-effect.md) | How is the drill kept from slowing what it times? |
 | [generating-estates](generating-estates.md) | How is an estate generated in parts? |
 | [many-machines](many-machines.md) | What do separate machines show that one hides? |
+| [faults-in-namespaces](faults-in-namespaces.md) | How are partitions and power loss made real on one machine? |
 | [ten-times-on-one-machine](ten-times-on-one-machine.md) | What breaks when 42,000 real agents meet the store? |
 | [baseline](baseline.md) | Which version are later ones measured against? |

@@ -88,3 +88,16 @@ The second quarter's bump is in malloc's heap, and came while the machine's load
 
 `test_churn.py`, in `tests/ledger` and `tests/log`, walks every container of the state machines under seeded churn, so
 it also watches those added later. It shows the leak above, and caught one that we planted in each.
+
+## A full hour on 2b02d23
+
+Larkspur's size on 8 cores, with 1.67 million rows ended and no wrong answer. Median memory by quarter, in MiB:
+
+| Replica | First | Second | Third | Last |
+| --- | --- | --- | --- | --- |
+| 0 | 1,091 | 1,092 | 1,090 | 1,099 |
+| 1 | 1,059 | 1,082 | 1,080 | 1,084 |
+| 2 | 1,116 | 1,112 | 1,122 | 1,120 |
+
+From the second quarter to the last that is 2 to 8 MiB, within a swing of about 50 in each quarter. Of 18,000 provisions, 18 were
+`uncertain` and 22 refused. Other work loaded the machine's other cores and its disk; we did not establish whether that was why.

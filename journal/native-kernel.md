@@ -87,6 +87,10 @@ judged, and rows are decoded together. For 100,000 rows, in CPU seconds (ports, 
 
 At five times the new capacity no lease was lost.
 
+`retire` still judged every row again, and 198,000 took 5.2 CPU seconds. The outside check lost every lease to that on a busy
+machine. Judging only keys in trouble or with a migration took 1.0 s and passed every test, but by reading it is wrong: an earlier
+retired row can make a resource `moving` too. So rows that share their key with any other are still judged, and the rest take 1.1 s.
+
 ## What review found
 
 - Counting claims by block and subnet used a table of all pairs. A valid report of 1.4 MB took 11 s and 3 GiB.
