@@ -98,6 +98,7 @@ With the present rules for retirements and repeats:
 | losses; medium; long | 3,000 from 9,980,000; 2,000 from 9,990,000; 600 from 10,000,000 | 5544a1b | 1; fixed. In 10000340 a deleted VM stayed `moving`. A restarted agent took over its clone's rows, and repeated a migration that only its own earlier rows showed. Repeats are now looked for under the host's whole identity |
 | long; lobby; losses | 2,500 from 10,010,000; 2,000 from 10,020,000 and from 10,030,000 | 0a9d9f5 | 3; fixed. In each a migration was told late, and a deleted VM stayed `moving`. 10010901: a wrong clock had its first telling trimmed, so now its version alone shows a repeat. 10020074: a rollback lost a VM that came and went, and the digests still matched, so now a session's grant says what the store has heard. Without that, the first fix would drop news. 10011775: a restarted agent's first scan was empty, and the machine's history then passed for new. Review found that our first fix for that left the next scan's rows unreported, which no seed had shown |
 | losses; lobby; long | 3,000 from 10,040,000 and from 10,050,000; 2,500 from 10,060,000 | 8835a81 | None |
+| losses; long | 1,500 from 10,070,000; 400 from 10,080,000 | 98dee0a | 1; **not fixed.** In 10080348 a deleted VM stays `moving`. It left a host and came back between two of that host's reports, which by design say nothing of it. To the store that is a copy which never moved, so its deletion ends no migration. The cure would be for agents to tell of such round trips |
 
 Earlier rounds, on code with the faults below, are not counted.
 The longer profiles found far more for their CPU than the short ones, and deserve more of it.
