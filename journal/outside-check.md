@@ -108,15 +108,42 @@ The runs are of 0ef37bb, on 24 cores of the same machine, at a load of about 200
 | 5 `midstorm` drills | 15,338 | 380 | 220 | 0 | 0 |
 | 33 runs of `test_storm` | 350,496 | 1,357 | 4,919 | 17 | 3,059 |
 
-Each failure came from rows that read `unknown`. None of the four tests was changed or run again, and none is fixed.
+Each failure came from rows that read `unknown`. None of the four tests was changed, or run again on that commit.
 
 | Failed | Cause |
 | --- | --- |
-| `test_rows_ended_in_bulk_disturb_no_other_host` | **The store.** It stood still for about 15 s after a `retire` of 200,000 rows. Every gateway lost its lease, and other hosts' VMs read `unreachable`. That one entry takes 7 s of CPU in a ledger alone, against a lease of 6 s. On 7cb6715, where the test passed, it takes 6 s. The manual now gives this limit |
+| `test_rows_ended_in_bulk_disturb_no_other_host` | **The store.** It stood still for about 15 s after a `retire` of 200,000 rows. Every gateway lost its lease, and other hosts' VMs read `unreachable`. That one entry takes 7 s of CPU in a ledger alone, against a lease of 6 s. On 7cb6715, where the test passed, it takes 6 s. Partly fixed: see below |
 | `test_exports_lists_and_diffs_follow_a_model_through_churn_and_restarts` | Two large hosts went blind, since their scans took over 5 s, and a deleted VM read `unknown` |
 | `test_spreadsheets`, `test_postgres[script]` | A large host was blind in the same way for one of the two exports that each compares |
 
 Two `midstorm` drills drew a `seal`. Both came before the order was saved, and were refused. So no large fleet was sealed in mid-storm.
+
+### After the fix to `retire`
+
+Since 98dee0a, `retire` judges a row again only if it shares its key with another row, or was in trouble. A model that had not
+written the change read it, and found no verdict that it alters under either set of rules. In 4,126 random retirements on a
+ledger alone, half under each set, judging all the retired rows again changed nothing. 9,994 of those rows were alone with their key.
+
+**The fix is partial.** Rows that share their key, such as bound addresses, are still judged one by one, and the test that failed
+retires none of those. CPU time in a ledger alone, measured once each, against a lease of 6 s:
+
+| `retire` of 200,000 addresses | 0ef37bb | 98dee0a |
+| --- | --- | --- |
+| With no registrar, as in `test_bulk` | 4.4 s | 0.75 s |
+| Bound by a registrar | 7.4 s | **6.0 s** |
+
+The runs are of 98dee0a, on 20 cores, each made once with the tests unchanged. The load was 8 to 37, not 200. So they do not show
+that the fix is enough at that load, and nothing was changed for the three tests whose scans took over 5 s.
+
+| Run | Seeds | Result |
+| --- | --- | --- |
+| `test_bulk` | Fixed | 7 pass |
+| `tests/outsider` without a release or `test_bulk` | Storms from 5200000 | 153 pass; 7 need a release |
+| `drawn`, `recabled`, `retired`, `decided` | From 5200100, 5200200, 5200300 and 5200700 | 15, 20, 12 and 10: all pass |
+| `--chaos`, 4 seeds | From 5200400 | All kept: 59,855 reads, 2,348 created, 2,936 refused |
+| `midstorm`, 4 seeds | From 5200500 | All kept: 13,172 reads, 341 created, 139 refused |
+
+The upgrades and Larkspur were not run again.
 
 ## The promises, and what checks each
 
@@ -160,7 +187,7 @@ estates or their generators. Where the last column names another folder of tests
 | A minority's hung disks cost an election at most. With a majority's, nothing is acknowledged and reads stop | Checker; `leaders_disk_hangs`, `two_disks_of_five_hang`, `most_disks_hang`, `hung_disk_and_a_dead_replica`, `killed_while_every_disk_hangs` |
 | One hung or dead process of the leader does not stop the others | `test_processes` |
 | Exports, lists, diffs and point reads agree with the machines, at every replica, after churn, restarts and emptied disks | `test_bulk`, against dictionaries: 78,000 VMs on hosts of 0 to 40,000, with awkward text |
-| Rows ended in bulk make no other host unreachable | `test_bulk`: 200,000 by one report, and 200,000 by `retire`. **Not kept** for that `retire`, as above |
+| Rows ended in bulk make no other host unreachable | `test_bulk`: 200,000 by one report, and 200,000 by `retire`. **Not assured** for a `retire` of as many bound addresses, as above |
 | A backup arrives whole although a replica is killed or paused during the upload | `test_bulk` |
 | An export is of one log position, and appears whole or not at all | `test_bulk`: the reader or the replica is killed in mid-stream |
 | Every export format holds the same rows | `test_exports` |
@@ -191,7 +218,8 @@ estates or their generators. Where the last column names another folder of tests
 - Through an agent, gateway or replica older than 0.3.0, a VM that leaves one host twice can read `absent` in flight.
 - This check ran nothing on [separate machines](many-machines.md), above Larkspur's size, or with power cuts, and did not run
   the simulation again.
-- `retire` ends and judges all of a host's rows in one entry, so 200,000 can outlast the gateways' leases. It needs to go in steps.
+- `retire` ends all of a host's rows in one entry. Those that share their key, such as bound addresses, are still judged one by
+  one, so 200,000 of them can outlast the gateways' leases. It needs to go in steps.
 - `test_bulk` and `test_exports` fail on a machine so busy that a scan takes over 5 s.
 - Only `unbind` steps were run side by side with real processes. `unexport`, `hold` and `unhold` take the same path.
 - A replica that is too old for the log or a snapshot answers nothing, but its log can still be elected. Nothing is lost.
