@@ -190,6 +190,16 @@ def deleted():
     return desk
 
 
+def told_and_deleted(version):
+    desk = trio()
+    desk.report("a", removed=on("a"), why="migrated", first_told=version or 0, version=version)
+    desk.report("b", on("b"))
+    desk.roll_call()
+    delete(desk)
+    desk.roll_call()
+    return desk
+
+
 def repeat(desk, boot="restarted", **versions):
     """In a baseline, as an agent does that cannot tell whether the store has heard of it."""
     if "a" in desk.connections:
@@ -225,12 +235,7 @@ def test_a_restarted_agent_repeats_a_migration_in_the_place_of_its_clone():
 
 def test_a_repeat_is_known_by_its_version_once_its_first_telling_is_trimmed(monkeypatch):
     monkeypatch.setattr("rollcall.core.ledger.history.RETOLD_S", -1)
-    desk = trio()
-    desk.report("a", removed=on("a"), why="migrated", first_told=1, version=1)
-    desk.report("b", on("b"))
-    desk.roll_call()
-    delete(desk)
-    desk.roll_call()
+    desk = told_and_deleted(1)
     trim(desk)
     assert not desk.world.claims.find("vms", ("v",))
     repeat(desk, "boot-a", first_told=1, version=1)
@@ -586,12 +591,7 @@ def test_a_second_migration_is_no_repeat_either_if_its_agent_had_connected_befor
     ],
 )
 def test_versions_tell_a_second_migration_from_a_repeat_in_a_new_generation(saved, boot, first_told, expected):
-    desk = trio()
-    desk.report("a", removed=on("a"), why="migrated", first_told=saved or 0, version=saved)
-    desk.report("b", on("b"))
-    desk.roll_call()
-    delete(desk)
-    desk.roll_call()
+    desk = told_and_deleted(saved)
     desk.restart()
     desk.decide(requests.Epoch(generation=sign(Generation(101, desk.world.state.store, 0), KEY)))
     for host in "bc":
@@ -602,11 +602,6 @@ def test_versions_tell_a_second_migration_from_a_repeat_in_a_new_generation(save
 
 @pytest.mark.parametrize(("first_told", "expected"), [(1, GONE), (2, MOVING)])
 def test_versions_decide_within_one_generation_too(first_told, expected):
-    desk = trio()
-    desk.report("a", removed=on("a"), why="migrated", first_told=1, version=1)
-    desk.report("b", on("b"))
-    desk.roll_call()
-    delete(desk)
-    desk.roll_call()
+    desk = told_and_deleted(1)
     repeat(desk, "boot-a", first_told=first_told, version=2)
     assert readings(desk) == expected

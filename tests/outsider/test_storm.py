@@ -132,26 +132,25 @@ def judge(storm):
     print(f"storm {storm.seed}: {counts[0]} reads, {counts[1]}, {counts[2]} exports")
 
 
-@slow
-@pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT))
-def test_every_answer_is_right_whatever_fails_in_mid_storm(tmp_path, seed):
+def weather(kind, tmp_path, seed):
     with Cloud(tmp_path, replicas=5 if seed % 2 else 3) as cloud:
         cloud.start(*cloud.replicas)
-        (storm := Storm(cloud, seed)).prepare()
+        (storm := kind(cloud, seed)).prepare()
         with storm.watching():
             storm.blow()
         judge(storm)
+
+
+@slow
+@pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT))
+def test_every_answer_is_right_whatever_fails_in_mid_storm(tmp_path, seed):
+    weather(Storm, tmp_path, seed)
 
 
 @slow
 @pytest.mark.parametrize("seed", range(FIRST + COUNT, FIRST + COUNT + (COUNT + 1) // 2))
 def test_so_is_every_answer_to_pipelined_reads(tmp_path, seed):
-    with Cloud(tmp_path, replicas=5 if seed % 2 else 3) as cloud:
-        cloud.start(*cloud.replicas)
-        (storm := PipelinedStorm(cloud, seed)).prepare()
-        with storm.watching():
-            storm.blow()
-        judge(storm)
+    weather(PipelinedStorm, tmp_path, seed)
 
 
 def test_reports_that_wait_for_a_hung_leader_survive_a_snapshot_and_a_restart_of_everything(tmp_path):
