@@ -19,7 +19,7 @@ lint: .venv/installed-dev
 test-real: .venv/installed-dev
 	tests/real/run.sh
 
-.venv/installed: pyproject.toml hatch_build.py src/rollcall/native/kernel.c
+.venv/installed: pyproject.toml hatch_build.py $(shell find src -name '*.c')
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --editable .
 	touch $@

@@ -11,20 +11,25 @@ from pathlib import Path
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
-SOURCE = Path(__file__).parent / "src/rollcall/native/kernel.c"
-LIBRARY = SOURCE.with_name("libkernel.so")
+PACKAGE = Path(__file__).parent / "src/rollcall"
+LIBRARY = "libkernel.so"  # Beside each kernel.c.
 FLAGS = ("-std=c11", "-O3", "-Wall", "-Wextra", "-shared", "-fPIC", "-fno-semantic-interposition", "-pthread")
 
 
-def compile_kernel() -> None:
+def compile_kernels() -> None:
+    for source in PACKAGE.rglob("kernel.c"):
+        compile_kernel(source)
+
+
+def compile_kernel(source: Path) -> None:
     # Zig would use all of this machine's instructions, and a wheel must run on other processors too.
     compiler = ["cc"] if shutil.which("cc") else [sys.executable, "-m", "ziglang", "cc", "-mcpu=baseline"]
-    digest = hashlib.sha256(SOURCE.read_bytes()).hexdigest()
+    digest = hashlib.sha256(b"".join(map(Path.read_bytes, sorted(source.parent.glob("*.c"))))).hexdigest()
     flags = [*FLAGS, *shlex.split(os.environ.get("CFLAGS", "")), f'-DSOURCE_DIGEST="{digest}"']
     # Into a new file: a running replica has the old one mapped.
-    fresh = LIBRARY.with_name(f"{os.getpid()}.so")
-    subprocess.run([*compiler, *flags, "-o", fresh, SOURCE], check=True)
-    fresh.replace(LIBRARY)
+    fresh = source.with_name(f"{os.getpid()}.so")
+    subprocess.run([*compiler, *flags, "-o", fresh, source], check=True)
+    fresh.replace(source.with_name(LIBRARY))
 
 
 class KernelHook(BuildHookInterface):
@@ -33,11 +38,11 @@ class KernelHook(BuildHookInterface):
         return [] if shutil.which("cc") else ["ziglang>=0.13"]
 
     def initialize(self, version: str, build_data: dict) -> None:
-        compile_kernel()
+        compile_kernels()
         platform = sysconfig.get_platform().replace("-", "_").replace(".", "_")
         build_data.update(pure_python=False, tag=f"py3-none-{platform}")
-        build_data["artifacts"].append(LIBRARY.name)
+        build_data["artifacts"].append(LIBRARY)
 
 
 if __name__ == "__main__":
-    compile_kernel()
+    compile_kernels()

@@ -5,7 +5,6 @@ API, and the rest as whole commands. PostgreSQL runs on loopback with its defaul
 """
 
 import argparse
-import asyncio
 import gc
 import os
 import secrets
@@ -22,19 +21,16 @@ from functools import partial
 from pathlib import Path
 
 import psycopg
-import uvloop
 
 from benchmarks.peers.servers import find_program, servers, wait_for
 from benchmarks.peers.workload import Workload
-from benchmarks.store_share import LIMIT_S, REPLICAS, Gateway, Store
+from benchmarks.store_share import Share, Store
 from rollcall.cli.common import print_table
-from rollcall.client import Client, rebuild
-from rollcall.client.upload import Upload
+from rollcall.client import Client
 from rollcall.drill import generate
 from rollcall.drill.janitor import Janitor
-from rollcall.drill.replicas import Replicas, free_addresses
 from rollcall.model.requests import Filter
-from rollcall.server import layout
+from rollcall.replica.server import layout
 
 QUERIES = ("diff", "queue", "list")  # So short that they run three times a round.
 FORMATS = ("csv", "spreadsheet", "jsonl", "sqlite", "postgres")
@@ -42,40 +38,12 @@ PAUSE_S = 0.5  # For the last child to be torn down.
 
 
 class Settled(Store):
-    async def serve(self, janitor: Janitor, use: Callable[[Client, Path], None]) -> None:
-        """Calls `use` on a settled store, whose hosts all stay reachable."""
-        with free_addresses(REPLICAS) as addresses:
-            site = layout.init(janitor.folder / "site", addresses, gateways=1)
-            replicas = Replicas(janitor, {n: site.server_config(n) for n in range(REPLICAS)}, janitor.folder)
-            try:
-                await replicas.start(partitionable=False)
-                with Client.from_file(site.client_config(), LIMIT_S) as client:
-                    await self._fill_and_use(site, client, partial(use, client, site.client_config()))
-            finally:
-                replicas.stop()
+    def __init__(self, share: Share, use: Callable[[Client, Path], None]) -> None:
+        super().__init__(share)
+        self._use = use
 
-    async def _fill_and_use(self, site: layout.Site, client: Client, use: Callable[[], None]) -> None:
-        for addresses in site.replicas:
-            with client.only(addresses.api) as one:
-                one.status(allow_stale=False)
-        self._order(client)
-        self._upload(Upload(client, rebuild.UPLOADS_AT_ONCE))
-        gateways, credentials = list(map(Gateway, self._shares)), site.server_config(0).with_name("credentials")
-        async with asyncio.TaskGroup() as tasks:
-            serving = [
-                tasks.create_task(gateway.serve(addresses.store, credentials))
-                for gateway, addresses in zip(gateways, site.replicas, strict=True)
-            ]
-            async with asyncio.timeout(LIMIT_S):
-                for gateway in gateways:
-                    await gateway.has_sessions.wait()
-                    gateway.report()
-                    await gateway.all_saved.wait()
-                while not (await asyncio.to_thread(client.status, allow_stale=False)).settled:
-                    await asyncio.sleep(0.01)
-            await asyncio.to_thread(use)
-            for task in serving:
-                task.cancel()
+    def afterwards(self, site: layout.Site, client: Client) -> None:
+        self._use(client, site.client_config())
 
 
 @contextmanager
@@ -135,11 +103,11 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="rollcall-estate-") as scratch:
         if not options.estate:
             generate.write(Path(scratch), options.preset, options.seed, options.scale)
-        store = Settled(Workload(options.estate or Path(scratch)))
+        share = Store.of(Workload(options.estate or Path(scratch))).share
     estate = options.estate or f"{options.preset} x{options.scale:g}, seed {options.seed}"
     print(f"{estate}: {len(os.sched_getaffinity(0))} cores")
     with postgres(options.bin) as url, Janitor() as janitor:
-        uvloop.run(store.serve(janitor, partial(measure, options, url, janitor.folder / "written")))
+        Settled(share, partial(measure, options, url, janitor.folder / "written")).run()
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ It uses only the command and its output, so it can time any version. Its last li
 
 import contextlib
 import json
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -15,7 +16,8 @@ from pathlib import Path
 import psutil
 
 SHOWN = ("connect_s", "backup_read_s", "backup_saved_s", "first_provision_s", "export_s", "rows_resent")
-SHOWN += ("replica_peak_mib", "recoveries", "read_ms", "provision_ms")
+SHOWN += ("replica_peak_mib", "recoveries", "read_ms", "provision_ms", "agents_s", "agents_dropped", "recipe")
+TABLES = shutil.ignore_patterns("*.csv")
 
 
 def servers(drill: psutil.Process) -> dict[psutil.Process, str]:
@@ -61,8 +63,10 @@ def main() -> int:
                 for name in sorted({processes[process] for process in used}):  # A fault may have ended some.
                     each = sorted(seconds for process, seconds in used.items() if processes[process] == name)
                     print(f"  {name}: {sum(each):.1f} in {len(each)} processes, at most {each[-1]:.1f}")
-            elif line.startswith(("Generating", "VIOLATED", "Every promise", "The drill", "    ")):
+            elif line.startswith(("Generating", "VIOLATED", "Every promise", "The drill", "The logs", "    ")):
                 print(line[:200].rstrip())
+        if drill.wait():
+            print("The drill failed. Its logs are in", shutil.copytree(out, f"{out}-failed", ignore=TABLES))
         timings = json.loads(Path(out, "timings.json").read_text())
         print("Slowest read in each quarter second:", *slowest_reads(Path(out, "history.jsonl"), timings["settled_s"]))
     print(*(f"{name}={timings.get(name)}" for name in SHOWN))

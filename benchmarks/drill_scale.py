@@ -11,7 +11,6 @@ import contextlib
 import json
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 from collections import Counter
@@ -22,6 +21,7 @@ from typing import NamedTuple
 import psutil
 
 from benchmarks.drill_cpu import SHOWN, servers
+from benchmarks.scratch import drill_folder
 
 EVERY_S, IDLE_S = 0.5, 5
 TROUBLES = {
@@ -104,7 +104,7 @@ def report(out: Path, ordered_at: float, samples: list[Sample]) -> None:
 
 
 def main() -> int:
-    with tempfile.TemporaryDirectory() as scratch:
+    with drill_folder() as scratch:
         parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
         parser.add_argument("--out", type=Path, default=Path(scratch))
         known, others = parser.parse_known_args()

@@ -11,12 +11,12 @@ from random import Random
 import msgspec
 
 from benchmarks.peers.workload import Workload
-from rollcall.core.ledger import entries, snapshot
-from rollcall.core.queries import diff, queue
 from rollcall.model import requests
+from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Generation, sign
-from rollcall.protocol import agent, gateway
-from rollcall.store import archive
+from rollcall.replica.ledger import entries, snapshot
+from rollcall.replica.queries import diff, queue
+from rollcall.replica.store import archive
 from tests.ledger.desk import KEY, Desk
 
 REPORTS_PER_BATCH = 50
@@ -54,8 +54,7 @@ def main() -> None:
 
     def merge_backup() -> None:
         for number, part in enumerate(parts):
-            desk.commit(entries.WaitingPart("b", number, part))
-        desk.commit(entries.AdmitBackup())
+            desk.commit(entries.BackupPart("b", number, part))
 
     def merge_reports() -> None:
         for number, first in enumerate(range(0, len(hosts), REPORTS_PER_BATCH)):
@@ -63,8 +62,8 @@ def main() -> None:
             said = {host: agent.Report(desk.source(host).session, 1, b"", b"1", added=reports[host]) for host in batch}
             desk.send(*(gateway.Said(desk.connections[host], report) for host, report in said.items()))
             if not number % BATCHES_PER_READ:
-                world.catch_up()
-        world.catch_up()
+                world.judge()
+        world.judge()
 
     timed("backup", merge_backup)
     timed("reports", merge_reports)
@@ -79,7 +78,7 @@ def main() -> None:
     file = io.BytesIO()
     timed("snapshot", lambda: snapshot.write(world, file))
     file.seek(0)
-    timed("restore", lambda: snapshot.read(file).catch_up())
+    timed("restore", lambda: snapshot.read(file).judge())
 
 
 if __name__ == "__main__":

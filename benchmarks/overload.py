@@ -7,26 +7,24 @@ three. Requests all go to the leader, from callers that ignore the retry hint. E
 import argparse
 import asyncio
 import multiprocessing
-import secrets
 import tempfile
 import threading
 import time
+import uuid
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import uvloop
 
-from rollcall import config
+from benchmarks.line import Line
 from rollcall.client import calls
-from rollcall.client.aio import READS_PIPELINED
-from rollcall.client.failover import Failure
-from rollcall.client.pool import Pool
+from rollcall.common import config
+from rollcall.common.net import tls
 from rollcall.model.errors import Unavailable
 from rollcall.model.machine import Change
 from rollcall.model.requests import Filter, Provision, Ref
 from rollcall.model.tables import make_row
-from rollcall.net import tls
 from tests.drill import handmade
 from tests.faults import rig as rigs
 
@@ -37,6 +35,7 @@ CALLERS = 4  # Processes.
 CONNECTIONS = 480  # Of each. Together they stay just under what a replica accepts.
 AT_ONCE = {"reads": 96, "pipelined": 96, "provisions": 60}  # Of each, when finding the capacity.
 WARM_UP_S = 3
+READS_PIPELINED = 32
 
 
 def write_estate(folder):
@@ -54,27 +53,27 @@ def write_estate(folder):
 def request(kind, number):
     if kind != "provisions":
         return calls.read(Ref(kind="vm", id=f"vm{number % HOSTS}"))
-    vm = secrets.token_hex(12)
+    vm = str(uuid.uuid4())
     return calls.provision(Provision(request=vm, vm=vm, vcpus=1, ram_mb=1, subnet=f"s{number % RACKS}"))
 
 
 async def call(kind, server, credentials, seconds, rate):
     """One process's answers a second. With `rate` it sends on schedule, on any connection that is free."""
     depth = READS_PIPELINED if kind == "pipelined" else 1
-    pools = [Pool(server, context, depth) for context in [tls.context(credentials, server=False)] * CONNECTIONS]
-    pools = pools[: CONNECTIONS if rate else AT_ONCE[kind] // depth]
-    free, counts, sent = pools * depth, Counter(), 0
-    for pool in pools:
-        await pool.send(request("reads", 0))
+    lines = [Line(server, context) for context in [tls.context(credentials, server=False)] * CONNECTIONS]
+    lines = lines[: CONNECTIONS if rate else AT_ONCE[kind]]
+    free, counts, sent = lines * (depth if rate else 1), Counter(), 0
+    for line in lines:
+        await line.send(request("reads", 0))
     start = time.monotonic() + WARM_UP_S
 
-    async def send(pool, number):
-        reply = await pool.send(request(kind, number))
-        free.append(pool)
+    async def send(line, number):
+        reply = await line.send(request(kind, number))
+        free.append(line)
         freed.set()
         if start < time.monotonic() < start + seconds:
-            hinted = not isinstance(reply, Failure) and reply.status == 429 and reply.retry_after
-            counts["shed" if hinted else "no answer" if isinstance(reply, Failure) else f"status {reply.status}"] += 1
+            hinted = reply and reply.status == 429 and reply.retry_after
+            counts["shed" if hinted else "no answer" if reply is None else f"status {reply.status}"] += 1
 
     freed = asyncio.Event()
     async with asyncio.TaskGroup() as tasks:

@@ -1,6 +1,6 @@
 """Finds the highest rate of provisions on hot subnets whose p99 stays under 1 s.
 
-    python benchmarks/provision_rate.py --preset larkspur [--rates 200 400 ...] [any option of `rollcall drill`]
+    python -m benchmarks.provision_rate --preset larkspur [--rates 200 400 ...] [any option of `rollcall drill`]
 
 Each rate gets a drill of its own, whose answers are checked. Requests are sent on schedule, whatever became of earlier
 ones. A rate holds only if every request was created. The last line is `provisions_per_s=RATE`.
@@ -10,15 +10,16 @@ import argparse
 import json
 import subprocess
 import sys
-import tempfile
 from collections import Counter
 from pathlib import Path
+
+from benchmarks.scratch import drill_folder
 
 LIMIT_MS = 1000
 
 
 def holds(rate: int, seconds: int, reads: int, drill_options: list[str]) -> bool:
-    with tempfile.TemporaryDirectory() as out:
+    with drill_folder() as out:
         script = f"load:provisions={rate},reads={reads},seconds={seconds}"
         command = [sys.executable, "-m", "rollcall", "drill", "--out", out, "--script", script, *drill_options]
         drill = subprocess.run(command, capture_output=True, text=True, check=False)

@@ -6,58 +6,94 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 
 | Entry | Question |
 | --- | --- |
+| **The rules of evidence** | |
+| [claims-and-verdicts](claims-and-verdicts.md) | How can an answer not depend on the order of reports? **Partly replaced** by the entries below |
+| [moved-hosts](moved-hosts.md) | Which hosts exist, and where may a silent one be? |
+| [address-spaces](address-spaces.md) | What makes two addresses the same one? |
+| [flights](flights.md) | When is a VM that is on no host gone, and how do reads avoid going back? |
+| [unheard-witnesses](unheard-witnesses.md) | What if the host that would have a VM's trace has never answered? |
+| [copies-and-counts](copies-and-counts.md) | When may a VM that seems to have ended read `absent`? |
+| [off-is-not-empty](off-is-not-empty.md) | What may `attest` free, and how is a proof of absence remembered? |
+| [one-request-one-outcome](one-request-one-outcome.md) | What does a repeated request id mean? |
+| [closing-limits](closing-limits.md) | Which documented limits were wrong answers, and how is each closed? |
 | **The ledger** | |
-| [claims-and-verdicts](claims-and-verdicts.md) | How can an answer not depend on the order of reports? |
-| [columnar-ledger](columnar-ledger.md) | How are millions of rows merged in seconds, and where did the time go? |
-| [native-kernel](native-kernel.md) | What is worth writing in C, and why did threads help only then? |
-| [lobby](lobby.md) | How can reads and the roll call avoid waiting for a storm to be merged? |
-| [reads-in-the-storm](reads-in-the-storm.md) | Why did 2,000 reads a second queue behind a rebuild, and what did pipelining break? |
+| [columnar-ledger](columnar-ledger.md) | How are millions of rows merged in seconds, and where did the time go? **Partly replaced** by [native-kernel](native-kernel.md) |
+| [native-kernel](native-kernel.md) | What is worth writing in C, and why did threads help only then? **Partly replaced** by [row-index](row-index.md) |
+| [row-index](row-index.md) | Should rows be indexed beside the rules, or merged in bulk? |
+| [the-rules-thread](the-rules-thread.md) | How is the one thread that runs the rules kept free? |
+| [one-record-for-a-host](one-record-for-a-host.md) | What does a host cost the rules' thread, on a real log? |
+| [judging-lazily](judging-lazily.md) | When should a key be judged? |
+| [index-throughput](index-throughput.md) | What limits the index threads, and what did each change gain? |
+| [what-a-read-waits-for](what-a-read-waits-for.md) | What does a read wait for in a storm? |
+| [restarts](restarts.md) | What does a restart wait for, and what does a replica hold? |
+| [lobby](lobby.md) | How can reads and the roll call avoid waiting for a storm to be merged? **Replaced** by [row-index](row-index.md) and [pacing](pacing.md) |
+| [reads-in-the-storm](reads-in-the-storm.md) | Why did 2,000 reads a second queue behind a rebuild, and what did pipelining break? **Replaced** by [api-processes](api-processes.md) and [pacing](pacing.md) |
 | [diff](diff.md) | Where does `diff` spend its time? |
-| [moved-hosts](moved-hosts.md) | Where is a dark host awaited, if it may have changed racks? |
+| [commands-on-awkward-estates](commands-on-awkward-estates.md) | Which estates made commands take minutes? |
 | [memory-under-churn](memory-under-churn.md) | Why did memory rise in an hour of churn? |
-| [changing-rules](changing-rules.md) | How can a release change a rule that old log entries were judged by? |
+| [changing-rules](changing-rules.md) | How can a release change a rule that old log entries were judged by? **Replaced** by [migration](migration.md) |
+| [migration](migration.md) | How does an old release's data open under new rules? |
 | [numpy-or-polars](numpy-or-polars.md) | Would Polars do the ledger's work better? |
 | [peers](peers.md) | How does the store compare with PostgreSQL and etcd? |
 | **The log** | |
 | [rejoin-and-cold-start](rejoin-and-cold-start.md) | When may a replica count again, if its disk could be old? |
 | [log-under-load](log-under-load.md) | How is a dead leader noticed at once, and a busy one kept? |
+| [spreading](spreading.md) | How does bulk reach every replica without crossing the leader's link? |
+| [pacing](pacing.md) | How fast may the stores be fed, and when is one slow? |
 | [log-or-etcd](log-or-etcd.md) | Our own log, or etcd? |
 | **Agents, gateways and clients** | |
 | [fencing-and-leases](fencing-and-leases.md) | How does an agent refuse an old controller? |
+| [lease-lane](lease-lane.md) | How is a lease renewed when the store is busy? |
 | [gateways](gateways.md) | Gateways, or agents that dial the store? |
 | [cut-off-gateways](cut-off-gateways.md) | When should a gateway that is cut off let its agents go? |
-| [lagging-stores](lagging-stores.md) | How did one slow store make the others give stale reads? |
+| [lagging-stores](lagging-stores.md) | How did one slow store make the others give stale reads? **Partly replaced** by [lease-lane](lease-lane.md) and [pacing](pacing.md) |
 | [agent-storm](agent-storm.md) | What happens when thousands of agents dial at once? |
+| [crowds](crowds.md) | Why did moving agents and the old controller's visit look like failure? |
+| [heartbeats](heartbeats.md) | What does an idle agent cost, and what does one cost in a rebuild? |
+| [checking-blocks](checking-blocks.md) | How does a gateway check reports quickly? |
 | [order-to-settled](order-to-settled.md) | Where does a rebuild's time go outside the store? |
+| [ordering-before-the-backup](ordering-before-the-backup.md) | Can the fleet be fenced while the backup is still being read? |
 | [certificates](certificates.md) | Which keys and authorities, and what does a handshake cost? |
-| [client-failover](client-failover.md) | How does a client get past a replica that hangs? |
+| [api-processes](api-processes.md) | What does serving HTTP outside the store gain and cost? |
+| [client-failover](client-failover.md) | How does a client get past a replica that hangs? **Partly replaced** by [api-processes](api-processes.md) |
 | [request-latency](request-latency.md) | Where does a read or a provision wait, under load and across a leader kill? |
 | [supervisor](supervisor.md) | How are a replica's processes started and cleaned up? |
 | **The operator** | |
+| [agent-bundle](agent-bundle.md) | How does an agent get onto thousands of hosts? |
 | [queue-and-operator](queue-and-operator.md) | What should the queue show a person? |
+| [conflicts-in-bulk](conflicts-in-bulk.md) | How are thousands of conflicts shown and ended, and long lists paged? |
 | [plans-side-by-side](plans-side-by-side.md) | Which steps of a plan may overlap, and what does a failure then mean? |
 | [console-access](console-access.md) | How does a browser get through mutual TLS? |
 | [reading-backups](reading-backups.md) | How are CSV backups read quickly and exactly? |
 | [export-formats](export-formats.md) | How is one archive streamed, and how does it become every export? |
 | **Real systems** | |
 | [naming-addresses](naming-addresses.md) | How do sources that see different things agree on an address's key? |
+| [what-a-source-cannot-see](what-a-source-cannot-see.md) | What should a source say about what it does not understand? |
 | [creating-domains](creating-domains.md) | How is a VM created so that its outcome is never wrong? |
 | [holding-legacy-daemons](holding-legacy-daemons.md) | How are nova-compute and the neutron agents fenced? |
 | [systemd-units](systemd-units.md) | What did running the units show, and what may outlive an agent? |
 | [reading-ceph](reading-ceph.md) | How are a pool's images and watchers read? |
+| [reading-ovn](reading-ovn.md) | How are OVN and other large sources read without loading them? |
 | [reading-dumps](reading-dumps.md) | How is a mysqldump read with no server? |
-| [repairing-openstack](repairing-openstack.md) | How is the database given back to OpenStack? |
+| [repairing-openstack](repairing-openstack.md) | How is the database given back to OpenStack? **Partly replaced** by [harmless-repair](harmless-repair.md) |
+| [harmless-repair](harmless-repair.md) | How can the repair do no harm even when Rollcall is wrong? |
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
 | [simulation](simulation.md) | What did a simulator of the whole system find? |
 | [faults-and-overload](faults-and-overload.md) | Do real processes keep the promises under bad input and too much load? |
-| [checking-a-drill](checking-a-drill.md) | How are the promises judged from outside the store? |
+| [checking-a-drill](checking-a-drill.md) | How are the promises judged from outside the store? **Partly replaced** by [harm-and-evidence](harm-and-evidence.md) |
+| [harm-and-evidence](harm-and-evidence.md) | Why did the checker pass runs that ended in harm? |
+| [second-reading](second-reading.md) | Which of the checkers' excuses are sound, and what did the others hide? |
 | [hung-disks](hung-disks.md) | How is a disk made to hang, and what may the store say meanwhile? |
 | [outside-check](outside-check.md) | What did checks written from the documents alone find? |
 | [drill-simulated-machines](drill-simulated-machines.md) | How can machines be simulated and faults still be real? |
 | [drill-observer-effect](drill-observer-effect.md) | How is the drill kept from slowing what it times? |
 | [generating-estates](generating-estates.md) | How is an estate generated in parts? |
+| [against-0.3.0](against-0.3.0.md) | What is faster and what is slower than in the last release? |
+| [roofline](roofline.md) | How far is each phase of a rebuild from what the hardware allows? |
 | [many-machines](many-machines.md) | What do separate machines show that one hides? |
+| [the-storm-on-many-machines](the-storm-on-many-machines.md) | Where did a rebuild's time go on 200 machines? |
+| [ten-times-under-faults](ten-times-under-faults.md) | What sets the time at 10x now, and what do faults cost? |
 | [faults-in-namespaces](faults-in-namespaces.md) | How are partitions and power loss made real on one machine? |
 | [ten-times-on-one-machine](ten-times-on-one-machine.md) | What breaks when 42,000 real agents meet the store? |
 | [baseline](baseline.md) | Which version are later ones measured against? |

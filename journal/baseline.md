@@ -1,7 +1,7 @@
 # The baseline
 
-The first version that rebuilt Larkspur with no violation is commit `a6bc1205865271dd9ce0294426afb56c92505e52`, tagged
-`baseline`. It needs `pip install httptools` beside its listed dependencies. Later versions are measured against it.
+The first version that rebuilt Larkspur with no violation is commit `a6bc1205865271dd9ce0294426afb56c92505e52`.
+It needs `pip install httptools` beside its listed dependencies. Later versions are measured against it.
 
 `rollcall drill --preset larkspur`, a fresh seed each time, on 32 otherwise idle AMD EPYC cores: 4,200 agent processes,
 three replicas with five gateways each, TLS and fsync on. Every promise was kept in each run: the zombie's commands were

@@ -11,6 +11,8 @@ against the first and progress against the second. The export is one more read, 
 one set of rules (`check/rules.py`) serves both. The default drill lasts 12 s, so the 10 s lag alone would leave almost
 nothing sure; `settled_s` closes that gap, since from then every healthy agent's first report is in.
 
+This alone excuses real harm: see [harm-and-evidence](harm-and-evidence.md) for what was added.
+
 **Size.** Rules in plain Python cost about 0.3 ms a resource (under the profiler), too slow for 2.7 million. A second,
 columnar copy of the rules would be a second thing to get wrong, so none was built. Columns only sort resources by
 story (the fate of the host, agreement with binding, backup and export, the parent's story), and the rules judge one of

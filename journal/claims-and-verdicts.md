@@ -27,6 +27,8 @@ what vanished. Instead the first report is a difference from nothing, and an age
 digest asks for the store's rows and works the difference out itself. That also makes `rows_resent` 0 after an agent's
 restart.
 
+The next four questions are answered as they were up to 0.3.0. [flights.md](flights.md) says what replaced those answers.
+
 **When is a migrated VM no longer moving?** "The latest departure decides" fails: A's "migrated" can be logged after B's
 "deleted", and the VM would move for ever. Versions of different agents cannot be compared, but rounds can. A departure
 surely came before a migration only if it was logged before a call that the migration's source answered while it still

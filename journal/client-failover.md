@@ -38,7 +38,7 @@ Asking others helps only if the first replica is hung or cut off. So a call now 
 final answers to other calls of the same method, for 2 s at most, since a single connection can be the dead one.
 
 At 0.4 ms a read, aiohttp's client also left no room at 2,000 reads/s. We replaced it with a bare protocol and
-httptools' parser (`client/pool.py`); the loser is `experiments/async-client/with_aiohttp.py`. Sixteen callers in a
+httptools' parser, until [HTTP got processes of its own](api-processes.md); both are in commit 791bcde. Sixteen callers in a
 closed loop against a scripted service, alternately, on the same loaded machine:
 
 | Transport | Client CPU for a read | Reads/s |

@@ -28,3 +28,18 @@ rebuild has settled, and the same estate ends with the store reporting `rolled-b
 
 **Leaving nothing behind.** A paused process never sees a pipe close, and a killed drill runs no clean-up. So a separate
 watcher holds the list of process groups and kills them when its own pipe closes.
+
+## How each fault is made
+
+| Fault | Mechanism |
+| --- | --- |
+| A change of the data plane | Appended to the machine's journal, a file that outlives the agent. The agent's own actions go there too, unjudged, so a broken guard shows as damage in `after/` |
+| `cut` | The agent's messages, in both directions, and the closing of its connection are held until `heal`. New dials block |
+| `slow` | All that the agent sends to the store is delayed |
+| `blind` | Scans and actions fail |
+| `kill_agent`, `pause_agent` | SIGKILL and SIGSTOP. Agents share a process only if the same events kill and pause them |
+| `kill_replica`, `pause_replica` | SIGKILL and SIGSTOP of the replica's process group |
+| `cut_replica` | Proxies hold the traffic between this replica, its gateways included, and the others. Clients and agents still reach it. The proxies run only if the estate has this fault |
+| `stall_replica` | The replica's `fsync` and `fdatasync` calls wait for a lock that the drill holds. The calls are wrapped only if the estate has this fault |
+| An `old` replica disk | A copy taken when the rebuild settled or, if the first replica fault comes within a second of that, before the order |
+| `zombie` | A second TLS link from each named agent, to a listener on a loopback address of its own, with a valid gateway certificate. It offers a session under the old generation, grants leases, acknowledges reports, and sends four commands a second whatever the agent answers |

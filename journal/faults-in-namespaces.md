@@ -103,6 +103,36 @@ schedules' order. There the storm is usually over before a fault at 1 s.
 **What a slow disk costs.** The leader's alone costs provisions nothing: their median was 28 to 41 ms, against 29 to 48 before. With all
 five at 100 ms a sync it was 1.3 s, and the median read still took under 5 ms.
 
+## On 0.4.0
+
+At Larkspur's size on 3272d2a, once each, on 24 cores. The hour of churn and `make test` ran on the other eight.
+
+| Schedule | Seed | Settled | Created | Slowest provision | Slowest read | Witness's writes | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `old-disk` | 673498 | 9.8 | 1,824 of 2,718 | 24.0 | 29.0 | 1,036 | All kept. This seed had [failed](outside-check.md#results-before-the-last-fixes) on 264b45b |
+| `partitions` | 709272 | 6.2 | 1,808 of 2,718 | 6.5 | 2.0 | 1,495 | **Fails** |
+| `replacement` | 255293 | 7.7 | 1,821 of 2,718 | 19.2 | 20.2 | 1,226 | All kept |
+| `dark-racks` | 981644 | 8.0 | 1,780 of 2,718 | 8.3 | 2.3 | 1,584 | All kept |
+| `power` | 686977 | 10.7 | 2,102 of 3,198 | 24.0 | 28.1 | 1,535 | All kept |
+| `slow-disks` | 539343 | 8.8 | 2,319 of 3,438 | 26.6 | 30.8 | 1,471 | All kept. 14 reads got no answer |
+
+No run gave a wrong answer, sent a row again, lost an acknowledged write or left a provision `uncertain`.
+
+**`partitions` failed "What the evidence decides was decided",** and was not run again:
+
+    q16239 (67.62 to 67.67 s) read vm 80fccc6e-… as unknown unreachable hv-3669, but the evidence decides it
+    q16246 (67.66 to 67.69 s) read subnet 80fdf534-… ip fd42:000c:…:06d6 as unknown unconfirmed, but the evidence decides it
+    q16266 (67.76 to 67.79 s) read vm e5941f1f-… as unknown unreachable hv-0345, but the evidence decides it
+    q16302 (67.94 to 67.95 s) read vm 80fccc6e-… as unknown unreachable hv-3669, but the evidence decides it
+
+The packet loss had ended at 62 s. From 65 s the zombie sent the 4,200 agents 20,800 commands. They took almost none of the store's
+for three seconds, and about 180 fell silent, at six gateways at once. We take it that they were starved of CPU, which is not proven.
+The first check of 0.4.0 failed this schedule in the same way.
+
+**A restart of every replica now costs more.** The slowest read of those four schedules took 20 to 31 s, against 6 to 13 s above. In
+`replacement` the replicas started at 52 s and served from 56 s, but neither client had an answer before 62 s. In `power` that was 58, 62
+and 72 s. We did not find the cause, and the machine was busy.
+
 ## What this does not show
 
 - Real links, separate processors or separate clocks. Packet loss takes whole bursts, since a virtual link does not split them.

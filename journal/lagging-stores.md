@@ -32,5 +32,5 @@ even that warning, like the news of a silent host, queued behind the shut window
 We built only the third. Baselines are exempt while the gateway holds its lease, or a rebuild would stop waiting for hosts
 whose first report is merely queued.
 
-**Not solved.** A gateway stays with a lagging store even if another is well, so its changing hosts are unreachable until
-that store catches up. And a warning is an entry: if the log itself takes long to commit, it is late by as much.
+That left a gateway with its lagging store, and a warning behind whatever was in the log. Warnings now travel
+[with renewals](lease-lane.md), and gateways [leave a slow store](pacing.md).

@@ -101,3 +101,32 @@ Larkspur's size on 8 cores, with 1.67 million rows ended and no wrong answer. Me
 
 From the second quarter to the last that is 2 to 8 MiB, within a swing of about 50 in each quarter. Of 18,000 provisions, 18 were
 `uncertain` and 22 refused. Other work loaded the machine's other cores and its disk; we did not establish whether that was why.
+
+## Two hours on 0.4.0
+
+The first was on 075d6c2, on a machine at a load of up to 600. It ended 1.68 million rows, and **failed: 7 of its 197,943 reads were
+stale.** All came at 89 and 90 s. Just before, the replicas had been without a leader for 7 s, with no fault injected. We take
+it that their shared disk stalled. The promise counts its 10 s from when the store has a quorum, so it allows those reads. The soak
+allows 11 s from the change, and we left it so. 56 of 18,000 provisions were `uncertain`, all in the first five minutes.
+
+| Median MiB of the store | First | Second | Third | Last |
+| --- | --- | --- | --- | --- |
+| Replica 0 | 778 | 826 | 843 | 865 |
+| Replica 1 | 793 | 832 | 850 | 868 |
+| Replica 2 | 792 | 832 | 850 | 874 |
+
+That is 36 to 42 MiB from the second quarter to the last, against 2 to 8 above. It lies outside malloc's heap, and the other
+processes are flat. The least of each five minutes stays at 804 to 829 MiB from minute 10 to minute 40, and then steps to 843 to 863.
+
+The second was on 3272d2a, on six cores of its own. It ended 1.68 million rows with no election and no wrong answer. All 18,000
+provisions were created, and 133 of 198,000 reads were `moving`.
+
+| Median MiB of the store | First | Second | Third | Last |
+| --- | --- | --- | --- | --- |
+| Replica 0 | 866 | 812 | 850 | 862 |
+| Replica 1 | 886 | 824 | 856 | 866 |
+| Replica 2 | 894 | 814 | 856 | 872 |
+
+The first quarter holds some 130 MiB of heap that is given back after ten minutes. Then the store rises by 42 to 58 MiB, most of it
+in one step near minute 35, as in the first hour. The least of each five minutes shows no trend after minute 40. That fits one
+table that doubles, but **we did not find which, and an hour does not rule out a leak.**

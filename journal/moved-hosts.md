@@ -1,50 +1,91 @@
-# Where to wait for a dark host that may have moved
+# Which hosts exist, and where a dark one is
 
-A subnet with no registrar waits for the hosts on record in its reach. A dark host that had changed racks was awaited in its
-new one only if a cable led there, it had never reported, and its old rack still had a switch. Otherwise one of its addresses
-could be given out again. `tests/outsider/cabling.py` has real drills that did so: a move to a rack without cables, and a
-renamed rack. The third way, a cable moved after the host had reported, was found by reading: cables were never forgotten.
+## The problem
+
+0.3.0 believed the backup's list of hosts, and each host's rack, unless a cable contradicted them. Five small estates gave an
+address out twice on real processes:
+
+| Estate | What 0.3.0 believed |
+| --- | --- |
+| A silent host that nothing names, in a rack that lists no cables | That nobody else exists |
+| A silent host changed racks, and neither rack lists cables | Its old rack |
+| The same, and both lists leave it out | That it was scrapped |
+| A silent switch with a router's port changed racks | That switches do not move |
+| Only the backup describes a subnet, since stretched to a dark rack | The old reach |
+
+Each earlier fix had added a case to `cables.py`. The first two [rules of evidence](../docs/evidence.md) replace those cases:
+nothing is believed until a cable or the operator proves it. All five estates now come out right.
 
 ## Options
 
-These were weighed on the estate format and not timed, since they differ in what they answer.
+These differ in what they answer, so they were weighed on estates and not timed.
 
-| Rule for a silent host | Why not, or why |
+| Rule for a silent host with no cable | Why not, or why |
 | --- | --- |
 | Believe its rack (0.2.0) | Gives out an address twice although the reports contradict the record |
 | It is in every reach | One dark rack closes every subnet without a registrar, against promise 6 |
-| With no cable from its own switch, it is in every reach | A scrapped host looks the same, and would close racks whose cables show that it is not there |
-| With no cable from its own switch, it is in every rack that reports no cables | Nearly right, but the format does not promise that a switch lists *all* its cables. A partial list proves no absence, in the old rack or in the new |
-| The same, but a list counts only if it is *whole* | **Chosen** |
+| If its rack's list is whole without it, it is in every rack whose list is not (0.3.0) | Fails the second and third estates above |
+| It is in every rack whose list is not whole; and if its own is whole without it, in every subnet | **Chosen.** A rack that is dark with its switch has no whole list, so it still blocks only itself |
 
-A rack's list is whole if its switches have all reported, there is a cable, and every hypervisor that reported from the rack
-has one. That is the only test of a list that the reports allow. The check of 0.2.0 turned the fourth rule down
-because a scrapped host would block racks without cables. It does, and now that is accepted: those reports are exactly those of a
-host that moved there, and a wrong answer costs more than one `retire`. Where every rack's list is whole, a scrapped host blocks
-only its own rack, and racks that are dark anyway. Attesting such a rack speaks for whatever stands in it.
+Where the rules left room, the safe side was taken:
 
-| The silent host's cables | It is awaited in its own rack, and in |
-| --- | --- |
-| One is to its own rack's switch, or to one that stands in for it | No other |
-| All are to other switches | The racks that those serve |
-| None, and its rack's list is whole | Every rack whose list is not whole, or whose switch is silent |
-| None, and that list is not whole | No other |
+| Question | Choice | Why |
+| --- | --- | --- |
+| Does `roster confirm` with no file place a silent host? | Only one that has reported its rack | The operator's word that the list is whole can be true while the host has moved |
+| A host cabled to switches of two racks, or to one that two share | It counts in both, unless a roster picks one | 0.3.0 believed the record. A move between the two gives the same reports |
+| Does a lost host count in a subnet with a registrar? | For `complete`, yes. Provisioning goes on | It may hold a bound address, which would otherwise read `reserved` in a complete subnet |
+| Is an empty list of cables whole? | Not if the rack has a hypervisor on record, or a subnet reaches it | The first version said yes, since no hypervisor lacked a cable. The simulator then hid a host behind such a switch. Saying no always would need a human for every rack of DHCP servers or storage nodes |
+| Does a core switch's cable place a host that has no rack? | No | It may be a new switch of any rack |
+| A rack named `Rack 1` in a reach | Every known rack whose name is in the text counts | Refusing such names would lose a cloud's backup over spelling. Before, the reach was racks `Rack` and `1`, and retiring those left it empty |
 
 ## What remains
 
-In each case a host that stayed gives the same reports, and waiting would close other racks for an ordinary dark host.
+A host that is missing from evidence which is otherwise whole cannot be told from no host. A lost host keeps every subnet from
+completing but not every rack, so its new rack can read `complete` without it. Holding up all racks would let one scrapped
+machine in the backup keep every clean scope from completing.
 
-- No cable leads to it, and its old rack's list is not whole. That includes every fleet without cables, and an old switch that
-  has never reported. If the old switch went dark after listing it, that cable is believed.
-- Its new rack's list looks whole, and leaves out just this host.
-- Its old rack has no switch, and nothing shows that the rack does not use the switch that it is cabled to.
-- It is itself a switch.
+## What the rules cost in availability
 
-## Checks and cost
+`python -m benchmarks.availability ESTATE`, on the Larkspur preset with seed 1, before any event. It has 100 racks and 414
+subnets. "Before" is af13fd4, and "after" is the next commit, 41d1c88, which has these two rules and no other.
 
-The checker has its own version of the rule. `python -m tests.outsider.recabled 72000 60 FOLDER` draws estates with moved and
-scrapped hosts and missing cables, and the two agreed on all 60. Tracing 100 racks of 42 hosts takes 10 ms. It is done again
-for one rack when a host or cable in it changes, and for all when a switch's own row does, but only once somebody asks.
+| Estate | Subnets blocked | Racks complete | VMs unknown | Addresses unknown | Human needed |
+| --- | --- | --- | --- | --- | --- |
+| As generated: cables, one dark rack | 5 → 5 | 95 → 95 | 7,144 → 7,144 | 20,881 → 20,881 | No |
+| No cables, nobody dark (rule 1) | 0 → 202 | 96 → 0 | 2 → 6,002 | 13 → 60,967 | `roster confirm` |
+| The same, once confirmed | 0 → 0 | 96 → 96 | 2 → 2 | 13 → 13 | No |
+| No cables, confirmed with no file, one dark rack (rule 2) | 5 → 204 | 95 → 0 | 7,144 → 7,144 | 20,881 → 80,277 | A roster file |
+| Cables, and one silent host that they leave out (rule 2) | 3 → 202 | 95 → 95 | 6,033 → 6,033 | 1,449 → 61,280 | `retire`, or its rack |
+
+So a cabled cloud pays nothing for a dark rack. A scrapped host closes every subnet without a registrar until one command is run.
+The rule on a reach that only the backup states closed no further subnet here: the preset's are the dark rack's own.
+
+## What they cost in time
+
+Each host adds a few facts to sets by rack and by switch, and takes them back when it changes, so a change costs as much as the
+host has cables. Subnets with one reach and registrar share one answer, and at most 100 hosts from other racks are named in it.
+
+`python -m benchmarks.cover`: 42,000 hosts, half of them dark, and 50,000 subnets. CPU seconds of one run each, on a busy 32-core machine.
+
+| | Before | After |
+| --- | --- | --- |
+| The first question after a restart | 0.6 | 1.1 |
+| All 51,001 scopes | 11 | 1.4 |
+| The queue | Stopped after 2 minutes, at over 6 GiB | 1.5 |
+
+A host that falls silent and a question about its rack take about 1 ms together.
+
+The first version picked those 100 hosts by sorting all that were unplaced, at 6 ms a change in a fleet without cables. It also
+sorted every waiting scope for each of the queue's 500 items, which took 8 s.
+
+## A backup of another cloud
+
+It was accepted in silence, and its hosts then blocked the cloud for good. Now the order carries a sample of the backup's hosts,
+and the ledger refuses it if no connected agent is among them. That takes no further round trip, and comes before anyone is fenced.
+Fetching the store's list of hosts in the client was the alternative, but it would grow with the fleet on the path to a settled store.
+
+A twin cloud has the same host names, so the reports are compared too, by subnets and a sample of VMs. That finding only fails the
+command and raises a queue item. Dropping the backup unasked would free its reserved addresses if the guess were wrong.
 
 ## Two faults of the checker
 

@@ -1,20 +1,185 @@
 # Checking the whole from outside
 
 **Problem.** The store, the drill, its generator and its checker grew up together, so they can share a blind spot. So
-each release was checked by a model that had written none of them, with code that imports nothing of Rollcall:
-`tests/outsider/`. That model also made the fixes below, so they need a reader of their own.
+each release was checked by a model that had written none of them, in `tests/outsider/`. Of Rollcall it imports only
+the drill's allocator of ports, and the documented client in one test. The first checks also made their own fixes. The
+second check of 0.4.0 made none.
 
 A drill approves no plan, asks for no diff, runs one version, and hits a replica's log and store only together. So `cloud.py`
 also sets up real replicas and agents as the manual says, with machines that are JSON files and note every action.
 
     pytest tests/outsider                                # The quick ones
     ROLLCALL_ALL_ESTATES=1 pytest tests/outsider         # All. ROLLCALL_STORMS=FIRST:COUNT chooses the storms' seeds
-    ROLLCALL_ALL_ESTATES=1 ROLLCALL_RELEASED=OLD/src pytest tests/outsider/test_{upgrade,departures}.py
-    python -m tests.outsider.drawn 1 50 DIR              # Small estates from seeds; also recabled, retired and decided
+    python -m tests.outsider.drawn 1 50 DIR              # Small estates from seeds; also recabled, retired, decided, journeys
     python -m tests.outsider.midstorm OUT/estate 1 3 2   # Adds faults to the first seconds of a generated estate
     python -m tests.outsider.audit OUT/estate OUT 3      # Twelve further checks of a drill
 
 OLD is a checkout of ca76219 (0.1.0), or of a77cfeb (0.2.0) after `python hatch_build.py`.
+
+## The second check of 0.4.0
+
+Another model listed the promises afresh from the design and the manual. It read none of the source but two changes to the
+drill's checker, which it was asked to review. It found these gaps in the earlier check, and filled them:
+
+| Gap | Added |
+| --- | --- |
+| Each estate told one or two stories, chosen by someone who knew the rules | `journeys.py` draws 150 lives for each seed, under faults of agents, witnesses and replicas. Then it releases everything, and asks for each VM's address and volume. It judges by where the VM really was |
+| No two callers raced for one request id or VM id, and no record came from the Python client | `test_contest`: ten callers, while replicas are paused, cut off, given old and empty disks, all killed, or lose their API processes |
+| Nothing changed between an approval and `apply` on the side that was to stay | `test_stale_plans` |
+| Conflicts are now judged only when something needs them | `test_fresh_conflicts`: 15,000 in one report, asked about at once in three ways |
+| Agents and clients now refuse a revoked replica | `test_revoked_replica` |
+
+Blocks that a bare majority holds, dying API processes and crashes during a migration were already covered.
+
+### What it found
+
+All three came from `journeys.py`, and the drill's own checker passed some of the runs that showed them. `lookalikes.py` has the
+first two with no fault at all. Their owners fixed each, and the same seeds then passed.
+
+| Seeds | What happened | Fixed in |
+| --- | --- | --- |
+| 1, 2, 3, 5, 10 | **An address was given out twice.** A stopped VM moved with no id, its source dropped the definition that it had kept, and the VM moved on. That definition counted as an arrival, so the VM read `absent` in flight | 8b5f529 |
+| 5, 6, 7, 10 | **An address was given out twice.** A VM left with no cause, and a forgotten copy with no port made it read `live`. So its port read `absent` although its binding or export stood | 8b5f529, b1e1fa0 |
+| 12, 16, 28, 32 | **Reads went back.** Once history was trimmed, a deleted VM showed the host that the backup gave it | 6475e40 |
+| 13, 22, 25, 31 | The checker failed right readings of `moving`: one for 0.1 s after a healed host told of a copy's end | The checker |
+
+The new judge was wrong three times. It compared a VM's host with its port's, which are two resources. It owed `absent` to a
+stopped VM that had moved with no id, which rule 4 does not. And `test_contest` forbade two request ids one VM, which the design
+allows for equal terms: it now checks that the VM is what each had asked for.
+
+It draws only lives that reports can tell from a deletion. So it says nothing of the cases in
+[What passes for a deletion](../docs/evidence.md#what-passes-for-a-deletion), of shared volumes, or of VMs newer than the backup.
+
+### Review of changed tests
+
+| Change | Finding |
+| --- | --- |
+| Our tests of large hosts allow a scan 60 s, not 5, and a replay 240 s, not 60 | No promise bounds either. `benchmarks.large_hosts` runs the same tests with the old limits. The simulator's author checked it: as strict only if that benchmark is run and reported |
+| `cloud.py` takes its ports from the drill's allocator | Its own range held the default ports, 7400 and up |
+| `test_failed_judging` injects its fault in two places | As strict |
+| `test_heartbeats`, `test_door` | Looser by one tick, and by the 5 s for which a silent connection is now kept. Neither bounds a promise |
+| `test_moves`, `test_likeness`, `test_second_thoughts`; `test_runs`, `test_churn`, `test_model` | Stricter; as strict |
+| The mutation "absence needs a call after a retirement" removes two guards | **Weaker:** it no longer shows that the first is tested. Its owner was told |
+| The checker allows more readings of `unknown` where a copy is involved, and after a heal | Each follows the manual, allows no `absent` or grant, and has its nearest cases that are still caught. One was narrowed first |
+| The simulator's new grounds for `abandon`, its repeated override, and its excuses for a twin | Each follows a documented rule |
+| The simulator audits the ledger's rows, and `explain` for one name in each state | A little weaker for `explain` |
+| `test_failover`, `test_commands`, `test_backwards`, `test_unseen` | As strict |
+| `test_fuzz_ledger`'s report of many subnets | The same bound on memory. It no longer checks the tally of claims by subnet |
+| The checker judges in forked slices | As strict. Changes to the drill's monitor were not read |
+| The simulator judges the store's leftover orders on arrival, and orders slipped past the store by their approval alone | Stricter for the store. Guard 3 promises no more for the others |
+| The simulator excuses a VM that passes for deleted, and may abandon a living VM's lost device; `test_model` allows `unknown` after an unseen stop | Looser, each on a ground that the manual states. The first was narrowed to deletions that the store has heard of |
+| `test_scratch`, a later change to `test_unseen`, and the simulator's excuse for a falsely added subnet | No objection, but judged only from their authors' descriptions |
+
+### Results before the last fixes
+
+The machine was shared, at a load of 60 to 600. Each run was made once.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| The hour of churn | 075d6c2 | **Fails:** [7 stale reads](memory-under-churn.md#two-hours-on-040) |
+| `old-disk` at Larkspur's size, seed 673498 | 264b45b | **Fails:** one read was `unknown` 11 s after the quorum was back. Agents kept giving up their new connections to starved gateways. Another benchmark ran beside it |
+| `tests/outsider`, without the model of `test_bulk` | 264b45b | 220 pass |
+| `journeys` 11 to 34 | 9277d50 | 16 pass, and 8 fail as above |
+| `journeys` 12, 16, 28, 32, 36, 40; then 5, 10 and 41 to 56 with stale backups | a831ad5 and after | All pass |
+| `drawn`, `recabled`, `retired`, `decided`, six each from 7100000 | After a831ad5 | All pass |
+
+### Results on 3272d2a
+
+The source was frozen there, and each run was made once. **It changed again afterwards** (88c5c10, b2c2733, c77e039, 7c7dd7a, b16a53c
+and 88eab46), and only the last row is of a later commit. The machine's load was 55 to 320.
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `tests/outsider`, whole, eight at a time, storms from 7200001 | 24 | 231 pass. The 15 storms recorded 61,778 reads, 785 VMs created, 3,128 refusals and 1,361 provisions with no answer |
+| [The six schedules](faults-in-namespaces.md#on-040) at Larkspur's size | 24 | Five keep everything. **`partitions` fails,** with no wrong answer |
+| [The hour of churn](memory-under-churn.md#two-hours-on-040) | 6 | No wrong answer in 198,000 reads |
+| `make test` from a fresh clone | 2 | **3 fail,** 3,659 pass and 108 are skipped, in 48 minutes |
+| `benchmarks.large_hosts`, on 7c7dd7a | 2 | All 7 pass within the 5 s and 60 s |
+
+One of the three failures was the store's: a forked child closed a pipe that pyarrow held, and aborted (`test_cursors`). Two tests
+of the client counted calls too early or too exactly. 88eab46 changes all three, and this check did not run them again. `test_failover` is as
+strict. `test_rebuild` now allows an identical order to be repeated, and still needs exactly two different ones.
+
+On the way, `tests/outsider` without `test_journeys` passed on e755e34 (229 tests). The new process tests and `test_journeys` pass on
+two cores, where `test_contest` takes 214 s.
+
+## What the first check of 0.4.0 found
+
+This round rebuilt the data path and added seven rules of evidence. So the check gained `test_bare_majority`, `test_early_order`,
+`test_many_at_once`, the ten estates of `evidence.py`, storms in which single processes fail, and more crashes during a migration.
+Nothing was given out twice, lost or changed without an approval. One answer was wrong.
+
+| Case | What happened | Change |
+| --- | --- | --- |
+| `rule_3_one_address_is_asked_for_under_two_subnets…` | **The export and lists showed an address in use as `reserved`**, under the id of an overlapping subnet whose registrar had bound it. A refusal said the same. Point reads were right | They show it once, under its holder's id. The same goes for a backup's row under a subnet's old id |
+| `old-disk` in namespaces | **`AsyncClient` answered almost nothing for a minute after the store was back**: 8,035 of 13,596 reads got no answer. We read it so: calls piled up in a cold start, each kept asking all five replicas, and the starved client finished no handshake in time | While eight calls of a kind have failed everywhere, the others sleep |
+| Reading the changed tests | The move to aiohttp had lost "no call waits for a handshake while a connection is free", and its test | A connector hands a request the first free connection. It uses aiohttp's private `_get`. The test is back. Its gain was not measured |
+| `test_partitions`, a storm, and two schedules | Tracebacks from uvloop in logs: a handshake that failed after its dial was given up, and hang-ups in the drill's senders | Both are filtered as routine |
+
+The checker accepted only a second `live` or `unknown` row for the first case, which "exactly once" and `complete` forbid. It now
+lets the holder's row stand for the other id, and `test_check_rules` has the nearest cases that it must still catch.
+
+### Review of changed tests
+
+| Change | Finding |
+| --- | --- |
+| The log's simulator stopped checking each stream's order once two pauses overlapped | **Weaker.** Mended: a paused machine keeps its messages in order, and the check stays on |
+| The lobby's tests, `test_express`, `test_node`, and the gateway's tests of pacing by renewals and of loading stores | They went with their features. `test_processes` now hangs a store, log or front from its start, and `test_stalled_disks` covers `test_node`'s case |
+| `test_pace` allows 50 waiting entries, not 14. `test_spread` allows 0.8 s, not 0.6 s | Looser, each with a constant of the design that changed. Neither bounds a promise |
+| `test_churn` lets `spent_ids` grow | It goes with a documented six bytes for each id, and is bounded by that |
+| The simulation's new excuses | None covers a wrong answer beyond the manual's limits. `_has_trace` was wider than it need be, and has been narrowed |
+| `harm.py`, `typed.py`, `_check_order`, `test_late_news`, `test_failed_judging`, the fuzzers, `test_unseen` | As strict, or stricter |
+| `attest_and_seal` | Outdated: a readmitted host must report before the seal counts again. It now expects that refusal, and then the grant |
+| The storm's judge | Wrong: it expected traces of VMs that one test never deletes |
+| An upgrade in mid-rebuild | A large backup has a new id, so the test follows the changelog and leaves `--backup` out once the store has it whole |
+| `cloud.py` | Two clouds could draw the same ports, which failed at least one test. Each now holds a socket as its claim |
+
+### Results of 0.4.0
+
+The machine's 32 cores were shared, at a load of 140 to 390. At that load a Python process took up to a minute to start.
+
+| `tests/outsider`, whole, on b2150e0 with storms from 6100000 | Reads answered | Created | Refused | Uncertain | No answer |
+| --- | --- | --- | --- | --- | --- |
+| 214 pass, **6 fail**. The 13 storms that passed recorded | 21,929 | 516 | 2,245 | 66 | 1,211 |
+
+None of the six was a wrong answer. The last column is of one further run, on 26e860e.
+
+| Failed | Cause | Afterwards |
+| --- | --- | --- |
+| `test_partitions`, three replicas | The traceback of a dial that was given up | Passes since the filter |
+| Single processes, storm 6100009 | The same traceback. Another cloud had drawn its ports. Its answers were judged right | Not run again |
+| An upgrade in mid-rebuild | The test, as first mended: it interrupted `rebuild` during Python's imports | Passes since it waits for the command |
+| `test_bulk`, the model | **A restarted replica was not ready within 60 s.** It was still replaying churn, in steps that got a quarter of a core | **Not fixed**, and not run again |
+| A folder of 0.1.0 | 0.1.0 itself did not answer while the test was set up | Passes, with nothing changed |
+| A released agent is refused | One read got `no-quorum` | Passes, with nothing changed |
+
+`test_bare_majority` printed that every report "on its way" had been saved before the blow, so it showed too little. It now pauses
+the last holder as well. Its first run then failed by expecting an unsaved report before the restarted agent had sent it. It now
+waits for that, and checks earlier reports while the agent is dead. It passed twice, with 2 of 24 reports saved before the blow.
+A blow within the few milliseconds of spreading is left to `tests/log`.
+
+The schedules ran at a quarter of Larkspur. No run sent a saved row again or lost an acknowledged write.
+
+| Schedule | b2150e0, before the client's fix | 4255a5e, same seed |
+| --- | --- | --- |
+| `partitions` 257301 | **Fails**: one read of 13,596 was `unknown` although decidable. The agents' process stood still for about 4 s under the zombie's commands, which probably made a host silent. Not proven | No result |
+| `replacement` 821685 | All kept | Not run |
+| `old-disk` 613687 | **Fails**: the client, as above, with tracebacks. The old disk's replica also took 10 s to start, so `status` did not name it in time | All kept. 1,967 reads got no answer |
+| `dark-racks` 205469 | All kept | No result, with seed 634113 |
+| `power` 576922 | **Fails** on tracebacks alone | All kept. 145 reads got no answer |
+| `slow-disks` 965463 | All kept. 1,273 reads got no answer | Not run |
+
+"No result" means that agents' processes started too late for the order, and the harness stopped. On 6ab0311 `old-disk` and `power`
+stopped likewise, with a replica that had not started after 15 s, and two more runs were broken off.
+
+Once the machine was quieter, `partitions` (seed 646142) and `dark-racks` (642902) ran once on 84b03c5's source, and kept every
+promise. Those are new seeds, so they do not explain the failure above.
+
+**Left undone.** No schedule ran at Larkspur's size. The whole check was not
+repeated after the last fixes, and `drawn`, `recabled`, `retired`, `decided`, `midstorm` and the hour of churn were not part of it. An
+earlier run of the suite failed three tests whose logs were lost: a cluster that never became ready, a traceback in an upgrade, and
+an export test in which provisioning stopped after a replica was killed. The first two fit the causes above. **The third has no known cause**,
+and passed twice here.
 
 ## What the check of 0.3.0 found
 
@@ -161,7 +326,20 @@ estates or their generators. Where the last column names another folder of tests
 | A killed or paused gateway costs only time, and a killed, blind or forgetful agent only its own host | Checker; `--chaos`, `midstorm` |
 | An override that names every replica loses nothing; after one that does lose, no address is given twice | `test_override` |
 | A store that lags makes no other give an old answer | `test_processes` |
-| Faults in mid-storm cost only time. A report in the lobby survives them, shows whole or not at all, and alike on every replica | `test_storm`; `midstorm` |
+| Faults in mid-storm cost only time. A report survives them, shows whole or not at all, and alike on every replica | `test_storm`; `midstorm` |
+| A report that was shown outlives its agent, its proposer and the leader, though a bare majority had it. One on its way shows whole or not at all | `test_bare_majority` |
+| A front, API, store, log or gateway process that dies or hangs costs only time | `test_processes`, `test_storm` |
+| Nothing is proven or given out until the whole backup is saved, and a refused or broken-off backup can be sent again | `test_early_order` |
+| A class plan takes only its class, nothing behind a silent host, and no copy that has changed | `test_many_at_once`: eight faults in mid-plan |
+| A cursor's pages are of one log position, or it expires | `test_many_at_once` |
+| Each of the seven rules of evidence holds while replicas or agents fail | `evidence.py`; `tests/traps` |
+| No VM that exists reads `absent`, loses its address or volume, or goes back, whatever its journey | `journeys.py`, `lookalikes.py` |
+| A request id has one outcome, and a call that raised `Unavailable` or got 429 has no effect | `test_contest` |
+| A plan stops if the side to keep has gone, or a leftover has found its user | `test_stale_plans` |
+| No read, list or scope misses a conflict that has just been reported | `test_fresh_conflicts` |
+| A revoked replica is refused, and its successor accepted | `test_revoked_replica` |
+| A crash during a migration only makes it start over | `test_upgrade` |
+| Partitions, packet loss, power loss, slow and old disks lose nothing acknowledged | The six [schedules](faults-in-namespaces.md) |
 | Pipelined reads are answered in order, and each is linearizable | `test_storm`, `test_reads` |
 | A backup that was only observed leaves no trace; a host that was blind before the order reports | `test_storm`, `test_before_the_order` |
 | No resource regresses; the backup only fills in; its unfinished work is dropped | Checker; `stale_backup` |
@@ -191,13 +369,13 @@ estates or their generators. Where the last column names another folder of tests
 | A backup arrives whole although a replica is killed or paused during the upload | `test_bulk` |
 | An export is of one log position, and appears whole or not at all | `test_bulk`: the reader or the replica is killed in mid-stream |
 | Every export format holds the same rows | `test_exports` |
-| A point read meets the same roles, revocations, quorum and input checks on the short way as on the long | `test_reads` |
+| A point read meets the same roles, revocations, quorum and input checks whatever its headers | `test_reads` |
 | A plan's step happens once at most, only as signed, and never after the plan has ended; a failure tells which did | `test_plans`: eight faults in mid-plan |
-| A release's data opens whole, and its agents, gateways and clients keep working during and after an upgrade | `test_upgrade`, `test_departures` |
-| What a release granted or decided still holds, and the rules change on all replicas at once | `test_upgrade` |
+| A release's data opens whole, its commands still run, and its agents are told to upgrade | `test_upgrade`, `test_departures` |
+| What a release granted or decided still holds, also where today's rules would refuse | `test_upgrade` |
 | Approvals are exact, fresh and used once; certificates, roles and revocation | `tests/agent`, `tests/faults` |
 | Leases, terms, wrong clocks, one-way cuts, power cuts, and full or damaged disks | `tests/sim`, `tests/log` |
-| An agent cannot speak for another host, or make the ledger fail; a store whose merge failed answers nothing | `tests/faults` |
+| An agent cannot speak for another host, or make the ledger fail; a store whose judging failed answers nothing | `tests/faults` |
 | An agent with no memory obeys only a fresh signature; an observer is not obeyed, and proves nothing | `tests/agent`, `tests/ledger` |
 | A gateway keeps its agents while its store replays, and sends batches again only if they were lost | `tests/agent` |
 | A client passes a hung or failing replica, and says `refused` only if the store did | `tests/client` |
@@ -207,7 +385,9 @@ estates or their generators. Where the last column names another folder of tests
 | Real machines, legacy daemons and the OpenStack repair | `tests/real` |
 | The ledger's bounds, and memory under churn | `tests/ledger` |
 
-## What remains
+## What remained in 0.3.0
+
+[The manual](../docs/promises.md) has today's limits.
 
 - A dark host that has changed racks is missed where [the cables cannot show it](moved-hosts.md#what-remains).
 - An address that is unbound and leaves its host with no cause, both within one roll call, passes for deleted. If it has moved to
@@ -220,7 +400,7 @@ estates or their generators. Where the last column names another folder of tests
   the simulation again.
 - `retire` ends all of a host's rows in one entry. Those that share their key, such as bound addresses, are still judged one by
   one, so 200,000 of them can outlast the gateways' leases. It needs to go in steps.
-- `test_bulk` and `test_exports` fail on a machine so busy that a scan takes over 5 s.
+- `test_bulk` and `test_exports` failed on a machine so busy that a scan took over 5 s.
 - Only `unbind` steps were run side by side with real processes. `unexport`, `hold` and `unhold` take the same path.
 - A replica that is too old for the log or a snapshot answers nothing, but its log can still be elected. Nothing is lost.
 - Events that end with no quorum leave the drill with no export, and it exits with 1.

@@ -11,11 +11,11 @@ million addresses, a pattern recognises those that are certainly canonical alrea
 against `canonical_ip`, and a property test compares whole files with `make_row`.
 
 Arrow's parser accepts broken quoting and reports no line numbers. So it only gets pieces whose quotes a regular
-expression has shown to be regular, and anything else goes through the strict `csv` module. That path is slow and is
-only taken by odd files. Each row carries its piece and record number, from which a line is worked out on an error.
+expression has shown to be regular. Each row carries its piece and record number, from which the `csv` module works out
+a line on an error.
 
-Blocks are cut by rows, not by bytes of the file. So the same rows saved with CRLF, semicolons or a title give the same
-id, which the tests use as their oracle.
+Each piece becomes one block, so a large file that is saved again in another way gets another id. Blocks were first cut by
+rows, which kept the id, but needed the whole table in memory: see [ordering-before-the-backup.md](ordering-before-the-backup.md).
 
 ## The first version took 3.0 s
 
@@ -34,6 +34,27 @@ the cost is per call, not per row, and the reader uses large pieces and at most 
 lock, but the callers have threads, which rules out a fork, and a fresh interpreter needs 0.3 s to import Arrow. That
 was not built.
 
+## One parser
+
+At first any irregular piece sent the whole file through the `csv` module. That was two parsers that had to agree, and
+the second held the file several times over, so the files most in need of a clear message got a `MemoryError` under a
+cap. Now every value comes from Arrow. Spaces after delimiters are removed by one pattern beforehand, and rows with
+spare or missing trailing delimiters are evened out in Arrow's handler for invalid rows. `csv` streams over one piece,
+only to find an error or the end of a record that spans a cut. The last piece is parsed first, since that is where a
+cut-off file is wrong.
+
+| File | Two parsers | One |
+| --- | --- | --- |
+| 188 MB, cut off in its last row | 8.0 s, 2,145 MiB | 0.8 to 1.4 s, 290 MiB |
+| One field of 400 MB | 11.1 s, 4,309 MiB | 0.13 s, 110 MiB |
+| The 188 MB whole | 0.73 s, 1,274 MiB | 0.86 to 1.06 s, 864 to 1,156 MiB |
+
+These are single runs on a busy machine. A sound file pays for the one piece that is parsed alone.
+
+That was not enough under `ulimit -v` of 2 GiB, where the sound file failed with "can't start new thread" while using
+366 MiB. Arrow's allocator reserves 1 GiB of addresses, and each thread reserves more. Under such a limit the command now
+uses the system's allocator and one thread for each GiB, and reads the 188 MB in 1.4 s.
+
 ## NULL
 
 A database export writes NULL for nothing, and an id may be spelled NULL. Refusing every such file would stop a recovery
@@ -47,3 +68,5 @@ Only a word that is provably both an id and the empty value is refused.
 Of 179 variants of three tables, one kind was misread: a spreadsheet's `Total` row became a host, which would have been
 waited for for ever. It is now dropped if it holds exactly the columns' sums. `4.0`, which data frames write, is now a
 count. `1.28E+02` and `4.096` stay refused: the first may have lost digits, and the second is ambiguous.
+
+The same check on the converted hosts and volumes after the change to one parser (125 variants) found no misreading.

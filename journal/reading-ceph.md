@@ -23,6 +23,20 @@ In the first run every way used about 13 s of CPU, so 6.5 ms an image is the flo
 250 images, up to 8 processes. Asking each OSD for `dump_watchers` would avoid the opens, but was not tried: it needs an
 administrator's key, and we could not show that it is whole just after a failover.
 
+**A large pool takes turns.** At 90,000 images no split is enough. `benchmarks/sources.py rbd 90000`, on one in-memory OSD at a
+load average of about 30, one run each:
+
+| | Every image at every scan (911c35d) | New images, and 250 others |
+| --- | --- | --- |
+| Until the first whole scan | Still blind after 61 s, each scan killed at 30 s | 90 s, saying how far it is |
+| OSD's CPU meanwhile | 148 s, and no end | 121 s, once |
+| A later scan | | 3.7 s, with 1.3 s of the OSD's CPU and 2.7 s of the agent's |
+
+The list of volumes is still fresh at each scan. What ages is a large pool's watchers, by up to 45 minutes at this size. That
+is safe, because a stopped VM has no watcher either, so the ledger already asks the hypervisors whether an RBD volume is free.
+What watchers add is a client that has no agent. For that, `export` opens its image afresh, and fails if it finds a client
+that the store was not told of. A watcher that has gone only delays the volume's reuse until its turn.
+
 **Exports that Ceph does not have.** Provisioning orders an `export` before it creates. The first version stored that as a key
 in an object of the pool. Nothing ever removed it, so a detached volume never became free, and it made the agent a writer.
 Now it is a note in memory that ends when the client is seen as a watcher, or after 60 s; the store's own reservation is what

@@ -52,12 +52,9 @@ The last two are both used and both tested under neutron: rows where they fit, t
 ## Guesses that lean to the safe side
 
 "Absent" proves that no domain exists, not that a user deleted the VM. A VM in `ERROR` or in mid-rebuild has none either,
-so those are never marked deleted. Deleted rows get `cleaned = 1`, so nova erases no file on our word. A volume is marked
-deleted only if an agent sees others of its backend, since an agent pointed at the wrong pool also reports none. One case
-stays wrong: a VM shelved after the dump looks exactly like a deleted one.
-
-A recovered port gets the project's default security group. With port security off, no traffic would break, but nobody
-would notice that it was open.
+so those are never offered for deletion. A volume is offered only if an agent sees others of its backend, since an agent
+pointed at the wrong pool also reports none. [harmless-repair.md](harmless-repair.md) tells why nothing is deleted
+without approval, and what becomes of a port's security groups.
 
 No row can stop a neutron agent on a dark host from cutting off, when it restarts, the ports that the database lacks: their
 ids are known only there. The report and the manual say so.

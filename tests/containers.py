@@ -5,7 +5,7 @@ from collections import Counter, deque
 
 import msgspec
 
-from rollcall.core.ledger.column import Column
+from rollcall.replica.ledger.column import Column
 
 
 def sizes(root):

@@ -31,16 +31,18 @@ class Contender(Protocol):
 
 # Imported on demand, so that one contender runs without the others' client libraries.
 CONTENDERS: dict[str, Callable[[Workload, list[Path]], Contender]] = {
-    "rollcall": lambda workload, _: import_module("benchmarks.store_share").Store(workload),
+    "rollcall": lambda workload, _: import_module("benchmarks.store_share").Store.of(workload),
     "postgres": lambda *given: import_module("benchmarks.peers.postgres").Postgres(*given),
+    "duckdb": lambda workload, _: import_module("benchmarks.peers.duck").Duck(workload, saves=True),
+    "duckdb-memory": lambda workload, _: import_module("benchmarks.peers.duck").Duck(workload, saves=False),
     "etcd-blobs": lambda *given: import_module("benchmarks.peers.etcd").Etcd(*given, per_record=False),
     "etcd-keys": lambda *given: import_module("benchmarks.peers.etcd").Etcd(*given, per_record=True),
 }
 
 
-def main(only: tuple[str, ...] = tuple(CONTENDERS)) -> int:
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--only", nargs="+", choices=CONTENDERS, default=only)
+    parser.add_argument("--only", nargs="+", choices=CONTENDERS, default=tuple(CONTENDERS))
     parser.add_argument("--bin", type=Path, action="append", default=[], help="a folder to look in before PATH")
     parser.add_argument("--estate", type=Path, help="use this one instead of generating one")
     parser.add_argument("--preset", choices=generate.PRESETS, default="larkspur")

@@ -17,7 +17,7 @@ import msgspec
 from benchmarks.peers.servers import Servers, find_program, servers, wait_for
 from benchmarks.peers.workload import Result, Workload, compare
 from rollcall.model.tables import KEY_WIDTH
-from rollcall.server.layout import LOOPBACK
+from rollcall.replica.server.layout import LOOPBACK
 
 IN_FLIGHT = 64
 TRANSACTION_BYTES = 128 << 10

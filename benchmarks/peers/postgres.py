@@ -19,10 +19,11 @@ from typing import Any
 import psutil
 import psycopg
 
+from benchmarks.peers.questions import FLAGS, questions
 from benchmarks.peers.servers import Servers, find_program, servers, wait_for
 from benchmarks.peers.workload import COMPARED, Answers, Result, Workload, compare
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row
-from rollcall.server.layout import LOOPBACK
+from rollcall.replica.server.layout import LOOPBACK
 
 CORES = len(os.sched_getaffinity(0))
 CONNECTIONS = max(4, min(CORES // 2, 16))
@@ -54,17 +55,7 @@ SETTINGS = {
     "parallel_setup_cost": 100,
     "parallel_tuple_cost": 0.01,
 }
-_COUNTS, _FLAGS = ("vcpus", "ram_mb", "size_gb"), ("shared", "multiattach")
-_TWO_HOSTS = "SELECT count(DISTINCT {0}) FROM live_{0}s a JOIN live_{0}s b USING ({0}) WHERE a.host < b.host"
-CONFLICTS = {
-    # Self-joins, because PostgreSQL runs them in parallel. It cannot do that for millions of groups.
-    "ips": "SELECT count(*) FROM (SELECT DISTINCT subnet, ip FROM live_ips a JOIN live_ips b USING (subnet, ip)"
-    " WHERE a.port <> '' AND a.port < b.port AND NOT (a.shared AND b.shared)) found",
-    "ports": _TWO_HOSTS.format("port"),
-    "vms": _TWO_HOSTS.format("vm"),
-    "volumes": "SELECT count(DISTINCT volume) FROM live_volumes JOIN live_attachments a USING (volume)"
-    " JOIN live_attachments b USING (volume) WHERE NOT multiattach AND a.vm < b.vm",
-}
+_COUNTS = ("vcpus", "ram_mb", "size_gb")
 
 
 class Postgres:
@@ -136,27 +127,14 @@ class Postgres:
 
 def _create_tables() -> Iterable[str]:
     for table, columns in COLUMNS.items():
-        typed = (f"{name} {'bigint' if name in _COUNTS else 'bool' if name in _FLAGS else 'text'}" for name in columns)
+        typed = (f"{name} {'bigint' if name in _COUNTS else 'bool' if name in FLAGS else 'text'}" for name in columns)
         definition = ", ".join(typed)
         yield from (f"CREATE TABLE {source}_{table} ({definition}, attributes text)" for source in ("live", "backup"))
 
 
-def _questions() -> Iterable[str]:
-    """Each statement returns nothing, or rows of (answer's name, count)."""
-    for table, columns in COMPARED.items():
-        key = ", ".join(COLUMNS[table][: KEY_WIDTH[table]])
-        first = COLUMNS[table][0]
-        differs = " OR ".join(f"l.{name} <> b.{name}" for name in columns)
-        if table == "ips":
-            differs = f"(({differs}) AND NOT (l.shared AND b.shared))"
-        yield (
-            f"SELECT '{table} ' || change, count(*) FROM (SELECT DISTINCT {key},"
-            f" CASE WHEN b.{first} IS NULL THEN 'created' WHEN l.{first} IS NULL THEN 'gone' ELSE 'changed' END change"
-            f" FROM live_{table} l FULL JOIN backup_{table} b USING ({key})"
-            f" WHERE b.{first} IS NULL OR l.{first} IS NULL OR {differs}) found GROUP BY change"
-        )
-        yield f"CREATE INDEX ON live_{table} ({key})"
-    yield from (f"SELECT '{table} in conflict', ({sql})" for table, sql in CONFLICTS.items())
+def _questions() -> list[str]:
+    keys = {table: ", ".join(COLUMNS[table][: KEY_WIDTH[table]]) for table in COMPARED}
+    return [*questions(), *(f"CREATE INDEX ON live_{table} ({key})" for table, key in keys.items())]
 
 
 def _execute(connection: psycopg.Connection, sql: str) -> Answers | None:
@@ -183,5 +161,5 @@ def _field(name: str, value: str) -> bytes:
     if name in _COUNTS:
         data = struct.pack(">q", int(value or 0))
     else:
-        data = bytes([value == "true"]) if name in _FLAGS else value.encode()
+        data = bytes([value == "true"]) if name in FLAGS else value.encode()
     return struct.pack(">i", len(data)) + data

@@ -11,10 +11,10 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from rollcall.config import split_address
+from rollcall.common.config import split_address
+from rollcall.common.net import pki
 from rollcall.drill.replicas import free_addresses
-from rollcall.net import pki
-from rollcall.server.layout import LOOPBACK
+from rollcall.replica.server.layout import LOOPBACK
 
 
 class NotInstalled(Exception):

@@ -1,6 +1,7 @@
 """Real agents and gateways over TLS on loopback, against a store that acknowledges everything at once.
 
 It times the agents' and gateways' share of a rebuild, and runs the alternatives of journal/agent-storm.md.
+Its store speaks the gateway protocol of commit ea8e48c, so check that out.
 From the repository root: python -m experiments.agent_storm.storm --help
 """
 
@@ -20,10 +21,10 @@ import structlog
 import uvloop
 
 from rollcall.agent import driver
-from rollcall.agent.memory import MEMORY_FILE, write_memory
+from rollcall.agent.memory import StateFile, write_memory
 from rollcall.config import AgentConfig, GatewayConfig, split_address
 from rollcall.core.agent import line
-from rollcall.core.agent.memory import Memory, encode
+from rollcall.core.agent.memory import PAGE_BYTES, Memory, encode
 from rollcall.gateway import process
 from rollcall.model.signed import Generation, sign
 from rollcall.net import listener, tls
@@ -92,33 +93,26 @@ def hypervisor(host, number):
     return Machine(host, {"vms": vms, "ports": ports, "ips": ips})
 
 
-def write_in_place(directory, memory):
+def write_in_place(state, memory):
     """One copy and one flush, but a torn write leaves the agent with no memory."""
-    descriptor = os.open(directory / MEMORY_FILE, os.O_WRONLY)
-    os.write(descriptor, encode(memory))
+    descriptor = os.open(state._name, os.O_WRONLY)
+    os.write(descriptor, encode(2, memory)[:PAGE_BYTES])
     os.fdatasync(descriptor)
     os.close(descriptor)
 
 
-def write_by_rename(directory, memory):
-    """The usual way to replace a file. It is as safe as two copies, and slower."""
-    with (directory / "fresh").open("wb") as file:
-        file.write(2 * encode(memory))
-        file.flush()
-        os.fsync(file.fileno())
-    (directory / "fresh").replace(directory / MEMORY_FILE)
-    descriptor = os.open(directory, os.O_RDONLY)
-    os.fsync(descriptor)
-    os.close(descriptor)
+def write_by_rename(state, memory):
+    """The usual way to replace a file. It is as safe as two slots, and slower."""
+    write_memory(state._path.parent, memory)
 
 
 def choose(variants):
     if "rename" in variants:
-        driver.write_memory = write_by_rename
+        StateFile.write = write_by_rename
     if "in-place" in variants:
-        driver.write_memory = write_in_place
+        StateFile.write = write_in_place
     if "no-fsync" in variants:
-        driver.write_memory = lambda directory, memory: None
+        StateFile.write = lambda state, memory: None
     if "accept-all" in variants:
         listener.Policy = functools.partial(listener.Policy, accepts_per_turn=100_000, max_handshakes=100_000)
     if "fixed-patience" in variants:

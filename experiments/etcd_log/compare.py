@@ -23,8 +23,8 @@ from tests.log.processes import Cluster, until
 
 
 class EtcdCluster(Cluster):
-    async def _configure(self, number):
-        await super()._configure(number)
+    async def configure(self, number):
+        await super().configure(number)
         credentials = self.folder / str(number) / "credentials"
         shutil.rmtree(credentials)
         self.authority.issue(credentials, "replica", str(number), hosts=["127.0.0.1"])  # etcd checks addresses.

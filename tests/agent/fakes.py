@@ -1,15 +1,14 @@
 """A machine that obeys whatever gets through, and a store just large enough to speak the gateway protocol."""
 
+from collections import Counter
 from dataclasses import dataclass, field
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.model import blocks
 from rollcall.model.machine import Blind, Change, Scan
-from rollcall.model.signed import Generation, sign
-from rollcall.model.tables import make_row
-from rollcall.protocol.agent import Held, Hello, Position, Report
-from rollcall.protocol.gateway import (
+from rollcall.model.protocol.agent import Held, Hello, Position, Report
+from rollcall.model.protocol.gateway import (
     Answered,
     Attach,
     Batch,
@@ -18,10 +17,15 @@ from rollcall.protocol.gateway import (
     Fetch,
     Fetched,
     Opened,
+    Probe,
+    Quiet,
     Renew,
+    Renewed,
     Said,
     Standing,
 )
+from rollcall.model.signed import Generation, sign
+from rollcall.model.tables import make_row
 
 OPERATOR = Ed25519PrivateKey.from_private_bytes(bytes(range(32)))
 TODAY = 1_800_000_000.0
@@ -120,12 +124,13 @@ class Store:
         self.generation = sign(Generation(number, name, signed_at), key) if number else None
         self.index, self.term = 1, 1
         self.terms = [(1, f"{name}-1".encode())]  # Where each term starts, and its nonce.
-        self.gateways = {}  # Id: [renewed, sequence]
+        self.gateways = {}  # Id: [probed, sequence]
         self.expired = set()
         self.connections = {}
         self.rows, self.digests = {}, {}
         self.items, self.batches, self.fetches = [], [], 0
         self.round = 0
+        self._counts = Counter()  # Of each gateway's items.
         self._changed = []
 
     def elect(self, nonce=None):
@@ -171,13 +176,19 @@ class Store:
             case Attach() if message.gateway in self.gateways:
                 return [self._feed(message.gateway, self.connections.values(), whole=True)]
             case Renew():
+                self.index += 1  # As the leader's list of leases does.
+                self.gateways.setdefault(message.gateway, [0, 0])
+                self.items += (Quiet(n, True) for n, item in message.behind if item > self._counts[message.gateway])
+                position = Position(self.index, self.nonce(self.index))
+                return [Renewed(message.number, position, self.terms[-1][0], False, self.gateways[message.gateway][1])]
+            case Probe():
                 self.index += 1
-                state = self.gateways.setdefault(message.gateway, [0, 0])
-                state[0] = max(state[0], message.number)
+                self.gateways[message.gateway][0] = message.number
             case Batch() if message.sequence == self.gateways[message.gateway][1] + 1:
                 self.index += 1
                 self.gateways[message.gateway][1] += 1
                 self.batches.append(message)
+                self._counts[message.gateway] += len(message.items)
                 for item in message.items:
                     self._apply(message.gateway, item)
             case Fetch():

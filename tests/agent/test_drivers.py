@@ -8,20 +8,22 @@ import sys
 import threading
 import time
 from contextlib import asynccontextmanager
+from itertools import pairwise, product
+from pathlib import Path
 
 import pytest
 import uvloop
 
+from rollcall.agent.core import core
+from rollcall.agent.core.memory import PAGE_BYTES, Memory, decode, encode
 from rollcall.agent.driver import Agent, Observer, Route, Savers
-from rollcall.agent.memory import MEMORY_FILE, read_memory, write_memory
-from rollcall.config import AgentConfig, GatewayConfig, split_address
-from rollcall.core.agent import core
-from rollcall.core.agent.memory import Memory, copies, decode, encode
+from rollcall.agent.memory import MEMORY_FILE, StateFile, read_memory, write_memory
+from rollcall.common.config import AgentConfig, GatewayConfig, split_address
+from rollcall.common.net import tls
+from rollcall.common.net.link import Link
+from rollcall.common.net.pki import Authority
 from rollcall.gateway.driver import Gateway
-from rollcall.net import tls
-from rollcall.net.link import Link
-from rollcall.net.pki import Authority
-from rollcall.protocol.agent import (
+from rollcall.model.protocol.agent import (
     SLOT_BYTES,
     Blinded,
     Command,
@@ -34,7 +36,7 @@ from rollcall.protocol.agent import (
     Reset,
     ToAgent,
 )
-from rollcall.protocol.gateway import MAX_FRAME_BYTES, Attach, Closed, FromGateway, Opened, Turned
+from rollcall.model.protocol.gateway import MAX_FRAME_BYTES, Attach, Closed, FromGateway, Opened, Turned
 from tests.agent.fakes import Machine, Store, bindings, flat, guest
 
 
@@ -186,6 +188,23 @@ def test_agents_in_one_process_report_obey_and_die_one_by_one(play):
         agents["hv2"].kill()
         await until(lambda: len(site.store.connections) == 10)
         assert [host for host, agent in agents.items() if not agent.connected] == ["hv2"]
+
+    play(script)
+
+
+def test_an_action_that_times_out_is_reported_as_uncertain(play):
+    def ask_in_vain(action, rows):
+        raise TimeoutError("not yet")
+
+    async def script(site):
+        machine = Machine()
+        machine.act = ask_in_vain
+        site.start_agent(machine)
+        await site.has(machine)
+        site.store.order(Order("make", "create", "new", guest("new", "10.0.0.9")), "hv")
+        site.feed()
+        await until(lambda: site.store.outcomes())
+        assert site.store.outcomes()["make"].reason == "uncertain: not yet"
 
     play(script)
 
@@ -393,30 +412,55 @@ def test_damage_to_the_state_file_never_reads_as_a_different_memory(tmp_path):
         write_memory(tmp_path / "state", written)
         assert read_memory(tmp_path / "state") == written
     path = tmp_path / "state" / MEMORY_FILE
-    page = encode(memory)
-    assert path.read_bytes() == 2 * page
-    for place in range(len(page)):
-        flipped = page[:place] + bytes([page[place] ^ 1]) + page[place + 1 :]
-        assert decode(flipped + page) == decode(page + flipped) == memory
-        assert decode(2 * flipped) is decode(page[:place]) is None
-    path.write_bytes(2 * flipped)
+    before, slot = encode(2, Memory(8, "older", Position())), encode(3, memory)
+    for place in range(0, len(slot), 3):
+        flipped = slot[:place] + bytes([slot[place] ^ 1]) + slot[place + 1 :]
+        assert decode(before + flipped) == (3, memory)
+        page = flipped[place // PAGE_BYTES * PAGE_BYTES :][:PAGE_BYTES]
+        assert decode(4 * page) is decode(slot[: place % PAGE_BYTES]) is None
+    path.write_bytes(4 * page)
     assert read_memory(tmp_path / "state") is None
 
 
-def test_the_state_file_is_overwritten_only_while_the_other_copy_is_sound(tmp_path, monkeypatch):
-    old, new = Memory(8, "old", Position()), Memory(9, "new", Position())
+def test_a_save_syncs_once_and_leaves_the_last_one_alone(tmp_path, monkeypatch):
+    memories = [Memory(number, "ours", Position()) for number in range(6)]
     path, synced = tmp_path / MEMORY_FILE, []
+    write_memory(tmp_path, memories[0])
+    monkeypatch.setattr(os, "fdatasync", lambda _: synced.append(path.read_bytes()))
+    for old, new in pairwise(memories):
+        if old.generation % 3 == 0:  # As after a restart.
+            state = StateFile(tmp_path)
+            assert state.read() == old
+        before = path.read_bytes()
+        state.write(new)
+        after = synced.pop()
+        assert not synced and read_memory(tmp_path) == new
+        pages = [(before[at : at + PAGE_BYTES], after[at : at + PAGE_BYTES]) for at in range(0, len(after), PAGE_BYTES)]
+        choices = [[was] if was == now else [was, now, now[:512] + bytes(PAGE_BYTES - 512)] for was, now in pages]
+        assert {decode(b"".join(torn)).memory for torn in product(*choices)} == {old, new}
+
+
+@pytest.mark.parametrize("doubt", ["one bad copy", "format 1", "a failed sync", "no file"])
+def test_the_state_file_is_overwritten_only_while_the_other_slot_is_sound(tmp_path, monkeypatch, doubt):
+    def fail(_):
+        raise OSError("the disk is failing")
+
+    old, new = Memory(8, "old", Position()), Memory(9, "new", Position())
+    path, state = tmp_path / MEMORY_FILE, StateFile(tmp_path)
     write_memory(tmp_path, old)
-    monkeypatch.setattr(os, "fdatasync", lambda _: synced.append(copies(path.read_bytes())))
-    write_memory(tmp_path, new)
-    assert synced == [[new, old], [new, new]]
-    path.write_bytes(encode(old) + b"torn")
-    write_memory(tmp_path, new)
-    assert len(synced) == 2 and copies(path.read_bytes()) == [new, new]
-    path.write_bytes(encode(new) + encode(old))  # A crash between the two writes.
-    assert read_memory(tmp_path) == new
-    write_memory(tmp_path, new)
-    assert len(synced) == 2 and copies(path.read_bytes()) == [new, new]
+    if doubt == "one bad copy":
+        path.write_bytes(path.read_bytes()[:-4] + b"torn")
+    elif doubt == "format 1":
+        path.write_bytes((Path(__file__).parents[1] / "formats/0.3.0/agent/memory").read_bytes())
+    assert state.read()
+    monkeypatch.setattr(os, "fdatasync", fail)  # Replacing the file does not use it.
+    if doubt == "a failed sync":
+        with pytest.raises(OSError, match="failing"):
+            state.write(old)
+    elif doubt == "no file":
+        path.unlink()
+    state.write(new)
+    assert path.read_bytes() == encode(0, new) + encode(1, new)
 
 
 def test_the_agent_imports_no_numpy():

@@ -4,10 +4,10 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from rollcall.core.agent.effects import Act, Look, Save
-from rollcall.core.agent.memory import Memory
+from rollcall.agent.core.effects import Act, Look, Save
+from rollcall.agent.core.memory import Memory
+from rollcall.model.protocol.agent import Blinded, Command, Declined, Hello, Order, Ping, Position, Report, Welcome
 from rollcall.model.signed import Approval, Generation, sign
-from rollcall.protocol.agent import Blinded, Command, Declined, Hello, Order, Ping, Position, Report, Welcome
 from tests.agent.fakes import DAY, OPERATOR, TODAY, Store, flat, guest, vm
 from tests.agent.world import World
 

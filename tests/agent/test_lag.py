@@ -4,7 +4,9 @@ from collections import deque
 
 import pytest
 
-from rollcall.protocol.gateway import Batch, Quiet
+from rollcall.agent.core.effects import Look
+from rollcall.model.protocol.agent import QUIET_AFTER_S, Command, Order, Position
+from rollcall.model.protocol.gateway import Batch, Quiet
 from tests.agent.fakes import guest
 from tests.agent.world import World
 
@@ -25,8 +27,6 @@ class Lagging:
             self.held.append((world.time, feed))
         while self.held and self.held[0][0] <= self.began + (world.time - self.began) / 10:
             world.gateway.inbox.append(self.held.popleft()[1])
-        if world.time >= world.gateway.core.uplink.progress_at + 1:
-            world.gateway.core.uplink._made_progress(world.time)  # By other gateways' entries.
 
     def end(self):
         del self.world.gateway.feed
@@ -79,3 +79,23 @@ def test_news_of_a_lost_host_does_not_wait_behind_reports(fault):
         agents[3].machine.blind = "no libvirt"
     world.run(PROMISED_S)
     assert not vouched_for(world.store, "hv3") and vouched_for(world.store, "hv4")
+
+
+@pytest.mark.parametrize("report", ["of a refused command", "its first"])
+def test_a_report_with_no_news_may_wait_but_a_change_behind_it_may_not(report):
+    world, agents, _ = lagging_fleet() if report != "its first" else (World(), [], None)
+    if agents:
+        agent = agents[3]
+        agent.hear(Command(0, 1, 1, Position(), Order("o", "create", "new", guest("new"))))
+    else:
+        agent = world.add_agent()
+        agent.holding = Look
+        world.run()
+        Lagging(world)
+        world.run(3)
+        agent.release()
+    world.run(PROMISED_S)
+    assert agent.core.lines[0].session.unsaved and vouched_for(world.store, agent.host)
+    agent.machine.change(added=guest("second", "10.0.0.6", agent.host))
+    world.run(QUIET_AFTER_S + 2.5)
+    assert not vouched_for(world.store, agent.host)

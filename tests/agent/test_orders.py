@@ -3,7 +3,7 @@
 import pytest
 
 from rollcall.model.machine import ActionFailed
-from rollcall.protocol.agent import Command, Hello, Order
+from rollcall.model.protocol.agent import Command, Hello, Order
 from tests.agent.fakes import Machine, address, bindings, flat, guest, row, vm
 from tests.agent.world import World
 

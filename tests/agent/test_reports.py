@@ -4,14 +4,25 @@ from random import Random
 
 import pytest
 
-from rollcall.core.agent import inventory
-from rollcall.core.agent.audit import DETAILED, Audit
-from rollcall.core.agent.effects import Look
-from rollcall.core.agent.fence import Admit, Trust
-from rollcall.core.agent.session import Session
+from rollcall.agent.core import inventory
+from rollcall.agent.core.audit import DETAILED, Audit
+from rollcall.agent.core.effects import Look
+from rollcall.agent.core.fence import Admit, Trust
+from rollcall.agent.core.session import Session
 from rollcall.model.machine import Change, Scan
-from rollcall.protocol.agent import Answer, Blinded, Command, Hello, Offer, Order, Position, Recall, Report, Welcome
-from rollcall.protocol.gateway import Batch, Fetch
+from rollcall.model.protocol.agent import (
+    Answer,
+    Blinded,
+    Command,
+    Hello,
+    Offer,
+    Order,
+    Position,
+    Recall,
+    Report,
+    Welcome,
+)
+from rollcall.model.protocol.gateway import Batch, Fetch
 from tests.agent.fakes import DAY, TODAY, Store, bindings, flat, guest, rows_in, unflat, vm
 from tests.agent.world import World
 

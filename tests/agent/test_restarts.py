@@ -13,7 +13,7 @@ import psutil
 import pytest
 import uvloop
 
-from rollcall.protocol.agent import Blinded, Order, Report
+from rollcall.model.protocol.agent import Blinded, Order, Report
 from tests.agent.fakes import vm
 from tests.agent.test_drivers import running, until
 

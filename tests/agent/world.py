@@ -5,14 +5,14 @@ from dataclasses import dataclass, field
 from itertools import count
 from random import Random
 
-from rollcall.core.agent import effects as agent
-from rollcall.core.agent.core import AgentCore
-from rollcall.core.gateway import effects as gateway
-from rollcall.core.gateway.core import TICK_S, GatewayCore
+from rollcall.agent.core import effects as agent
+from rollcall.agent.core.core import AgentCore
+from rollcall.common.net.link import frame
+from rollcall.gateway.core import effects as gateway
+from rollcall.gateway.core.core import TICK_S, GatewayCore
 from rollcall.model.machine import ActionFailed, Blind
-from rollcall.net.link import frame
-from rollcall.protocol.agent import SLOT_BYTES
-from rollcall.protocol.gateway import Feed
+from rollcall.model.protocol.agent import SLOT_BYTES
+from rollcall.model.protocol.gateway import Feed, Renewed
 from tests.agent.fakes import OPERATOR, TODAY, Machine, Store
 
 
@@ -90,6 +90,8 @@ class AgentNode:
         match effect:
             case agent.Dial():
                 self.dials[effect.link] = effect
+            case agent.StopDialling(link):
+                self.dials.pop(link, None)
             case agent.HangUp(link) if link in self.wires:
                 self.wires.pop(link).up.append((0, None))
             case agent.Send(link, message) if link in self.wires:
@@ -113,8 +115,9 @@ class AgentNode:
     def connect(self, dial):
         target = self.world.gateways.get(dial.address)
         if target is None or not target.core.accepting or target.paused:
-            self.core.disconnected(dial.link, self.world.now, stalled=bool(target and target.paused))
+            self.core.dial_failed(dial.link, self.world.now, stalled=bool(target and target.paused))
             return
+        self.finish(agent.HangUp(dial.link, ""))
         peer = next(self.world.numbers)
         wire = self.wires[dial.link] = target.wires[peer] = Wire(self, dial.link, target, peer)
         self.world.wires.append(wire)
@@ -164,10 +167,11 @@ class GatewayNode:
             case gateway.DialStore(address):
                 self.address, self.fed = address, None
                 self.inbox.clear()
-                if address not in world.silent | world.loading:
+                if address not in world.silent:
                     self.core.store_connected(world.time)
-            case gateway.ProbeStore(address) if address not in world.silent:
-                self.core.probed(world.time)
+            case gateway.ProbeStore(address, renew) if address not in world.silent:
+                if any(isinstance(each, Renewed) and not each.slow for each in world.stores[address].handle(renew)):
+                    self.core.probed(world.time)
             case gateway.Knock(address) if address not in world.silent:
                 self.core.knock_answered(address)
             case gateway.Submit(message) if self.address not in world.silent and not self.loses(message):
@@ -187,7 +191,6 @@ class World:
         self.numbers = count(1)
         self.store = store or Store()
         self.stores, self.silent = {"a": self.store, "b": self.store}, set()
-        self.loading = set()  # Stores whose machines take a connection, though they finish no handshake.
         self.agents, self.wires = [], []
         self.gateways = {}
         self.gateway = self.add_gateway("gw")

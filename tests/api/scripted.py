@@ -1,4 +1,4 @@
-"""The real API and TLS in front of scripted services, on a loop in a background thread."""
+"""The real API, its TLS and its link to the store, in front of scripted services, on a loop in a background thread."""
 
 import asyncio
 import ipaddress
@@ -13,12 +13,17 @@ import msgspec
 import pytest
 import uvloop
 
-from rollcall import config
-from rollcall.api.server import serve
 from rollcall.client import Client
+from rollcall.common import config
+from rollcall.common.net import tls
 from rollcall.model import views
-from rollcall.net import tls
-from rollcall.server import layout
+from rollcall.model.protocol.api import SOCKET
+from rollcall.replica.api.board import Board
+from rollcall.replica.api.bridge import Bridge
+from rollcall.replica.api.proxy import Proxy, StoreLink
+from rollcall.replica.api.server import serve
+from rollcall.replica.log.admin import socket_address
+from rollcall.replica.server import layout
 
 _ports = itertools.cycle(range(17_000, 30_000, 50))
 
@@ -40,6 +45,11 @@ def status(**changes):
         "cloud": "open",
         "backup": "",
         "backup_missing": [],
+        "scopes_behind": False,
+        "conflicts_behind": False,
+        "hosts_whole": True,
+        "returning": False,
+        "backup_foreign": [],
         "hosts": {"expected": 2},
         "rows": {"vms": 3},
         "scopes": {},
@@ -61,7 +71,9 @@ class Scripted:
             "status": status(),
             "read": self._echo,
             "provision": views.Provisioned(vm="vm", outcome="created", host="h1", port="p", ip="10.0.0.2"),
+            "queue_page": self._queue_page,
             "backup_part": None,
+            **dict.fromkeys(("losses", "write_off"), views.Losses(hosts=[], racks=[], unheard=0, counts={}, vms=[])),
             **dict.fromkeys(("decide", "rebuild"), views.Decided(index=8, summary="Done.")),
             **{name: [] for name in ("hosts", "scopes", "queue", "audit", "search")},
         }
@@ -69,11 +81,21 @@ class Scripted:
     async def _echo(self, ref):
         return views.Reading(kind=ref.kind, id=ref.id, within=ref.within, state="live")
 
+    async def _queue_page(self, wanted):
+        items = [item for item in self.script["queue"] if wanted.item in ("", item.id)]
+        troubles = sum(item.count for item in items if item.cause in ("conflict", "moving"))
+        return views.QueuePage(
+            index=7, total=len(items), troubles=troubles, items=items[wanted.offset :][: wanted.limit]
+        )
+
     def replica(self):
         return msgspec.structs.replace(status().replica, serving=self.serving)
 
-    def revoked(self, serial):
-        return serial in self.revoked_serials
+    def revocations(self):
+        return self.revoked_serials
+
+    async def read_together(self, refs):
+        return await asyncio.gather(*map(self.read, refs), return_exceptions=True)
 
     def turned_away(self, peer, reason):
         self.refusals.append((peer, reason))
@@ -103,7 +125,7 @@ class Replicas:
         self.site, self._loop, self._stack = site, loop, stack
         self.services = [Scripted() for _ in site.replicas]
         self.configs = [config.load(site.server_config(n), config.ServerConfig) for n in range(3)]
-        self._running = {}
+        self._running, self.bridges, self.links = {}, {}, {}
         for number in range(3):
             self.start(number)
 
@@ -111,11 +133,30 @@ class Replicas:
         return asyncio.run_coroutine_threadsafe(work, self._loop).result(30)
 
     def start(self, number):
-        self._running[number] = self.run(serve(self.services[number], self.configs[number]))
+        async def start():
+            await self.start_store(number)
+            self.links[number] = link = StoreLink(number, 3)
+            link.open(socket_address(self.configs[number].data, SOCKET))
+            await link.wait_until_heard()
+            return await serve(Proxy(link), link, Board(1).take(0), self.configs[number])
+
+        self._running[number] = self.run(start())
+
+    async def start_store(self, number):
+        address = socket_address(self.configs[number].data, SOCKET)
+        self.bridges[number] = await Bridge(self.services[number]).start(address)
+
+    async def stop_store(self, number):
+        self.bridges[number].close()
 
     def stop(self, *numbers):
+        async def stop(number):
+            await self._running.pop(number).close()
+            self.links[number].close()
+            await self.stop_store(number)
+
         for number in numbers or list(self._running):
-            self.run(self._running.pop(number).close())
+            self.run(stop(number))
 
     def script(self, **steps):
         for service in self.services:

@@ -4,9 +4,9 @@ from http.client import HTTPException, HTTPSConnection
 
 import pytest
 
-from rollcall.api.routes import ROUTES
-from rollcall.net import pki
-from rollcall.net.tls import Identity
+from rollcall.common.net import pki
+from rollcall.common.net.tls import Identity
+from rollcall.replica.api.routes import ROUTES
 from tests.api.scripted import eventually
 
 WRITES = {"/v1/provision"}, {"/v1/draft", "/v1/decide", "/v1/rebuild", "/v1/backup"}
@@ -25,7 +25,9 @@ def test_each_role_reaches_exactly_its_routes(replicas, tmp_path, role):
     connection = replicas.connection(tmp_path / "c")
     statuses = {route.path: replicas.ask(route.method, route.path, connection=connection)[0].status for route in ROUTES}
     assert {path for path, status in statuses.items() if status == 403} == BARRED[role]
-    assert [peer for peer, _ in replicas.services[0].refusals] == [f"{role}/someone"] * len(BARRED[role])
+    refusals = replicas.services[0].refusals
+    eventually(lambda: len(refusals) >= len(BARRED[role]))  # The store hears of one just after the caller.
+    assert [peer for peer, _ in refusals] == [f"{role}/someone"] * len(BARRED[role])
 
 
 def test_revocation_stops_an_open_connection(replicas, tmp_path):

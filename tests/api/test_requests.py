@@ -5,9 +5,9 @@ from http.client import HTTPConnection
 
 import pytest
 
-from rollcall.api.routes import LANE_LIMITS, ROUTES
 from rollcall.model.errors import BadInput, Forbidden, Refused, Unavailable
 from rollcall.model.requests import Ref
+from rollcall.replica.api.routes import LANE_LIMITS, ROUTES
 from tests.api.scripted import eventually, hang
 
 GOOD = {"request": "r", "vm": "vm", "vcpus": 1, "ram_mb": 1, "subnet": "s"}
@@ -28,7 +28,7 @@ def test_ids_arrive_exactly(replicas, id):
         ("GET", "/v1/read?kind=vm&id=1&extra=2", None, 400),
         ("GET", "/v1/read?kind=vm&id=%00", None, 400),
         ("GET", "/v1/read?kind=vm&id=%ff", None, 400),
-        ("GET", "/v1/read?kind=vm&id=" + "x" * 1025, None, 400),
+        ("GET", "/v1/read?kind=vm&id=" + "x" * 65_537, None, 400),
         ("GET", "/v1/list?kind=vm&limit=100001", None, 400),
         ("GET", "/v1/nothing", None, 404),
         ("GET", "/v1/provision", None, 405),

@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rollcall.backup import columns, read, read_backup, read_rows, read_table, sheet
+from rollcall.backup import columns, read_backup, read_rows, read_table, sheet
 from rollcall.backup.folder import TABLES
 from rollcall.model import blocks
 from rollcall.model.address_shapes import PLAIN_ADDRESS
@@ -60,7 +60,6 @@ def test_rows_are_those_of_make_row(tmp_path_factory, file, piece_bytes):
         writer.writerows(rows)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(sheet, "PIECE_BYTES", piece_bytes)
-        patch.setattr(read, "PART_ROWS", 5)
         try:
             expected = [make_row(table, row) for row in rows]
         except BadInput:

@@ -28,6 +28,9 @@ SAVED = {
     "padded title": "Volumes,,,,,\n" + CLEAN,
     "repeated header": CLEAN.replace("v2", HEADER + "v2"),
     "trailing commas": CLEAN.replace("\n", ",\n"),
+    "trailing commas on one row": CLEAN.replace("true,", "true,,, "),
+    "trailing commas on the header": HEADER.replace("\n", ",,\n") + ROWS,
+    "spaces before quotes": CLEAN.replace("café", '"café"').replace(",", ", "),
     "data frame": f",{HEADER}0,v1,st1,8.0,café,True,\n1,v2,st1,,,False,ann\n",
     "total": CLEAN + "Total,,8,,,\n",
     "flags": CLEAN.replace("true", "yes").replace("false", "0"),
@@ -70,7 +73,7 @@ def test_saved_forms_give_the_clean_result(tmp_path, form):
         (CLEAN + "v3,st1,4.000,,,\n", 4, "not a whole number"),
         (CLEAN + ",st1,1,,,\n", 4, "volume: it is empty"),
         (CLEAN + "\\N,st1,1,,,\n", 4, "volume: it is empty"),
-        (CLEAN + "v3,st", 4, "2 fields, but the header has 6"),
+        (CLEAN + "v3,st", 4, "2 fields, but the header has 6; the file seems to be cut off"),
         (CLEAN + "v3,st1,1,a,b,true,\n".replace("true,", "true,x"), 4, "7 fields"),
         (CLEAN + 'v3,st1,1,,,"open\nv4,st1,1,,,\n', 4, "quote"),
         (CLEAN + '"v3"x,st1,1,,,\n', 4, "quote"),
@@ -83,8 +86,13 @@ def test_saved_forms_give_the_clean_result(tmp_path, form):
         ("volume,host,host\n", 1, "twice"),
         ("é" * 2**20, 1, "no table"),
         ("volume,,host\nv1,x,st1\n", 2, "no name"),
+        (CLEAN + "\n  \nv3,st1,1,,,,,\n\nv4,st1,x,,,\n", 8, "not a whole number"),
+        (CLEAN.replace(",", ", ") + ' \nv3, st1, 1, "a, b", maybe, \n', 5, "not true or false"),
+        (CLEAN.encode() + b"v3,\xe9\n", 4, "not UTF-8"),
+        (CLEAN + f"v3,st1,1,,,{'x' * (sheet.MAX_LINE_BYTES + (2 << 20))}\n", 4, "huge"),
+        (CLEAN + 'v3,st1,1,,,"' + "x\n" * 2**20 + '"\n', 4, "huge"),
     ],
-    ids=range(18),
+    ids=range(23),
 )
 def test_a_malformed_file_refuses_the_whole_backup(tmp_path, text, line, cause):
     with pytest.raises(BadInput, match=f"volumes.csv, line {line}: .*{cause}"):
@@ -157,3 +165,12 @@ def test_unfinished_work_is_dropped_from_a_backup_only(tmp_path):
     ]
     assert sum("unfinished work" in note and "from 1 rows" in note for note in backup.notes) == 5
     assert row_fields("vms", read_rows(tmp_path / "vms.csv", "vms")[0])["task_state"] == "deleting"
+
+
+def test_rows_keep_their_order_and_text_wherever_the_file_is_cut(tmp_path):
+    names = ['a\n,"b', '5" disk', "\r\n\r\n", "plain"] * 5
+    cells = [name if name[0] in "5p" else '"' + name.replace('"', '""') + '"' for name in names]
+    save(tmp_path, vms="vm,name\n" + "".join(f"v{n},{cell}{',' * (n % 3)}\n\n" for n, cell in enumerate(cells)))
+    assert [(row[0], row[2]) for row in read_rows(tmp_path / "vms.csv", "vms")] == [
+        (f"v{n}", name) for n, name in enumerate(names)
+    ]

@@ -7,7 +7,7 @@ import pytest
 from rollcall.cli.main import COMMANDS
 from rollcall.model import requests, views
 from rollcall.model.errors import Refused
-from rollcall.model.signed import Generation, contents
+from rollcall.model.signed import Generation, Revocation, contents
 from tests.api.scripted import status
 
 NASTY = "[bold]x[/] :smile: \x1b[2J\x9b\u202e\nforged"
@@ -30,7 +30,6 @@ SHOWN = r"[bold]x[/] :smile: \x1b[2J\x9b\u202e\nforged"
             "subnet add s --network n --cidr 10.0.0.0/24",
             requests.AddSubnet(subnet="s", network="n", cidr="10.0.0.0/24"),
         ),
-        ("revoke 0A:FF", requests.Revoke(serials=["aff"])),
         ("abandon vm-1", requests.Abandon(vm="vm-1")),
     ],
 )
@@ -59,6 +58,19 @@ def test_releasing_an_address_needs_its_subnet_only_if_ambiguous(replicas, cli):
     replicas.script(search=found[:1])
     assert cli("release 10.0.0.5").code == 0
     assert {decision.what.subnet for decision, _ in replicas.got("decide")} == {"a"}
+
+
+def test_a_revocation_is_signed_for_whatever_may_be_a_server(replicas, cli, tmp_path):
+    gateway, agent = (replicas.site.authority.issue(tmp_path / role, role, "x") for role in ("gateway", "agent"))
+    line = f"revoke 0A:FF --cert {tmp_path}/gateway/cert.pem --cert {tmp_path}/agent/cert.pem --why 'ticket 12'"
+    assert cli(line)[:2] == (0, "Done.\n")
+    decision, who = replicas.got("decide")[0]
+    assert (decision.what.serials, decision.why, who) == (
+        ["aff", gateway.serial, agent.serial],
+        "ticket 12",
+        "operator",
+    )
+    assert set(contents(decision.what.signed, Revocation).serials) == {"aff", gateway.serial}
 
 
 def test_the_operator_cannot_revoke_the_certificate_in_use(replicas, cli):
@@ -190,7 +202,10 @@ def test_every_command_has_help_and_is_in_the_manual(cli, request):
     ("modules", "heavy"),
     [
         ("rollcall.cli.main, rollcall.cli.overview, rollcall.client", "numpy pyarrow aiohttp rich structlog"),
-        ("rollcall.cli.setup, rollcall.server.run, rollcall.log.process, rollcall.gateway.process", "numpy pyarrow"),
+        (
+            "rollcall.cli.setup, rollcall.replica.server.run, rollcall.replica.log.process, rollcall.gateway.process",
+            "numpy pyarrow",
+        ),
     ],
 )
 def test_start_up_imports_nothing_heavy(modules, heavy):

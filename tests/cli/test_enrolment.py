@@ -6,10 +6,11 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from rollcall import config
 from rollcall.client.enrolment import make_token, read_token
-from rollcall.net import pki
-from rollcall.server import enrolment
+from rollcall.common import config
+from rollcall.common.net import pki
+from rollcall.replica.server import enrolment
+from tests.api.scripted import eventually
 
 
 @pytest.fixture
@@ -27,7 +28,7 @@ def test_a_token_gives_an_agents_certificate_that_replicas_accept(replicas, cli,
     agent = config.load(Path("agent/agent.toml"), config.AgentConfig)
     assert (agent.host, agent.gateways) == (host, [each.agents for each in replicas.site.replicas])
     assert replicas.ask("GET", "/v1/status", connection=replicas.connection(agent.credentials))[0].status == 403
-    assert replicas.services[0].refusals[0][0] == f"agent/{host}"
+    assert eventually(lambda: replicas.services[0].refusals)[0][0] == f"agent/{host}"
 
 
 def test_joining_again_keeps_the_agents_settings(cli, token):

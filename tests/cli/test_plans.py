@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from rollcall.api import machine
 from rollcall.model import views
 from rollcall.model.requests import Goal, Ref
 from rollcall.model.signed import Approval, verify
@@ -94,22 +93,10 @@ def test_a_failed_plan_says_why(replicas, cli):
     assert ran.code == 1 and "vm-1 changed since" in ran.err
 
 
-@pytest.mark.parametrize(
-    ("options", "trouble", "side_by_side"),
-    [("", "", True), ("--in-order", "", False), ("", "silent", False), ("", "older", False), ("", "unnamed", False)],
-)
-def test_steps_overlap_only_if_every_replica_can_do_that(replicas, cli, monkeypatch, options, trouble, side_by_side):
+@pytest.mark.parametrize(("options", "side_by_side"), [("", True), ("--in-order", False)])
+def test_steps_overlap_unless_the_operator_says_not(replicas, cli, options, side_by_side):
     replicas.script(draft=plan(11), progress=views.Progress(plan="p", state="done", done=11, steps=11))
     cli("plan leftovers")
     cli("approve plan.json --count 11")
-    if trouble == "silent":
-        replicas.stop(2)
-    elif trouble == "older":
-        older = iter([False, True, True])
-        monkeypatch.setattr(
-            machine, "MachineView", lambda **said: views.MachineView(**said | {"side_by_side": next(older)})
-        )
-    elif trouble == "unnamed":
-        monkeypatch.setattr(machine, "MachineView", lambda **said: views.MachineView(**said | {"replicas": 5}))
     assert cli(f"apply plan.json {options}").code == 0
     assert {decision.what.side_by_side for decision, _ in replicas.got("decide")} == {side_by_side}

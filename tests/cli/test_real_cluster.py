@@ -13,9 +13,9 @@ import psutil
 import pytest
 import uvloop
 
-from rollcall import config
 from rollcall.agent.driver import Agent
 from rollcall.client import Client
+from rollcall.common import config
 from rollcall.model import requests
 from rollcall.model.errors import Forbidden, Unavailable
 from tests.agent.fakes import Machine, row
@@ -30,6 +30,7 @@ def machine(host, *vms):
     made = Machine(host, {"vms": [row("vms", vm=vm, host=host, vcpus=1, ram_mb=512, power="running") for vm in vms]})
     made.rows = {each for each in made.rows if each[0] != "hosts"}
     made.rows.add(("hosts", row("hosts", host=host, kind="hypervisor", rack="r1", vcpus=64, ram_mb=65536)))
+    made.rows.add(("subnets", row("subnets", subnet="near", network="n", cidr="10.0.0.0/24", racks="r1")))
     return made
 
 
@@ -106,8 +107,16 @@ def test_an_operator_goes_from_the_rebuild_to_a_complete_cloud(cluster):
     cluster.run("doctor --backup backup")
     assert cluster.json("get vm web")["state"] == "live"
     assert cluster.json("explain vm split")["reading"]["reason"] == "conflict"
+    assert "roster confirm" in cluster.json("provision --subnet near --vcpus 1 --ram-mb 512", 3)["problem"]["next_step"]
+    cluster.run("roster confirm backup/hosts.csv")
     assert cluster.json("provision --subnet near --vcpus 1 --ram-mb 512")["ip"].startswith("10.0.0.")
     assert cluster.json("provision --subnet wide --vcpus 1 --ram-mb 512", code=3)["outcome"] == "refused"
+    order = "provision --subnet near --vcpus 1 --request order-77 --ram-mb"
+    made = cluster.json(f"{order} 512")
+    assert cluster.json(f"{order} 1024", code=2)["code"] == "request-reused"
+    assert cluster.json(f"{order} 512") == made
+    assert [record["kind"] for record in cluster.json("audit") if "order-77" in record["why"]] == ["provision"]
+    assert [record["kind"] for record in cluster.json("audit --limit 1")] == ["decision"]
 
     cluster.run("attest --rack r2 --why 'breakers are off'")
     cluster.run("provision --subnet wide --vcpus 1 --ram-mb 512")
@@ -127,6 +136,61 @@ def test_an_operator_goes_from_the_rebuild_to_a_complete_cloud(cluster):
     cluster.run("retire --host dark")
     assert cluster.json("call")["cloud"] == "complete"
     assert "breakers are off" in cluster.run("audit")
+
+
+def test_one_plan_ends_a_class_of_conflicts_and_a_cursor_does_not_see_it(tmp_path):
+    cluster, names = Cluster(tmp_path), [f"twin-{number:02}" for number in range(60)]
+    for host, power in (("h1", "running"), ("h2", "stopped")):
+        copies = (row("vms", vm=name, host=host, vcpus=0, ram_mb=0, power=power) for name in names)
+        cluster.machines[host].rows.update(("vms", each) for each in copies)
+    with cluster:
+        cluster.rebuild()
+        eventually(lambda: "have a stopped copy on another: 60" in cluster.run("queue"), 90)
+        eventually(lambda: "VM split is on 2 hosts" in cluster.run("queue"), 90)
+        assert "page 1 of 2. Next: rollcall queue --like stopped-duplicates --page 2" in cluster.run(
+            "queue --like stopped-duplicates"
+        )
+        assert sum(item["cause"] == "conflict" for item in cluster.json("queue")) == 61
+        assert len({r["id"] for r in cluster.json("list vm --all")["readings"]}) == 62
+        pages = [cluster.json("list vm --state conflict --limit 25 --cursor start")]
+
+        assert "delete a stopped VM, 60 times" in cluster.run("plan conflicts stopped-duplicates")
+        assert "delete a stopped VM, 60 times" in cluster.run("approve plan.json --count 60")
+        assert cluster.json("apply plan.json")["done"] == 60
+        assert [(host, len(each.acts)) for host, each in cluster.machines.items()] == [("h1", 0), ("h2", 60)]
+        cluster.run("call")
+        assert [r["id"] for r in cluster.json("list vm --state conflict --all")["readings"]] == ["split"]
+
+        while cursor := pages[-1]["next"]:
+            pages.append(cluster.json(f"list vm --state conflict --limit 25 --cursor {cursor}"))
+        assert sorted(r["id"] for page in pages for r in page["readings"]) == ["split", *names]
+        assert {r["reason"] for page in pages for r in page["readings"]} == {"conflict"}
+
+
+def test_a_step_of_a_class_plan_lapses_if_its_copy_has_started_since(tmp_path):
+    cluster = Cluster(tmp_path)
+    running, stopped = (
+        {host: ("vms", row("vms", vm="twin", host=host, power=power)) for host in cluster.machines}
+        for power in ("running", "stopped")
+    )
+    cluster.machines["h1"].rows.add(running["h1"])
+    cluster.machines["h2"].rows.add(stopped["h2"])
+    with cluster:
+        cluster.rebuild()
+        eventually(lambda: "VM twin is on 2 hosts" in cluster.run("queue"), 90)
+        cluster.run("plan conflicts stopped-duplicates")
+        cluster.run("approve plan.json --yes")
+        cluster.machines["h2"].change({"vms": [stopped["h2"][1]]}, {"vms": [running["h2"][1]]})
+        assert cluster.json("apply plan.json", 1)["state"] == "failed"
+        assert not cluster.machines["h2"].acts
+
+
+def test_a_backup_is_replaced_only_when_the_operator_says_so(cluster):
+    (cluster.folder / "backup/hosts.csv").write_text(HOSTS.replace("dark", "other"))
+    (cluster.folder / "backup/epoch.txt").write_text(str(2**40))
+    assert "--replace-backup" in cluster.run("rebuild --backup backup --json", code=3)
+    assert cluster.json("rebuild --backup backup --replace-backup")["generation"] > 2**40
+    assert [host["host"] for host in cluster.json("hosts")] == ["h1", "h2", "other"]
 
 
 def test_a_revoked_client_is_refused_by_every_replica_and_audited(cluster):

@@ -3,18 +3,19 @@
 import asyncio
 import socket
 import time
+from contextlib import closing
 
 import pytest
 
-from rollcall.api.http import Shed
-from rollcall.client import Client, calls, pool
+from rollcall.client import Client, aio, calls, connector, outage
 from rollcall.client.aio import AsyncClient
 from rollcall.client.failover import Failover
-from rollcall.config import split_address
+from rollcall.common.config import split_address
+from rollcall.common.net import pki
 from rollcall.model import requests, views
 from rollcall.model.errors import Forbidden, Refused, RollcallError, Unavailable
-from rollcall.net import pki
-from tests.api.scripted import hang, status
+from rollcall.replica.api.http import Shed
+from tests.api.scripted import eventually, hang, status
 
 READ = calls.read(requests.Ref(kind="vm", id="vm"))
 WANTED = requests.Provision(request="r1", vm="vm", vcpus=1, ram_mb=1, subnet="s")
@@ -161,11 +162,11 @@ def test_a_busy_replica_is_not_doubted_at_once_but_in_the_end(replicas):
     client = replicas.client()
     first, second, _ = client.config.servers
     failover = Failover(client, PROVISION, now=0)
-    assert failover.due(0) == first
+    assert failover.due(0) == (first, PROVISION)
     for now in (0.8, 1.4, 1.9):
         client.answered_at[first, "POST"] = now - 0.1
         assert failover.due(now) is None
-    assert failover.due(2) == second
+    assert failover.due(2) == (second, PROVISION)
 
 
 def test_in_a_burst_each_call_gets_its_own_answer(replicas):
@@ -176,23 +177,6 @@ def test_in_a_burst_each_call_gets_its_own_answer(replicas):
             assert [reading.id for reading in readings] == [ref.id for ref in refs]
 
     asyncio.run(burst())
-
-
-def test_reads_do_not_wait_for_each_other_on_one_connection(replicas, monkeypatch):
-    echo, all_here = replicas.services[0].script["read"], asyncio.Barrier(20)
-
-    async def together(ref):
-        await all_here.wait()
-        return await echo(ref)
-
-    async def burst():
-        async with AsyncClient.from_file(replicas.site.client_config(), 20) as client:
-            await client.connect(1)
-            monkeypatch.setattr(pool.Pool, "_connect", hang)
-            return await asyncio.gather(*(client.read(requests.Ref(kind="vm", id=str(n))) for n in range(20)))
-
-    replicas.script(read=together)
-    assert [reading.id for reading in asyncio.run(burst())] == list(map(str, range(20)))
 
 
 def test_reads_behind_a_hung_one_go_to_another_replica(replicas):
@@ -207,33 +191,125 @@ def test_reads_behind_a_hung_one_go_to_another_replica(replicas):
     assert [reading.id for reading in asyncio.run(burst())] == list(map(str, range(20)))
 
 
-def test_no_call_waits_for_a_handshake_while_a_connection_is_free(replicas, monkeypatch):
-    """A busy replica answers on the connections that it has long before it accepts new ones."""
-    handshakes = []
+@pytest.fixture
+def handshakes(monkeypatch):
+    made = []
+    monkeypatch.setattr(aio, "check_replica", made.append)
+    return made
 
-    async def never(self):
-        handshakes.append(self)
+
+def test_a_burst_of_reads_opens_few_connections(replicas, handshakes):
+    async def burst():
+        async with AsyncClient.from_file(replicas.site.client_config()).only(replicas.site.replicas[0].api) as client:
+            return await asyncio.gather(*(client.call(READ) for _ in range(500)))
+
+    assert len(asyncio.run(burst())) == 500
+    assert len(handshakes) <= aio.AT_ONCE["point"]
+
+
+@pytest.mark.parametrize("call", [READ, PROVISION], ids=["reads", "writes"])
+def test_no_call_waits_for_a_handshake_while_a_connection_is_free(replicas, monkeypatch, call):
+    """A busy replica answers on the connections that it has long before it accepts new ones."""
+    begun = []
+    monkeypatch.setattr(aio, "CONNECT_TIMEOUT_S", None)  # However long the test takes, no handshake is begun again.
+
+    async def never(*_):
+        begun.append(True)
         await asyncio.Event().wait()
 
     async def burst():
-        async with AsyncClient.from_file(replicas.site.client_config()) as every:
-            client = every.only(every.config.servers[0])
-            await client.call(READ)
-            monkeypatch.setattr(pool.Pool, "_connect", never)
-            readings = await asyncio.gather(*(client.call(READ) for _ in range(200)))
-            await client.close()
-            return readings
+        async with AsyncClient.from_file(replicas.site.client_config()).only(replicas.site.replicas[0].api) as client:
+            await client.call(call)
+            monkeypatch.setattr(asyncio.get_running_loop(), "sock_connect", never)
+            return await asyncio.gather(*(client.call(call) for _ in range(200)))
 
     assert len(asyncio.run(burst())) == 200
-    assert len(handshakes) == pool.MOST_HANDSHAKES
+    assert len(begun) == connector.MOST_HANDSHAKES
 
 
-def test_connections_opened_ahead_serve_reads_and_writes(replicas, monkeypatch):
+@pytest.mark.parametrize("first_to_give_up", [False, True])
+def test_in_an_outage_only_a_few_calls_keep_asking_and_all_are_answered_after_it(replicas, first_to_give_up):
+    echo = replicas.services[0].script["read"]
+
+    async def no_quorum(_):
+        raise Unavailable("no quorum")
+
+    async def pile_up():
+        async with AsyncClient.from_file(replicas.site.client_config(), 60) as client:
+            first = [asyncio.create_task(client.call(READ)) for _ in range(outage.SCOUTS)]
+            await asked(12 * outage.SCOUTS)
+            later = [asyncio.create_task(client.read(requests.Ref(kind="vm", id=str(n)))) for n in range(200)]
+            while len({ref.id for ref, *_ in replicas.got("read")} - {"vm"}) < len(later):
+                await asyncio.sleep(0.02)
+            await asked(len(replicas.got("read")) + 400)
+            repeats = sum(ref.id != "vm" for ref, *_ in replicas.got("read")) - len(later)
+            for task in first * first_to_give_up:
+                task.cancel()
+            replicas.script(read=echo)
+            return repeats, await asyncio.gather(*later)
+
+    async def asked(times):
+        while len(replicas.got("read")) < times:
+            await asyncio.sleep(0.02)
+
+    replicas.script(read=no_quorum)
+    repeats, readings = asyncio.run(pile_up())
+    assert repeats == 0 and [reading.id for reading in readings] == list(map(str, range(200)))
+
+
+def test_connections_opened_ahead_serve_reads_and_writes(replicas, handshakes):
     async def use():
-        async with AsyncClient.from_file(replicas.site.client_config()) as client:
+        async with AsyncClient.from_file(replicas.site.client_config()).only(replicas.site.replicas[0].api) as client:
             await client.connect(2)
-            monkeypatch.setattr(pool.Pool, "_connect", hang)
-            return await client.call(READ), await client.call(PROVISION)
+            return await asyncio.gather(*(client.call(call) for call in (READ, PROVISION) * 2))
 
-    reading, provisioned = asyncio.run(use())
-    assert (reading.state, provisioned.outcome) == ("live", "created")
+    reading, provisioned, *_ = asyncio.run(use())
+    assert (reading.state, provisioned.outcome, len(handshakes)) == ("live", "created", 4)
+
+
+COSTLY = {"decide": calls.decide(requests.Seal()), "hosts": calls.hosts()}
+
+
+@pytest.mark.parametrize("method", COSTLY)
+def test_a_slow_costly_call_stays_with_a_replica_that_is_at_work(replicas, ask, method):
+    answer = replicas.services[0].script[method]
+    replicas.script(**{method: lambda *_: asyncio.sleep(3.5, answer)})
+    assert ask(COSTLY[method]) == answer
+    assert len(replicas.got(method)) == 1
+
+
+@pytest.mark.parametrize("trouble", ["no quorum", "paused"])
+def test_a_costly_call_leaves_a_replica_that_is_not(replicas, ask, trouble):
+    replicas.services[0].script["decide"], replicas.services[0].serving = hang, False
+    if trouble == "paused":
+        replicas.stop(0)
+    with socket.create_server(
+        split_address(replicas.site.replicas[0].api) if trouble == "paused" else ("127.0.0.1", 0)
+    ):
+        assert ask(COSTLY["decide"]).summary == "Done."
+
+
+def test_reads_leave_a_replica_that_lags_but_answers(replicas):
+    echo = replicas.services[0].script["read"]
+
+    async def late(ref):
+        await asyncio.sleep(0.25)
+        return await echo(ref)
+
+    replicas.services[0].script["read"] = late
+    client = replicas.client()
+    for _ in range(20):
+        client.call(READ)
+    assert len(replicas.services[0].got("read")) <= 2
+
+
+def test_an_export_goes_to_a_replica_that_has_room(replicas):
+    for service in replicas.services:
+        service.chunks = [bytes(1 << 20)] * 200  # More than any buffer on the way holds.
+    with closing(replicas.client().export()) as first, closing(replicas.client().export()) as second:
+        assert next(first) and next(second)
+        replicas.services[1].chunks = replicas.services[2].chunks = [b"third"]
+        assert b"".join(replicas.client().export()) == b"third"
+    replicas.services[0].chunks = [b"room again"]
+    alone = replicas.client().only(replicas.site.replicas[0].api)
+    assert eventually(lambda: b"".join(alone.export())) == b"room again"

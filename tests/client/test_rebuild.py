@@ -5,10 +5,11 @@ import pytest
 
 from rollcall.backup import Backup, read_backup
 from rollcall.client.rebuild import operator_key, order, rebuild
+from rollcall.common.net import pki
 from rollcall.model.errors import BadInput, Refused, Unavailable
+from rollcall.model.requests import is_being_read
 from rollcall.model.signed import Generation, verify
 from rollcall.model.views import Decided
-from rollcall.net import pki
 from tests.api.scripted import hang, status
 
 FAR = 2**40
@@ -113,3 +114,52 @@ def test_another_clusters_key_is_noticed(replicas):
     config.operator_key.write_bytes(pki.key_pem(pki.Authority.create().operator_key))
     with pytest.raises(BadInput, match="not the operator's key"):
         operator_key(config)
+
+
+@pytest.fixture
+def large(backup, monkeypatch):
+    monkeypatch.setattr("rollcall.backup.read.SMALL_BYTES", 10)
+    monkeypatch.setattr("rollcall.backup.sheet.PIECE_BYTES", 16)
+    return backup
+
+
+def test_a_new_store_is_ordered_while_a_large_backup_is_read(replicas, large):
+    replicas.script(status=status(generation=0, backup=""))
+    rebuild(replicas.client(), [large])
+    orders = [order for order, *_ in replicas.got("rebuild")]  # One that is answered slowly is sent again.
+    early, real = (order for at, order in enumerate(orders) if order not in orders[:at])
+    assert is_being_read(early.backup) and (early.parts, early.backup_epoch, early.host_sample) == (1, 7, ["h1"])
+    assert (real.backup, real.read_as, real.generation) == (read_backup([large]).id, early.backup, early.generation)
+
+
+@pytest.mark.parametrize("refused", [False, True])
+def test_parts_go_before_the_second_order_is_answered_and_again_only_if_the_store_lacks_them(replicas, large, refused):
+    (large / "vms.csv").write_text("vm,host\n" + "".join(f"v{n},{'NULL' * (n == 9)}\n" for n in range(20)))
+    read = read_backup([large])
+
+    async def decided(order, who):
+        while order.read_as and not replicas.got("backup_part"):
+            await asyncio.sleep(0.01)
+        replicas.script(status=status(backup=order.backup, backup_missing=[2] * refused + [order.parts]))
+        return Decided(index=9, summary="")
+
+    async def saved(name, *_):
+        if refused and is_being_read(name):
+            raise Refused("no", code="other-backup")
+
+    replicas.script(status=status(generation=0, backup=""), rebuild=decided, backup_part=saved)
+    rebuild(replicas.client(), [large])
+    sent = {(is_being_read(name), number, block) for name, number, block in replicas.got("backup_part")}
+    early = {(True, *part) for part in enumerate(read.blocks)}
+    assert sent - early == {(False, 2, read.blocks[2])} if refused else sent == early
+
+
+@pytest.mark.parametrize(("generation", "last", "ordered"), [(0, "w,1\n", True), (5, "w,1\n", False), (0, "w", False)])
+def test_a_bad_row_in_a_large_backup_is_refused_and_closes_no_running_store(replicas, large, generation, last, ordered):
+    (large / "vms.csv").write_text("vm,vcpus\nv,ten\n" + "u,1\n" * 50 + last)
+    replicas.script(status=status(generation=generation, backup=""))
+    with pytest.raises(BadInput, match=r"vms\.csv, line") as refusal:
+        rebuild(replicas.client(), [large])
+    assert ("nothing opens" in refusal.value.next_step) == ordered == bool(replicas.got("rebuild"))
+    named = [order.backup for order, *_ in replicas.got("rebuild")] + [name for name, *_ in replicas.got("backup_part")]
+    assert all(map(is_being_read, named)) and bool(named) == ordered

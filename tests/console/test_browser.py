@@ -1,18 +1,12 @@
 """The console in Chromium, through the proxy and the real API, over scripted stores."""
 
-import shutil
-
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
+from rollcall.common.display import clock
 from rollcall.model import views
-from tests.api.scripted import status
+from tests.api.scripted import hang, status
 
-CHROMIUM = shutil.which("chromium")
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="chromium is not on PATH")
-expect.set_options(timeout=60_000)
-
-QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 NASTY = "<img src=x onerror=alert(1)> & \"'#?%/ é"
 
 
@@ -25,23 +19,10 @@ def item(title, **more):
     return views.QueueItem(title=title, **fields | more)
 
 
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM, args=QUIET)
-
-
 @pytest.fixture
-def page(browser, console, replicas):
+def page(visit, console, replicas):
     replicas.script(hosts=[host("h1"), host("h2"), host("dark", "r2", "silent")], queue=[item("Rack r2: no answer")])
-    with browser.new_context(base_url=console) as context:
-        page, faults = context.new_page(), []
-        page.set_default_timeout(60_000)
-        page.on("pageerror", lambda error: faults.append(str(error)))
-        page.on("console", lambda said: "Failed to load" in said.text or faults.append(said.text))
-        page.on("request", lambda request: request.url.startswith(console[:-9]) or faults.append(request.url))
-        yield page
-    assert not faults
+    return visit(console)
 
 
 def polls(page, count):
@@ -67,12 +48,12 @@ def test_costly_reads_wait_for_a_change(page, replicas):
     replicas.script(status=status(settled=False, phase="rebuilding"))
     page.goto("")
     polls(page, 2)
-    assert "queue" not in asked
+    assert "queue-page" not in asked
     replicas.script(status=status())
     expect(page.get_by_text("Rack r2: no answer")).to_be_visible()
     replicas.script(status=status(index=9999))
     polls(page, 3)
-    assert asked.count("queue") == 1 and not {"diff", "list"} & set(asked)
+    assert asked.count("queue-page") == 1 and not {"diff", "list"} & set(asked)
     replicas.script(queue=[])  # A release shows in the audit log, and not in status.
     replicas.script(audit=[views.AuditRecord(index=5, at=1, kind="decision", who="me", what="Released")])
     expect(page.get_by_text("Nothing to decide.")).to_be_visible()
@@ -140,3 +121,57 @@ def test_no_quorum_and_no_connection_are_plain_to_see_and_pass(page, replicas):
     replicas.start(1)
     expect(page.get_by_role("link", name="rack:r1")).to_be_visible()
     expect(page.get_by_role("alert", include_hidden=True)).to_be_empty()
+
+
+def test_a_page_that_is_revisited_without_the_store_tells_its_own_age(page, replicas):
+    conflict = views.Reading(kind="vm", id="v", state="unknown", reason="conflict")
+    replicas.script(explain=views.Explanation(reading=conflict, because="reports disagree"))
+    page.clock.set_fixed_time(opened := 1_800_000_000)
+    page.goto("#/explain?kind=vm&id=v")
+    expect(page.get_by_text("reports disagree")).to_be_visible()
+    expect(page.get_by_text("It has no item")).to_be_visible()
+    page.get_by_role("link", name="Hosts", exact=True).click()
+    page.clock.set_fixed_time(opened + 600)
+    replicas.script(status=status(changed_index=9, index=99))
+    expect(page.locator("footer")).to_contain_text("index 99")
+    polls(page, 2)
+    replicas.stop()
+    expect(page.get_by_role("alert")).to_contain_text("This page was read at")
+    page.go_back()
+    expect(page.get_by_text("reports disagree")).to_be_visible()
+    expect(page.get_by_role("alert")).to_contain_text(f"This page was read at {clock(opened)}, and is out of date.")
+    expect(page.locator("footer")).to_have_text(f"Not confirmed · this page is from {clock(opened)}")
+
+
+def test_a_read_that_is_under_way_does_not_make_the_old_answer_current(page, replicas):
+    page.goto("#/hosts")
+    expect(page.get_by_role("link", name="h2")).to_be_visible()
+    with page.expect_request("**/v1/hosts"):
+        replicas.script(hosts=hang, status=status(changed_index=9))
+    polls(page, 2)
+    assert "up to date" not in page.locator("footer").inner_text()
+
+
+@pytest.mark.parametrize("request_of_the_poll", ["status", "audit"])
+def test_a_store_that_stops_within_a_poll_shows_at_once_however_far_down(page, replicas, request_of_the_poll):
+    replicas.script(hosts=[host(f"h{n}") for n in range(200)])
+    page.goto("#/hosts")
+    page.get_by_role("link", name="h199").scroll_into_view_if_needed()
+    expect(page.locator("footer")).to_contain_text("up to date")
+    ended = []
+    page.on("requestfailed", lambda request: ended.append(request.url))
+    page.on("response", lambda response: response.ok or ended.append(response.url))
+    replicas.script(**{request_of_the_poll: hang})
+    expect(page.get_by_text("The store is not answering.")).to_be_in_viewport()
+    assert not ended  # It did not wait for a request to fail.
+    expect(page.get_by_role("heading", name="Hosts")).not_to_be_in_viewport()
+    expect(page.locator("footer")).to_contain_text("Not confirmed")
+
+
+def test_a_lone_replicas_empty_memory_replaces_nothing(page, replicas):
+    page.goto("")
+    expect(page.locator(".rack")).to_have_count(2)
+    replicas.script(status=status(stale=True, phase="empty", settled=False, cloud="blocked", hosts={}))
+    expect(page.get_by_role("alert")).to_contain_text("No quorum.")
+    expect(page.get_by_role("heading", name="Cloud open")).to_be_visible()
+    expect(page.locator("main")).not_to_contain_text("rebuild")

@@ -7,9 +7,9 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from rollcall.api.routes import ROUTES
 from rollcall.model.errors import Refused
 from rollcall.model.requests import Ref
+from rollcall.replica.api.routes import ROUTES
 from tests.api.scripted import status
 
 

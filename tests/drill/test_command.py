@@ -8,6 +8,8 @@ import time
 
 import pytest
 
+from rollcall.cli.drill import judge
+from rollcall.drill import out as output
 from rollcall.model.tables import COLUMNS
 from tests.drill.handmade import (
     Out,
@@ -135,3 +137,15 @@ def test_keep_leaves_a_cluster_for_the_cli(tmp_path):
             process.send_signal(signal.SIGINT)
         assert process.wait(30) == 0
     assert leftovers(tmp_path) == []
+
+
+def test_a_failed_verdict_names_its_seed_and_its_logs_outlive_the_next_drill(tmp_path, capsys):
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "logs" / "replica-0.log").write_text("the cause")
+    (tmp_path / "planted.json").write_text("{}")
+    timings = {"unfinished": None, "recipe": "--preset small --seed 4711"}
+    assert judge(tmp_path, tmp_path, timings, json=True) == 1
+    output.clear(tmp_path, None)
+    (kept,) = tmp_path.glob("failed-*")
+    assert (kept / "replica-0.log").read_text() == "the cause" and "is missing" in (kept / "violations.txt").read_text()
+    assert "--seed 4711" in (said := capsys.readouterr().err) and kept.name in said

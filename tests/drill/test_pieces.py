@@ -15,7 +15,7 @@ from rollcall.drill.sizing import share_processes
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import Blind, Change
-from rollcall.protocol.agent import Position, Report, Saved, Welcome
+from rollcall.model.protocol.agent import Position, Report, Saved, Welcome
 
 PLAIN, BOUND = ("plain", "n", "10.0.0.0/24", "", "", ""), ("bound", "n", "10.1.0.0/24", "", "sw", "")
 SUBNETS = Subnets([PLAIN, BOUND])
@@ -44,7 +44,9 @@ def test_a_machine_obeys_without_judging():
     machine.apply(effect("stop", {"vms": [VM]}))
     (stopped,) = machine.whole()["vms"]
     assert stopped[6] == "stopped"
-    assert machine.apply(effect("delete", {"vms": [stopped]})) == Change(removed={"vms": [stopped]}, why="deleted")
+    assert machine.apply(effect("delete", {"vms": [stopped]})) == Change(
+        removed={"vms": [stopped]}, why="deleted", serial=2
+    )
     assert machine.whole() == {}
 
 
@@ -53,7 +55,7 @@ def test_a_first_scan_has_the_past_and_a_torn_write_harms_no_other(tmp_path):
     files.create({"vms": [VM]})
     with files.journal.open("ab") as journal:
         journal.write(b'\n{"removed":{"vm')
-    files.append(left := Change(removed={"vms": [VM]}, why="migrated"))
+    files.append(left := Change(removed={"vms": [VM]}, why="migrated", serial=1))
     host = SimulatedHost("hv", files, SUBNETS, numbers)
     assert (scan := host.scan()).whole == {} and scan.changes == [left]
     assert not host.stale()

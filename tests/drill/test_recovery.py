@@ -7,7 +7,7 @@ from rollcall.drill.events import ReplicaFault
 from rollcall.drill.monitor import Watch
 from rollcall.drill.recovery import Recovery
 from rollcall.drill.waiting import Clock
-from rollcall.protocol.gateway import LEASE_S
+from rollcall.model.protocol.gateway import LEASE_S
 from tests.drill.handmade import cloud, drill, row
 from tests.drill.test_faults import fault
 

@@ -6,10 +6,12 @@ import time
 import msgspec
 import pytest
 
+from rollcall.agent.core.memory import Memory
 from rollcall.agent.driver import Agent, Route
 from rollcall.agent.memory import write_memory
-from rollcall.config import AgentConfig
-from rollcall.core.agent.memory import Memory
+from rollcall.common.config import AgentConfig
+from rollcall.common.net import tls
+from rollcall.common.net.pki import Authority
 from rollcall.drill import zombie
 from rollcall.drill.board import Field
 from rollcall.drill.files import OldController, SiteFiles, read_lines
@@ -17,8 +19,6 @@ from rollcall.drill.machine import Subnets
 from rollcall.drill.recorder import Received, Recorder
 from rollcall.drill.resident import SimulatedHost
 from rollcall.model.signed import Generation, sign
-from rollcall.net import tls
-from rollcall.net.pki import Authority
 
 ROWS = {"hosts": [("hv", "hypervisor", "r1", "8", "8192", "")], "vms": [("vm", "hv", "", "", "1", "1", "running", "")]}
 

@@ -1,10 +1,11 @@
 """A tiny estate with a dark rack, and the output of a drill that got everything right."""
 
 import copy
-import csv
 import json
+import re
 
 from rollcall.drill.check import check
+from tests.outsider.estate import random_id
 
 HEADERS = {
     "hosts": "host,kind,rack,vcpus,ram_mb",
@@ -44,13 +45,13 @@ LIVE = {
     "volumes": ["used,st,10,p,false", "spare,st,10,p,false"],
     "attachments": ["used,plain,a1"],
     "exports": ["used,st,a1"],
-    "links": ["sw,a1"],
+    "links": ["sw,a1", "sw,a2"],
 }
 BACKUP = {
     "hosts": HOSTS,
     "subnets": SUBNETS,
     "vms": [vm("plain", "a2", "stopped"), vm("dark", "d1"), vm("gone", "a1")],
-    "ips": ["local,10.0.0.9,pg,,false", "wide,FD00:0::9,pg,,false"],
+    "ips": ["local,10.0.0.9,pg,,false", "wide,FD00:0::9,pg,,false", "wide,fd00::8,,,false"],
 }
 PROVISIONED = {
     "vms": ["new,a1,,,1,512,running"],
@@ -73,7 +74,8 @@ EXPORT = {
         "local,10.0.0.5,p1,a1,false,live,,agent:a1",
         "local,10.0.0.9,pg,,false,reserved,,backup",
         "wide,fd00::5,pd,sw,false,unknown,unconfirmed,agent:sw",
-        "wide,fd00::9,pg,,false,reserved,,backup",
+        "wide,fd00::8,,,false,reserved,,backup",
+        "wide,fd00::9,pg,,false,unknown,unconfirmed,backup",
         "wide,fd00::20,pn,a1,false,live,,agent:a1",
     ],
     "volumes": ["used,st,10,p,false,live,,agent:st", "spare,st,10,p,false,live,,agent:st"],
@@ -83,6 +85,11 @@ EXPORT = {
         *("subnet:local,complete", "subnet:wide,open", "subnet:loose,blocked", "cloud,open"),
     ],
 }
+
+
+def with_random_ids(text):
+    """The VMs that are asked for have short names here, and random ids in the files."""
+    return re.sub(r"\b(new|x|no)\b", lambda found: random_id(found[0]), text)
 
 
 def fields(table, line):
@@ -101,6 +108,7 @@ class Sample:
             {"at": 21, "host": "b2", "add": {"vms": [fields("vms", vm("mover", "b2"))]}},
         ]
         self.history, self.operator = [], []
+        self.further = {}  # The ends of headers, by folder and table.
         self.commands = [self.command("zombie", "delete", "plain", accepted=False)]
         self.timings = {"settled_s": 2, "first_provision_s": 5.1, "connect_s": 1, "rows_resent": 0}
         self.timings |= {"queue_items": 3, "replica_peak_mib": 100}
@@ -122,15 +130,15 @@ class Sample:
     def provision(self, at, wish, outcome, **answer):
         self._ask(at, {"provision": {"vcpus": 1, "ram_mb": 512} | wish}, {"outcome": outcome, **answer})
 
-    def grant(self, subnet, ip, host="a1", volume="", outcome="created"):
+    def grant(self, subnet, ip, host="a1", volume="", outcome="created", vm="x"):
         """A second provision, carried out on the machines and shown in the export."""
-        self.provision(30, {"vm": "x", "subnet": subnet, "volume": volume}, outcome, host=host, port="px", ip=ip)
+        self.provision(30, {"vm": vm, "subnet": subnet, "volume": volume}, outcome, host=host, port="px", ip=ip)
         rows = {
-            "vms": f"x,{host},,,1,512,running",
-            "ports": f"px,{host},x,n,m",
+            "vms": f"{vm},{host},,,1,512,running",
+            "ports": f"px,{host},{vm},n,m",
             "ips": f"{subnet},{ip},px,{host},false",
         }
-        for table, row in (rows | ({"attachments": f"{volume},x,{host}"} if volume else {})).items():
+        for table, row in (rows | ({"attachments": f"{volume},{vm},{host}"} if volume else {})).items():
             self.after[table].append(row)
             self.export[table].append(f"{row},live,,agent:{host}")
 
@@ -149,11 +157,13 @@ class Sample:
             (parent / name).mkdir(parents=True)
             for table, rows in getattr(self, name).items():
                 header = HEADERS[table] + (",state,reason,source" if name == "export" and table != "scopes" else "")
-                with (parent / name / f"{table}.csv").open("w", newline="") as file:
-                    csv.writer(file).writerows(line.split(",") for line in [header, *rows])
+                header += self.further.get((name, table), "")
+                lines = [line + "," * (header.count(",") - line.count(",")) for line in [header, *rows]]
+                (parent / name / f"{table}.csv").write_text(with_random_ids("\n".join([*lines, ""])))
         self.events.sort(key=lambda event: event["at"])
         for parent, name in ((estate, "events"), (out, "history"), (out, "commands"), (out, "operator")):
-            (parent / f"{name}.jsonl").write_text("".join(json.dumps(line) + "\n" for line in getattr(self, name)))
+            text = "".join(json.dumps(line) + "\n" for line in getattr(self, name))
+            (parent / f"{name}.jsonl").write_text(with_random_ids(text))
         (out / "timings.json").write_text(json.dumps(self.timings))
         (estate / "planted.json").write_text(json.dumps(self.planted))
         return {verdict.promise: verdict.violations for verdict in check(estate, out) if not verdict.ok}

@@ -22,6 +22,7 @@ def stall(sample, replica):
 def approved_delete(sample, approve=True):
     sample.events += [{"at": 40, "operator": ["approve", "plan.json"]}] * approve
     sample.commands.append(sample.command("store", "delete", "split", host="b2", at=41))
+    sample.events.append({"at": 30, "operator": ["roster", "confirm"]})  # Rack rb has no switch.
     sample.drop("after", "vms", "split,b2")
     sample.replace("export", "vms", "unknown,conflict", "live,")
     sample.replace("export", "scopes", "rb,open", "rb,complete")
@@ -73,6 +74,7 @@ RIGHT = {
     ),
     "a grant once the dark rack is attested": lambda s: (
         s.events.append({"at": 10, "operator": ["attest", "--rack", "rd"]}),
+        s.events.append({"at": 10, "operator": ["roster", "confirm"]}),
         s.grant("loose", "10.0.0.50"),
         s.replace("export", "scopes", "loose,blocked", "loose,open"),
         s.timings.update(queue_items=2),
@@ -142,7 +144,7 @@ SPOILED = {
     "a reserved address is free": (Promise.TRUE, lambda s: s.read(30, {"subnet": "local", "ip": "10.0.0.9"}, "absent")),
     "a dark address is reserved": (
         Promise.TRUE,
-        lambda s: s.replace("export", "ips", "unknown,unconfirmed", "reserved,"),
+        lambda s: s.replace("export", "ips", "sw,false,unknown,unconfirmed", "sw,false,reserved,"),
     ),
     "a conflict is live": (Promise.UNKNOWN, lambda s: s.replace("export", "vms", "unknown,conflict", "live,")),
     "a cloned host is live": (Promise.UNKNOWN, clone),
@@ -180,7 +182,7 @@ SPOILED = {
     "a move that never clears": (Promise.DECIDED, lambda s: s.read(35, MOVER, "unknown", "moving")),
     "the dark rack taints a cleared address": (
         Promise.DECIDED,
-        lambda s: s.replace("export", "ips", "::9,pg,,false,reserved,", "::9,pg,,false,unknown,unconfirmed"),
+        lambda s: s.replace("export", "ips", "::8,,,false,reserved,", "::8,,,false,unknown,unconfirmed"),
     ),
     "no answer from a healthy store": (Promise.DECIDED, lambda s: s.read(30, PLAIN, None)),
     "refused for no cause": (

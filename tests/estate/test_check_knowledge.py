@@ -32,9 +32,10 @@ def refuse(s, subnet="local", at=30):
     s.provision(at, {"vm": "x", "subnet": subnet}, "refused")
 
 
-def block_local(s):
+def block_local(s, rack=True):
     s.replace("export", "scopes", "local,complete", "local,blocked")
-    s.replace("export", "scopes", "ra,complete", "ra,open")
+    if rack:
+        s.replace("export", "scopes", "ra,complete", "ra,open")
     s.replace("export", "ips", ".9,pg,,false,reserved,", ".9,pg,,false,unknown,unconfirmed")
     refuse(s)
 
@@ -76,7 +77,7 @@ def show_fresh(s):
 
 
 def left_out(s, now_in=None):
-    """The backup has a host in rb, whose switch leads to all but it. Rack ra's switch leaves out a2."""
+    """The backup has a host in rb, whose switch leads to all but it."""
     switch = "swb,switch,rb,,"
     add_host(s, switch)
     s.backup["hosts"] = [*s.backup["hosts"], switch, "lost,hypervisor,rb,16,16000"]
@@ -119,6 +120,11 @@ def back(s, verb="retire"):
     s.timings["rows_resent"] = 2
 
 
+def all_answer(s):
+    s.events.append({"at": 8, "fault": "heal", "rack": "rd"})
+    s.events.append({"at": 9, "operator": ["roster", "confirm"]})
+
+
 def command(s, at, words, code):
     s.events.append({"at": at, "operator": words.split()})
     s.operator.append({"at": at, "done": at + 0.2, "exit": code})
@@ -153,16 +159,11 @@ RIGHT = {
         show_fresh(s),
         refuse(s, "fresh"),
     ),
-    "a host that its rack's cables leave out may be in one that does not list all": lambda s: (
+    "a host that its rack's cables leave out blocks every subnet with no registrar": lambda s: (
         left_out(s),
-        block_local(s),
+        block_local(s, rack=False),
     ),
-    "and is": lambda s: (left_out(s, now_in="ra"), block_local(s)),
-    "but cannot be known to be in one that seems to": lambda s: (
-        left_out(s, now_in="ra"),
-        cable(s, "sw,a2"),
-        s.grant("local", "10.0.0.50"),
-    ),
+    "and may be there": lambda s: (left_out(s, now_in="ra"), block_local(s, rack=False)),
 }
 
 SPOILED = {
@@ -242,7 +243,7 @@ SPOILED = {
     "or refused": (Promise.GRANTED, lambda s: (fleeting(s), second_address(s, at=15), refuse(s, "fresh"))),
     "a subnet that the backup has is refused": (
         Promise.GRANTED,
-        lambda s: (fleeting(s), s.backup.update(subnets=s.live["subnets"]), refuse(s, "fresh")),
+        lambda s: (fleeting(s), s.backup.update(subnets=s.live["subnets"]), all_answer(s), refuse(s, "fresh")),
     ),
     "a subnet that the backup has otherwise is refused after its next address": (
         Promise.GRANTED,
@@ -252,11 +253,11 @@ SPOILED = {
         Promise.SAFE_GRANT,
         lambda s: (fleeting(s, 0.1), s.grant("fresh", "10.7.0.50", host="b1")),
     ),
-    "a scrapped host blocks a rack that lists all": (
+    "a scrapped host blocks a subnet that has a registrar": (
         Promise.GRANTED,
-        lambda s: (left_out(s), cable(s, "sw,a2"), refuse(s)),
+        lambda s: (left_out(s), refuse(s, "wide")),
     ),
-    "or keeps it from completing": (Promise.OPENED, lambda s: (left_out(s), cable(s, "sw,a2"), block_local(s))),
+    "or lets one with no registrar complete": (Promise.COMPLETE, left_out),
     "a dark host that is cabled at home blocks another rack": (
         Promise.GRANTED,
         lambda s: (left_out(s, now_in="rb"), cable(s, "swb,lost"), refuse(s)),

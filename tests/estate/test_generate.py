@@ -86,7 +86,7 @@ def test_the_parts_add_up_to_the_whole(tmp_path, small, parts):
     ("preset", "scale", "script", "cause"),
     [
         ("huge", 1, "default", "preset"),
-        ("small", 11, "default", "scale"),
+        ("small", 26, "default", "scale"),
         ("small", 1, "x", "script"),
         ("small", 0.1, "load:rate=5", "NAME=NUMBER"),
     ],

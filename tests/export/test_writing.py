@@ -8,16 +8,15 @@ from random import Random
 import pytest
 import zstandard
 
-from rollcall.core.queries import readings
 from rollcall.model.requests import Ref
-from rollcall.store import archive
+from rollcall.replica.queries import readings
+from rollcall.replica.store import archive
 from tests.export.sample import NASTY
 from tests.ledger.desk import Desk, host_row, rows
 
 
 def exported(desk):
     """Read as a program would that knows only that it is a tar.zst."""
-    desk.world.catch_up()
     archive.write(desk.world, out := io.BytesIO())
     with tarfile.open(fileobj=zstandard.ZstdDecompressor().stream_reader(out.getvalue()), mode="r|") as tar:
         return {member.name: tar.extractfile(member).read().decode() for member in tar}

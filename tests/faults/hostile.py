@@ -3,9 +3,9 @@
 from array import array
 
 from rollcall.model import blocks, requests
+from rollcall.model.protocol import agent
 from rollcall.model.signed import Approval, Generation, sign
 from rollcall.model.tables import COLUMNS, POWERS
-from rollcall.protocol import agent
 from tests.ledger.desk import KEY
 
 HOSTS = ["hv0", "hv1", "hv2", "sw", "st"]
@@ -106,6 +106,15 @@ def report(random, source, held, called):
         [agent.Rejection(float("nan"), "", random.choice(NUMBERS), "", "", "", random.choice(NUMBERS))],
         obeys=random.random() < 0.95,
         legacy=random.choice([[]] * 9 + [[""]]),
+        passages=[passage(random, whys) for _ in range(random.choice([0, 0, 1, 4]))],
+    )
+
+
+def passage(random, whys):
+    before, after = random.sample([None, None, "", "running", "stopped", "migrating-in", "migrating-out"], 2)
+    told = random.choice(whys), random.choice(["", "", "m"]), random.choice(["", "", "", *HOSTS]), some(random, HOSTS)
+    return agent.Passage(
+        random.choice(["vms", "ports"]), random.choice(NAMES), before, after, *told, random.randrange(9)
     )
 
 

@@ -11,8 +11,8 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
-from rollcall import config
 from rollcall.client import Client, rebuild
+from rollcall.common import config
 from rollcall.drill import generate, sizing, stage
 from rollcall.drill.estate import Estate
 from rollcall.drill.events import ReplicaFault
@@ -21,7 +21,7 @@ from rollcall.drill.janitor import Janitor
 from rollcall.drill.replicas import Replicas, free_addresses
 from rollcall.drill.site import Site
 from rollcall.model.errors import Unavailable
-from rollcall.server import layout
+from rollcall.replica.server import layout
 
 PATIENCE_S = 180
 

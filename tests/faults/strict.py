@@ -8,26 +8,27 @@ from unittest.mock import patch
 
 import numpy as np
 
-from rollcall.core.ledger.column import Column
+from rollcall.replica.ledger.column import Column
 
 
-def _point(column, memory):
-    column._map, column.cells = memory, memoryview(memory).cast(column.typecode)
+def _point(column, memory, length):
+    column._map = memory
     column.address = np.frombuffer(memory, np.uint8).ctypes.data
+    column._show(length)
 
 
 def _start(column, zeros):
-    _point(column, bytearray(zeros * column.dtype.itemsize))
+    _point(column, bytearray(zeros * column.dtype.itemsize), zeros)
 
 
-def _grow(column, zeros):
-    first, old = len(column), column._map
-    column.cells.release()
-    _point(column, old + bytes(zeros * column.dtype.itemsize))
-    old[:] = b"\xa5" * len(old)
-    old.append(0)  # Raises BufferError if anything still views it.
-    return first
+def _reserve(column, cells):
+    length, old = len(column), column._map
+    if (more := cells * column.dtype.itemsize - len(old)) > 0:
+        column.cells.release()
+        _point(column, old + bytes(more), length)
+        old[:] = b"\xa5" * len(old)
+        old.append(0)  # Raises BufferError if anything still views it.
 
 
 def strict_columns():
-    return patch.multiple(Column, _start=_start, grow=_grow)
+    return patch.multiple(Column, _start=_start, reserve=_reserve)

@@ -14,15 +14,15 @@ from msgspec.structs import replace
 from rollcall.client import Client
 from rollcall.client.aio import AsyncClient
 from rollcall.client.plans import PlanFile
-from rollcall.config import split_address
-from rollcall.core.gateway import rates
+from rollcall.common.config import split_address
+from rollcall.common.net import pki, tls
+from rollcall.common.net.link import Link, frame
+from rollcall.gateway.core import rates
 from rollcall.model import blocks, requests
 from rollcall.model.errors import Forbidden, Refused
 from rollcall.model.machine import Change
+from rollcall.model.protocol import agent, gateway
 from rollcall.model.tables import make_row
-from rollcall.net import pki, tls
-from rollcall.net.link import Link, frame
-from rollcall.protocol import agent, gateway
 from tests.faults.rig import until
 
 # By listener: a role that belongs there, what it would say first, and a role that does not belong.

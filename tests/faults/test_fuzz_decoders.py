@@ -13,20 +13,20 @@ import msgspec
 import pytest
 import zstandard
 
+from rollcall.agent.core import memory
 from rollcall.backup import read_backup
-from rollcall.core.agent import memory
-from rollcall.core.gateway.checks import check_report
-from rollcall.core.ledger import snapshot
-from rollcall.core.ledger.lots import check_backup_part
-from rollcall.core.raft import messages
-from rollcall.core.raft.disk import Read
-from rollcall.log import revoked
-from rollcall.log.wire import Paced
+from rollcall.backup.openstack.dump import read_dump
+from rollcall.common.net.link import Link, frame
+from rollcall.gateway.core.checks import check_report
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
-from rollcall.net.link import Link, frame
-from rollcall.openstack.dump import read_dump
-from rollcall.protocol import agent, gateway
+from rollcall.model.protocol import agent, gateway
+from rollcall.replica.api.parts import check_part
+from rollcall.replica.ledger import snapshot
+from rollcall.replica.log import revoked
+from rollcall.replica.log.core import messages
+from rollcall.replica.log.core.disk import Read
+from rollcall.replica.log.wire import Paced
 from tests.faults import hostile
 from tests.faults.test_fuzz_ledger import answers
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
@@ -90,7 +90,7 @@ def test_a_damaged_block_is_refused_by_the_gateway_or_taken_by_the_ledger():
         list(check_report(agent.Report(1, 1, b"", b"", added=[block]), "hv"))
         desk.connect("hv")
         desk.say("hv", agent.Report(desk.source("hv").session, 1, b"", b"1", added=[block]))
-        desk.world.catch_up()
+        desk.world.judge()
         held = desk.world.claims.rows_of(desk.source("hv"))
         assert all(held[table] == listed for table, listed in blocks.decode([block]).items())
         return "taken"
@@ -101,9 +101,10 @@ def test_a_damaged_block_is_refused_by_the_gateway_or_taken_by_the_ledger():
 def test_a_damaged_part_of_a_backup_is_refused_by_the_api_or_taken_by_the_ledger():
     def attempt(random):
         block, desk = damaged_block(random), Desk()
-        check_backup_part(blocks.unpack(block))
-        desk.world.backup.add([block])
-        desk.world.catch_up()
+        check_part(block)
+        desk.world.backup.add(0, block)
+        desk.world.backup.finish()
+        desk.world.judge()
         for table, listed in blocks.decode([block]).items():
             assert all(each in desk.world.backup.find(table, each[:2]) for each in listed)
         return "taken"
@@ -176,7 +177,7 @@ def test_a_damaged_log_never_yields_a_wrong_entry_and_never_loses_one_silently()
 
 def test_a_damaged_agent_state_is_the_same_memory_or_none():
     kept = memory.Memory(9, "store", agent.Position(5000, b"nonce"), 3)
-    assert outcomes(lambda random: memory.decode(mutate(random, 2 * memory.encode(kept)))) == {kept, None}
+    assert outcomes(lambda random: memory.decode(mutate(random, memory.encode(7, kept)))) == {(7, kept), None}
 
 
 def test_a_damaged_list_of_revoked_serials_is_read_or_refused(tmp_path):
@@ -231,7 +232,7 @@ def test_a_damaged_backup_is_refused_or_gives_sound_blocks(tmp_path):
             counted = sum(blocks.check(blocks.unpack(block)).rows for block in backup.blocks)
             assert counted == sum(backup.rows.values())
             for block in backup.blocks:
-                check_backup_part(blocks.unpack(block))
+                check_part(block)
         except BadInput as error:
             raise AssertionError("the reader let through what the store refuses") from error
         return "taken"

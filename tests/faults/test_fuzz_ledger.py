@@ -14,19 +14,19 @@ from unittest.mock import patch
 import msgspec
 import pytest
 
-from rollcall.core.gateway.checks import check_message, check_report
-from rollcall.core.ledger import claims, entries, lots, verdicts
-from rollcall.core.ledger.apply import apply
-from rollcall.core.ledger.lots import check_backup_part
-from rollcall.core.ledger.reported import JUDGED
-from rollcall.core.ledger.world import World
-from rollcall.core.queries import census, diff, explain, lists, plans, queue, status
+from rollcall.gateway.core.checks import check_message, check_report
 from rollcall.model import blocks, requests
 from rollcall.model.errors import RollcallError
+from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Generation, verify
 from rollcall.model.tables import row_key
-from rollcall.protocol import agent, gateway
-from rollcall.store import archive
+from rollcall.replica.api.parts import check_part
+from rollcall.replica.ledger import entries, intake, prefetch, verdicts
+from rollcall.replica.ledger.apply import apply
+from rollcall.replica.ledger.reported import JUDGED
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import census, diff, explain, lists, plans, queue, readings, search, status
+from rollcall.replica.store import archive
 from tests.faults import hostile
 from tests.faults.strict import strict_columns
 from tests.ledger.desk import KEY, Desk, host_row, rows
@@ -142,11 +142,8 @@ class Fuzzer:
         random = self.random
         tables = hostile.tables(random, random.choice(["", *hostile.HOSTS]), junk=0.05)
         block = hostile.block(random, {table: each for table, each in tables.items() if each or random.random() < 0.1})
-        if self.passes(lambda: check_backup_part(blocks.unpack(block))):
-            kind = (entries.BackupPart, entries.WaitingPart)[self.state.index % 2]
-            self.desk.commit(kind(self.state.backup, random.randrange(2), block))
-            if not self.state.index % 5:
-                self.desk.commit(entries.Pace())
+        if self.passes(lambda: check_part(block)):
+            self.desk.commit(entries.BackupPart(self.state.backup, random.randrange(2), block))
 
     def plan(self):
         for _ in range(3):
@@ -162,7 +159,7 @@ class Fuzzer:
 
 def answers(world):
     """Every query must answer or refuse. Returns what any replica at this index must agree on."""
-    world.catch_up()
+    world.judge()
     refs = [requests.Ref(kind="host", id=host) for host in hostile.HOSTS]
     for name in hostile.NAMES:
         refs += [requests.Ref(kind=kind, id=name) for kind in ("vm", "port", "volume", "subnet")]
@@ -178,16 +175,19 @@ def answers(world):
     listings = [lists.listing(world, requests.Filter(kind="vm"))]
     with contextlib.suppress(RollcallError):  # Only the client checks the spelling of a backup's addresses.
         listings += [lists.listing(world, requests.Filter(kind=kind)) for kind in ("attachment", "ip")]
+    for shown in (reading for listing in listings for reading in listing.readings):
+        with contextlib.suppress(RollcallError):
+            assert shown == readings.read(world, requests.Ref(kind=shown.kind, id=shown.id, within=shown.within))
     overview = status.status(world, None, False, status.scope_counts(world)), status.hosts(world), queue.queue(world)
     leftovers = plans.leftovers(world, requests.Goal(goal="leftovers"))
-    msgspec.msgpack.encode([listings, overview, leftovers, diff.diff(world, "", 100), lists.search(world, "a")])
+    msgspec.msgpack.encode([listings, overview, leftovers, diff.diff(world, "", 100), search.search(world, "a")])
     archive.write(world, io.BytesIO())
     return states
 
 
 def census_of(world):
     """The bulk verdicts, which must be those of judging each resource alone, and leave none out."""
-    world.catch_up()
+    world.judge()
     found = {}
     for table in JUDGED:
         taken, held = census.take(world, table), world.claims.at(table, range(len(world.claims.status[table])))
@@ -203,7 +203,7 @@ def troubles_of(world):
     """Merging picks the keys to judge. Judging every key must find nothing more."""
 
     def troubles():
-        world.catch_up()
+        world.judge()
         # Doubt of a retired registrar may linger. It can withdraw trust, through the log, but decides no verdict.
         doubts = {name: dict(ips) for name, ips in world.troubles.unbound.items() if world.topology.registrars[name]}
         return deepcopy(world.troubles.found), doubts
@@ -217,14 +217,16 @@ def troubles_of(world):
 
 
 def replayed(log, random):
-    """A replica that merges at other moments."""
+    """A replica that indexes and judges at other moments."""
     replica, eagerness = World(), random.choice([0, 0.2, 1])
-    lot_bytes = random.choice([1, 500, lots.LOT_BYTES])
-    with patch.object(lots, "LOT_BYTES", lot_bytes), patch.object(claims, "_SCANNED_ROWS", 3):
-        for entry in log:
+    lot_bytes = random.choice([1, 500, intake.LOT_BYTES])
+    with patch.object(intake, "LOT_BYTES", lot_bytes), patch.object(intake, "THREADED_BYTES", random.choice([0, 5000])):
+        for at, entry in enumerate(log):
+            for later in log[at : at + random.choice([0, 3, 30])]:
+                prefetch.expect(replica, later)
             apply(replica, entry)
             if random.random() < eagerness:
-                replica.catch_up()
+                replica.judge(random.choice([2, 1000]))
     return replica
 
 
@@ -240,10 +242,6 @@ def fuzz(seed):
     fuzzer = Fuzzer(seed)
     fuzzer.run()
     compare(fuzzer)
-    if fuzzer.state.lobby or fuzzer.state.waiting_parts:  # Only once admitted can they do harm.
-        fuzzer.desk.commit(entries.AdmitBackup())
-        fuzzer.desk.commit(entries.Admit(fuzzer.state.last_ticket))
-        compare(fuzzer)
     return fuzzer
 
 
@@ -261,11 +259,13 @@ def test_a_report_of_many_blocks_and_subnets_costs_memory_by_its_rows():
     tracemalloc.start()
     try:
         desk.send(gateway.Said(source.connection, report))
-        desk.world.catch_up()
+        desk.world.judge()
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
-    assert desk.world.state.map.claimers == {name: {source.id: 1} for name in names}
+    assert [claim.source for name in names for claim in desk.world.claims.current("ips", (name, "10.0.0.1"))] == [
+        source
+    ] * len(names)
     assert peak < 5000 * len(names)  # A cell for each block and subnet would take 32,000 bytes a row.
 
 

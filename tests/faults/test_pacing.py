@@ -4,14 +4,14 @@ from itertools import groupby
 
 import pytest
 
-from rollcall.core.gateway import backlog, rates
-from rollcall.core.gateway.rates import Rates
-from rollcall.core.ledger import entries, history, jobs
-from rollcall.core.ledger.columns import Columns
-from rollcall.core.store import planner
+from rollcall.gateway.core import backlog, rates
+from rollcall.gateway.core.rates import Rates
 from rollcall.model import requests
-from rollcall.protocol.agent import QUIET_AFTER_S, Position, Report
-from rollcall.protocol.gateway import Batch, Quiet, Renew
+from rollcall.model.protocol.agent import QUIET_AFTER_S, Position, Report
+from rollcall.model.protocol.gateway import Batch, Quiet, Renew
+from rollcall.replica.control import planner
+from rollcall.replica.ledger import chores, entries, history, jobs
+from rollcall.replica.ledger.columns import Columns
 from tests.agent.fakes import guest
 from tests.agent.world import World
 from tests.ledger.desk import Desk, rows
@@ -62,7 +62,7 @@ def test_rows_that_share_an_id_cost_no_more_than_others(monkeypatch, table):
     desk.report("hv", removed=many, why="deleted")
     desk.cut("hv")
     desk.join("hv", passed=many, why="deleted")
-    desk.world.catch_up()
+    desk.world.judge()
     assert desk.world.claims.count(table) == 0 and len(desk.world.claims.notes.endings[table]) == 300
     assert len(decoded) < 10 * 300
 
@@ -89,6 +89,7 @@ def test_after_a_cold_start_provisions_wait_a_while_for_agents_that_were_reachab
 def test_history_is_forgotten_and_reviewed_in_small_steps(monkeypatch):
     monkeypatch.setattr(history, "KEPT_ROWS", 10)
     monkeypatch.setattr(history, "_STEP", 5)
+    monkeypatch.setattr(history, "_SLICE", 20)
     looked_at, expendable = [], history._expendable
     monkeypatch.setattr(history, "_expendable", lambda *key: looked_at.append(key) or expendable(*key))
     desk = Desk()
@@ -101,10 +102,14 @@ def test_history_is_forgotten_and_reviewed_in_small_steps(monkeypatch):
             passed = rows(ips=[{"subnet": "s", "ip": f"10.0.{number >> 8}.{number & 255}", "port": "p", "host": "hv"}])
             desk.report("hv", passed=passed, why="deleted")
             desk.settle()
-            desk.world.catch_up()
+            desk.world.judge()
             if before := history.due(desk.world):
                 looked_at.clear()
                 desk.commit(entries.Forget(before))
+                steps.append(len(looked_at))
+            while chores.is_due(desk.world):
+                looked_at.clear()
+                desk.commit(entries.Continue())
                 steps.append(len(looked_at))
 
     churn(range(400))

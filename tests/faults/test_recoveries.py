@@ -58,6 +58,8 @@ def test_a_healed_rack_is_complete_within_ten_seconds(tmp_path):
 def test_a_flapping_host_blocks_only_itself_and_what_it_could_hold(tmp_path):
     live = cloud()
     live["subnets"] += [row("subnets", "near", "n1", "10.1.0.0/24", "r1", "")]
+    live["ports"] += [row("ports", "router", "sw-r1", "", "n1", "")]  # So that an agent states that reach.
+    live["ips"] += [row("ips", "near", "10.1.0.1", "router", "sw-r1", "false")]
     live["subnets"] += [row("subnets", "registered", "n2", "10.2.0.0/24", "", "sw-r1")]
     events = []
     for at in range(4, 20, 4):

@@ -9,30 +9,33 @@ from pathlib import Path
 
 import pytest
 
+from rollcall.agent.core.memory import Memory
 from rollcall.agent.memory import read_memory
 from rollcall.client import Client
-from rollcall.core.agent.memory import Memory
-from rollcall.core.ledger import entries, snapshot
-from rollcall.core.ledger.apply import apply
-from rollcall.core.ledger.world import World
-from rollcall.core.queries import readings
-from rollcall.core.raft.disk import Read, State
-from rollcall.core.raft.messages import term_of
-from rollcall.core.raft.tuning import Tuning
 from rollcall.export import unpack
-from rollcall.log import revoked
-from rollcall.log.folder import RealFolder
-from rollcall.log.storage import Storage
+from rollcall.model.protocol import gateway, log
+from rollcall.model.protocol.agent import Position
 from rollcall.model.requests import Ref
-from rollcall.protocol import log
-from rollcall.protocol.agent import Position
+from rollcall.replica.ledger import entries, sessions, snapshot
+from rollcall.replica.ledger.apply import apply
+from rollcall.replica.ledger.world import World
+from rollcall.replica.log import revoked
+from rollcall.replica.log.core.disk import Read, State
+from rollcall.replica.log.core.messages import term_of
+from rollcall.replica.log.core.tuning import Tuning
+from rollcall.replica.log.folder import RealFolder
+from rollcall.replica.log.storage import Storage
+from rollcall.replica.migrate import Migration
+from rollcall.replica.migrate.released.ledger import entries as released_entries
+from rollcall.replica.queries import readings
 from tests.api.scripted import make_site
 from tests.formats import write
+from tests.ledger.desk import Desk
 
 RELEASES = sorted(Path(__file__).parent.glob("*.*.*/"))
 KINDS = {
     *("lead", "member", "data", "Begin", "BackupPart", "Decide", "Ask", "ByClient", "Renew", "Batch", "Turned"),
-    *("Reserve", "Refuse", "CallRound", "Expire", "Warm", "Withdraw", "Forget"),
+    *("Reserve", "Refuse", "CallRound", "Warm", "Withdraw", "Forget"),
     *("Opened", "Closed", "Quiet", "Said", "Answered", "Report", "Blinded", "Declined", "Proof"),
     *("Attest", "Readmit", "Retire", "Roster", "Seal", "Release", "AddSubnet", "Epoch", "Revoke", "Abandon"),
     *("RollCall", "Apply"),
@@ -54,17 +57,38 @@ def open_store(data):
     storage = Storage(RealFolder(data / "log"), 0, 1, Tuning())
     stored = storage.open()
     assert (stored.state, storage.notes) == (State("formats", 0, 1, term=1, vote=0), [])
-    world = World()
-    if stored.snapshot:
-        with open(storage.snapshots.path_of(stored.snapshot), "rb") as file:
+    world, migration = World(), Migration()
+    if stored.snapshot and not migration.takes_snapshot(path := storage.snapshots.path_of(stored.snapshot)):
+        with open(path, "rb") as file:
             world = snapshot.read(file)
-    first = world.state.index + 1
+    first = (migration.index or world.state.index) + 1
     (records,) = storage.perform(deque([Read(first, first + len(stored.entries) - 1)]))
     later = [log.Entry(index, term_of(r.stamp), r.kind, r.data) for index, r in enumerate(records, first)]
     for entry in later:
-        apply(world, entry)
-    world.catch_up()
+        if not migration.takes_entry(entry):
+            apply(world, entry)
+    world = migration.finish() or world
     return world, later
+
+
+def decode(entry):
+    if entry.data[:1] == entries.FORMAT:
+        return entries.decode(entry.data)[1]
+    return released_entries.decode(entry.data)[1]
+
+
+def agents_return(world):
+    """Each has nothing new to tell."""
+    desk = Desk(order=False)
+    desk.world = world
+    sessions.expire(world, "g")
+    del world.state.expired["g"]
+    desk.commit(gateway.Renew("g", 1, Position()))
+    for host in list(world.topology.sources):
+        desk.connect(host, boot="after the upgrade")
+        desk.report(host)
+    desk.roll_call()
+    return desk
 
 
 def kinds_in(value):
@@ -80,14 +104,16 @@ def test_every_release_is_on_file():
 
 def test_every_kind_of_entry_follows_the_snapshot(files):
     _, later = open_store(files / "store-snapshot")
-    decoded = [entries.decode(entry.data)[1] for entry in later if entry.kind == "data"]
+    decoded = [decode(entry) for entry in later if entry.kind == "data"]
     assert later[0].index > 1
     assert {entry.kind for entry in later}.union(*map(kinds_in, decoded)) >= KINDS
+    assert {"Expire", "Probe"} & {type(entry).__name__ for entry in decoded}  # A release's, or this version's.
 
 
 @pytest.mark.parametrize("store", ["store-entries", "store-snapshot"])
 def test_the_ledger_means_what_it_did(files, store):
     world, _ = open_store(files / store)
+    agents_return(world)
     state = world.state
 
     def read(kind, id, within=""):
@@ -98,7 +124,7 @@ def test_the_ledger_means_what_it_did(files, store):
     assert (web["host"], web["labels"], web["vcpus"]) == ("a", 'naïve "web", <1>', "2")
     assert (read("vm", "gone"), read("ip", "10.0.0.3", "s")) == ("absent", "absent")
     assert (read("volume", "disk"), read("attachment", "web", "disk")) == ("live st", "live a")
-    assert (state.generation, state.store, state.warm) == (100, b"nonce-1".hex(), True)
+    assert (state.generation, state.store, state.has_settled) == (100, b"nonce-1".hex(), True)
     assert [nonce for _, _, nonce in state.terms] == [b"nonce-1", b"nonce-2", b"nonce-3"]
     assert state.revoked == revoked.read(files / store) == {"bad1", "bad2"}
     assert (set(state.sealed), set(state.expired)) == ({"s", "added1", "added2"}, {"dead1", "dead2"})
@@ -117,8 +143,9 @@ def test_the_ledger_means_what_it_did(files, store):
 
 def test_what_waited_in_the_lobby_is_there(files, request):
     world, later = open_store(files / "store-snapshot")
-    kinds = {type(entries.decode(entry.data)[1]).__name__ for entry in later if entry.kind == "data"}
-    had_lobby = request.node.callspec.id not in ("0.1.0", "0.2.0")
+    agents_return(world)
+    kinds = {type(decode(entry)).__name__ for entry in later if entry.kind == "data"}
+    had_lobby = request.node.callspec.id == "0.3.0"
     assert kinds >= {"Pace", "Admit", "WaitingPart", "AdmitBackup"} or not had_lobby
     assert readings.read(world, Ref(kind="vm", id="in-lobby")).state == ("live" if had_lobby else "absent")
 

@@ -8,20 +8,20 @@ from collections import deque
 from importlib.metadata import version
 from pathlib import Path
 
+from rollcall.agent.core.memory import Memory
 from rollcall.agent.memory import write_memory
 from rollcall.client.plans import PlanFile
-from rollcall.core.agent.memory import Memory
-from rollcall.core.ledger import entries, snapshot
-from rollcall.core.queries import plans
-from rollcall.core.raft.disk import Adopt, Save, State, Trim, Write
-from rollcall.core.raft.messages import STAMP_BITS, Record
-from rollcall.core.raft.tuning import Tuning
-from rollcall.log import revoked
-from rollcall.log.folder import RealFolder
-from rollcall.log.storage import Storage
 from rollcall.model import requests
+from rollcall.model.protocol import agent, gateway, leases
 from rollcall.model.signed import Generation, sign
-from rollcall.protocol import agent, gateway
+from rollcall.replica.ledger import entries, snapshot
+from rollcall.replica.log import revoked
+from rollcall.replica.log.core.disk import Adopt, Save, State, Trim, Write
+from rollcall.replica.log.core.messages import STAMP_BITS, Record
+from rollcall.replica.log.core.tuning import Tuning
+from rollcall.replica.log.folder import RealFolder
+from rollcall.replica.log.storage import Storage
+from rollcall.replica.queries import plans
 from tests.ledger.desk import KEY, Desk, host_row, merged, rows, vm
 
 CLUSTER = "formats"
@@ -66,14 +66,13 @@ def make_decisions(desk, n):
 
 
 def change_vms(desk, n):
-    desk.provision(f"made{n}", ip=f"10.0.0.{10 + n}", host="b")
+    desk.provision(f"made{n}", vm=f"made{n}", ip=f"10.0.0.{10 + n}", host="b")
     desk.provision(f"refused{n}", ip="10.0.0.5")
     desk.report("a", passed=vm(f"left{n}", "a"), why="migrated")
     desk.roll_call()
     must(desk, requests.Abandon(vm=f"left{n}"))
     for host in "ab":
         desk.report(host, merged(vm(f"split{n}", host), vm(f"mended{n}", host)))
-    desk.world.catch_up()
     goal = requests.Goal(goal="resolve", ref=requests.Ref(kind="vm", id=f"mended{n}"), keep="a")
     plan = PlanFile(plan=plans.draft(desk.world, goal))
     plan.approve(KEY, expires_at=3600)
@@ -97,7 +96,8 @@ def have_trouble(desk, n):
     desk.send(gateway.Turned(f"agent/stray{n}", "another host's name"))
     desk.commit(gateway.Turned(f"read/nosy{n}", "wrong role"))
     desk.commit(gateway.Renew(f"dead{n}", 1, agent.Position()))
-    desk.commit(entries.Expire(f"dead{n}", 1))
+    desk.commit(gateway.Probe("g", n))
+    desk._append("member", leases.encode(leases.Holders(0, ["g"])))
     desk.commit(entries.Withdraw(100, f"added{n}", "reach", f"a claim from outside {n}"))
     desk.commit(entries.Forget(1))
     desk._append("member", b"")
@@ -127,12 +127,8 @@ def write(folder):
     desk, ledger = begin(), io.BytesIO()
     order = [entry.data for entry in desk.log[2:4]]
     live_through(desk, 1)
-    desk.commit(entries.Pace())
-    desk.join("early", vm("in-lobby", "early"))
     snapshot.write(desk.world, ledger)
     index = desk.world.state.index
-    for entry in (entries.Pace(), entries.Admit(1), entries.WaitingPart("b", 0, b""), entries.AdmitBackup()):
-        desk.commit(entry)
     for data in order:  # As when `rebuild` is run again.
         desk._append("data", data)
     live_through(desk, 2)

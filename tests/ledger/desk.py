@@ -1,20 +1,22 @@
 """Drives a ledger by hand: one gateway, agents that report exactly what a test says, and the real planner."""
 
+import hashlib
 import io
+import uuid
 from itertools import count
 from random import Random
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rollcall.core.ledger import entries, jobs, snapshot
-from rollcall.core.ledger.apply import apply
-from rollcall.core.ledger.world import World
-from rollcall.core.queries import readings
-from rollcall.core.store.planner import Planner
 from rollcall.model import blocks, requests
+from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import make_row
-from rollcall.protocol import agent, gateway, log
+from rollcall.replica.control.planner import Planner
+from rollcall.replica.ledger import entries, jobs, snapshot
+from rollcall.replica.ledger.apply import apply
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import readings
 from tests.sim.truth import merged
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
@@ -39,8 +41,15 @@ def vm(name, host, power="running", ip="", subnet="s", volume=""):
     )
 
 
+def new_id(name):
+    """The id that `Desk.ask` gives the VM of this name. Any other kind is refused while a hypervisor is silent."""
+    return str(uuid.UUID(bytes=hashlib.sha256(name.encode()).digest()[:16], version=4))
+
+
 class Desk:
-    def __init__(self, backup=None, order=True):
+    def __init__(self, backup=None, order=True, roster=True):
+        """Few tests cable their fleet. So with `roster`, the operator confirms a backup's list of hosts."""
+        self._roster = roster
         self.world, self.log, self.now = World(), [], 0.0
         self.connections, self._numbers = {}, count(1)
         self._planner = Planner(Random(1), self.now)
@@ -63,6 +72,8 @@ class Desk:
         self.commit(entries.Begin(f"order-{observe}", "operator", order))
         for number, part in enumerate(parts):
             self.commit(entries.BackupPart("b", number, part))
+        if self._roster and backup.get("hosts"):
+            self.decide(requests.Roster())
 
     def send(self, *items):
         self.commit(gateway.Batch("g", self.world.state.gateways["g"].sequence + 1, list(items)))
@@ -115,7 +126,6 @@ class Desk:
         return decided or problem
 
     def read(self, kind, id, within=""):
-        self.world.catch_up()
         reading = readings.read(self.world, requests.Ref(kind=kind, id=id, within=within))
         return f"{reading.state} {reading.reason}".strip()
 
@@ -136,7 +146,7 @@ class Desk:
 
     def ask(self, name, **terms):
         fields = {"request": f"request-{next(self._numbers)}", "vcpus": 2, "ram_mb": 1024, "subnet": "s"} | terms
-        request = requests.Provision(vm=name, **fields)
+        request = requests.Provision(**{"vm": new_id(name)} | fields)
         self.commit(entries.Ask(request))
         return request
 

@@ -1,42 +1,47 @@
-"""Where a silent host is awaited when the cables do not bear out its rack. Subnet `sN` reaches rack `rN` only."""
+"""Which racks are accounted for, and where a silent host is awaited. Subnet `sN` reaches rack `rN` only."""
 
 from random import Random
 
 import pytest
 
-from rollcall.core.ledger import proofs
-from rollcall.core.queries import queue
-from rollcall.core.queries.scopes import Scopes
 from rollcall.model import requests
+from rollcall.replica.ledger import proofs
+from rollcall.replica.ledger.cables import UNLISTED
+from rollcall.replica.queries import queue
+from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import Desk, host_row, rows, vm
+from tests.sim.truth import merged
 
 RACKS = {"r1": ["sw1", "a", "x"], "r2": ["sw2", "b"], "r3": ["sw3", "c"]}
 SUBNETS = [{"subnet": f"s{n}", "network": f"n{n}", "cidr": "10.0.0.0/24", "racks": f"r{n}"} for n in (1, 2, 3)]
+WHOLE = {"sw1": "a x", "sw2": "b", "sw3": "c"}
 
 
-def links(switch, *peers):
-    return rows(links=[{"host": switch, "peer": peer} for peer in peers])
+def links(switch, *peers, **attributes):
+    return rows(links=[{"host": switch, "peer": peer, **attributes} for peer in peers])
 
 
-def fleet(cables, racks=RACKS, dark=("x",), now_in=None):
+def fleet(cables, racks=RACKS, dark=("x",), now_in=None, roster=None, stated=SUBNETS):
+    """The agent of `c` states the subnets. `roster` is the rack that a roster file gives each host in it."""
     hosts = {host: rack for rack, names in racks.items() for host in names}
-    desk = Desk(rows(hosts=[host_row(*each) for each in hosts.items()], subnets=SUBNETS))
+    listed = merged(rows(hosts=[host_row(*each) for each in hosts.items()], subnets=SUBNETS), vm("old", "c"))
+    desk = Desk(listed, roster=False)
     for host, rack in (hosts | (now_in or {})).items():
         if host not in dark:
-            desk.join(host, links(host, *cables.get(host, "").split()), rack=rack)
+            subnets = rows(subnets=stated if host == "c" else [])
+            desk.join(host, links(host, *cables.get(host, "").split()), subnets, rack=rack)
+    if roster is not None:
+        desk.decide(requests.Roster(hosts=[host_row(*each) for each in roster.items()]))
     desk.settle()
     return desk
 
 
-def awaiting(desk, host="x"):
+def awaiting(desk, name="x"):
     """The subnets that wait for the host. A ledger loaded from a snapshot must agree."""
 
     def ask():
-        desk.world.catch_up()
-        reaches = {
-            each["subnet"]: desk.world.cover.reach(desk.world.topology.subnet(each["subnet"])) for each in SUBNETS
-        }
-        return " ".join(name for name, reach in reaches.items() if host in reach.missing)
+        subnets = (desk.world.topology.subnet(each["subnet"]) for each in SUBNETS)
+        return " ".join(subnet.name for subnet in subnets if name in desk.world.cover.reach(subnet).missing)
 
     world, answer = desk.world, ask()
     desk.restart()
@@ -49,115 +54,184 @@ def without(*hosts):
     return {rack: [host for host in names if host not in hosts] for rack, names in RACKS.items()}
 
 
-CASES = {
-    "at home": ("s1", {"sw1": "a x"}, {}),
-    "no cables anywhere": ("s1", {}, {}),
-    "scrapped, since every rack shows its hosts": ("s1", {"sw1": "a", "sw2": "b", "sw3": "c"}, {}),
-    "a switch lists no cables": ("s1 s2", {"sw1": "a", "sw3": "c"}, {}),
-    "a rack has no switch": ("s1 s2", {"sw1": "a", "sw3": "c"}, {"racks": without("sw2")}),
-    "a switch leaves a host out": ("s1 s2", {"sw1": "a", "sw2": "sw3", "sw3": "c"}, {}),
-    "a switch is dark": ("s1 s2", {"sw1": "a", "sw2": "b", "sw3": "c"}, {"dark": ("x", "sw2")}),
-    "a rack's hosts show on another's switch": ("s1", {"sw1": "a", "sw3": "b c"}, {"racks": without("sw2")}),
-    "its own switch leaves out a host that is there": ("s1", {"sw1": "sw2"}, {}),
-    "its own switch is dark": ("s1", {"sw1": "a"}, {"dark": ("x", "sw1")}),
-    "one of its two switches is dark": (
-        "s1",
-        {"sw1": "a"},
-        {"racks": RACKS | {"r1": ["sw1", "sw9", "a", "x"]}, "dark": ("x", "sw9")},
-    ),
-    "cabled elsewhere": ("s1 s2", {"sw1": "a", "sw2": "b x"}, {}),
-    "cabled to both": ("s1", {"sw1": "a x", "sw2": "b x"}, {}),
-    "cabled to a switch that serves two racks": ("s1 s2 s3", {"sw1": "a", "sw3": "b c x"}, {"racks": without("sw2")}),
-    "its rack shares that switch": ("s1", {"sw2": "a b x"}, {"racks": without("sw1")}),
-    "its rack may share that switch": ("s1", {"sw2": "b x"}, {"racks": without("sw1", "a")}),
-    "its rack uses another switch": ("s1 s2", {"sw2": "b x", "sw3": "a c"}, {"racks": without("sw1")}),
-    "its rack moved with its switch": (
-        "s1 s2",
-        {"sw1": "a x", "sw2": "b"},
-        {"now_in": {"sw1": "r2", "a": "r2"}},
-    ),
+def having(*hosts):
+    return RACKS | {"r1": [*RACKS["r1"], *hosts]}
+
+
+UNACCOUNTED = {
+    "every switch leads to its hypervisors": ("", WHOLE, {}),
+    "no cables anywhere": ("s1 s2 s3", {}, {}),
+    "a roster stands in for cables": ("", {}, {"roster": {}}),
+    "a switch lists no cables": ("s2", {"sw1": "a x", "sw3": "c"}, {}),
+    "a switch leaves a hypervisor out": ("s1", WHOLE | {"sw1": "a"}, {}),
+    "a switch leaves a storage node out": ("", WHOLE, {"racks": having("st")}),
+    "a rack has no switch": ("s2", WHOLE, {"racks": without("sw2")}),
+    "an empty list is no evidence": ("s2", WHOLE | {"sw2": ""}, {"racks": without("b")}),
+    "a rack that is not meant for guests needs none": ("", WHOLE, {"racks": RACKS | {"core": ["sw-dhcp", "st"]}}),
+    "nor does it need a switch": ("", WHOLE, {"racks": RACKS | {"disks": ["st"]}}),
+    "a rack uses another's switch": ("", WHOLE | {"sw3": "b c"}, {"racks": without("sw2")}),
+    "a hypervisor with no rack and no cable could be anywhere": ("s1 s2 s3", WHOLE, {"now_in": {"d": ""}}),
 }
 
 
-@pytest.mark.parametrize("case", CASES)
+@pytest.mark.parametrize("case", UNACCOUNTED)
+def test_a_rack_needs_whole_cables_or_a_roster(case):
+    expected, cables, options = UNACCOUNTED[case]
+    desk = fleet(cables, dark=(), **options)
+    assert awaiting(desk, UNLISTED) == expected
+    assert desk.world.cover.hosts_whole() == (not expected)
+    assert desk.read("vm", "old") == ("unknown unconfirmed" if expected else "absent")
+
+
+def test_one_item_names_the_command_that_accounts_for_every_rack():
+    desk = fleet({"sw3": "c"}, dark=())
+    scopes = Scopes(desk.world)
+    assert [scopes.get(name).state for name in ("cloud", "rack:r1", "rack:r3")] == ["open", "open", "complete"]
+    assert desk.provision("refused", subnet="s1").problem.code == "subnet-blocked"
+    assert desk.provision("elsewhere", subnet="s3").outcome == "created"
+    (item,) = queue.queue(desk.world)
+    assert item.commands[-1] == "rollcall roster confirm" and item.blocks[:2] == ["subnet:s1", "subnet:s2"]
+    assert "Rack r1: no cable leads to a and 1 more." in item.evidence
+    desk.decide(requests.Roster())
+    assert desk.provision("granted", subnet="s1").outcome == "created"
+    assert Scopes(desk.world).get("cloud").state == "complete"
+
+
+def test_a_silent_switch_is_one_cause_and_blocks_only_the_racks_that_it_serves():
+    desk = fleet(WHOLE | {"sw3": "b c"}, racks=without("sw2"), dark=())
+    desk.cut("sw3")
+    assert (awaiting(desk, "sw3"), awaiting(desk, UNLISTED)) == ("s2 s3", "")
+    assert desk.read("vm", "old") == "unknown unconfirmed"
+    (item,) = queue.queue(desk.world)
+    assert item.id == "silent:r3" and any("roster confirm" in line for line in item.evidence)
+    desk.decide(requests.Attest(hosts=["sw3"]))
+    assert awaiting(desk, UNLISTED) == "s2 s3"
+
+
+def test_the_switch_that_accounts_for_a_rack_must_answer_the_roll_call_too():
+    desk = fleet(WHOLE | {"sw3": "b c"}, racks=without("sw2"), dark=())
+    subnet, asked = desk.world.topology.subnet("s2"), desk.world.state.index
+    desk.roll_call("b")
+    assert not desk.world.cover.reach(subnet).covered(asked) and "sw3" in desk.world.cover.members(subnet)
+    assert desk.provision("new", subnet="s2").outcome == "created"
+
+
+def test_cables_say_nothing_of_racks_that_no_list_names():
+    desk = Desk()
+    desk.join("sw1", links("sw1", "a"))
+    desk.join("a", rows(subnets=SUBNETS[:1]))
+    desk.settle()
+    assert desk.provision("new", subnet="s1").outcome == "created"
+    assert desk.read("vm", "other") == "unknown unconfirmed" and not desk.world.cover.hosts_whole()
+
+
+BARE = {"roster": {}}
+PLACES = {
+    "at home": ("s1", WHOLE, {}),
+    "dark together with its switch": ("s1", WHOLE, {"dark": ("sw1", "a", "x")}),
+    "its rack is accounted for without it": ("s1 s2 s3", WHOLE | {"sw1": "a"}, {}),
+    "a bare roster does not place it": ("s1 s2 s3", WHOLE | {"sw1": "a"}, BARE),
+    "a roster file places it": ("s2", WHOLE | {"sw1": "a"}, {"roster": {"x": "r2"}}),
+    "a roster file lists its rack without it": ("s1 s2 s3", WHOLE | {"sw1": ""}, {"roster": {"a": "r1"}}),
+    "no cables anywhere": ("s1 s2 s3", {}, BARE),
+    "no cables, but a roster file": ("s1", {}, {"roster": {"x": "r1"}}),
+    "only a third rack shows its hosts": ("s1 s2", {"sw3": "c"}, BARE),
+    "one of its two switches is dark": ("s1", WHOLE | {"sw1": "a"}, {"racks": having("sw9"), "dark": ("x", "sw9")}),
+    "cabled elsewhere": ("s1 s2", WHOLE | {"sw1": "a", "sw2": "b x"}, {}),
+    "cabled elsewhere than the roster says": ("s1 s2", WHOLE | {"sw1": "a", "sw2": "b x"}, {"roster": {"x": "r1"}}),
+    "two racks share its switch": ("s1 s2", {"sw2": "a b x", "sw3": "c"}, {"racks": without("sw1")}),
+    "a roster picks one": ("s1", {"sw2": "a b x", "sw3": "c"}, {"racks": without("sw1"), "roster": {"x": "r1"}}),
+    "it moved with its switch": ("s1 s2", WHOLE, {"now_in": {"sw1": "r2", "a": "r2"}}),
+}
+
+
+@pytest.mark.parametrize("case", PLACES)
 def test_a_dark_host_is_awaited_where_it_could_be(case):
-    expected, cables, options = CASES[case]
+    expected, cables, options = PLACES[case]
     assert awaiting(fleet(cables, **options)) == expected
 
 
-def test_an_address_on_a_host_that_moved_to_a_rack_without_cables_is_not_given_out():
-    desk = fleet({"sw1": "a", "sw3": "c"})
+@pytest.mark.parametrize(("cables", "expected"), [({"sw2": "b sw9"}, "s1 s2"), ({}, "s1 s2 s3")])
+def test_a_dark_switch_can_move_like_any_host(cables, expected):
+    assert awaiting(fleet(WHOLE | cables, racks=having("sw9"), dark=("sw9",)), "sw9") == expected
+
+
+@pytest.mark.parametrize(("switch", "expected"), [("sw2", "s2"), ("sw-core", "s1 s2 s3")])
+def test_a_host_that_only_a_cable_names_is_placed_only_by_a_racks_own_switch(switch, expected):
+    desk = fleet(WHOLE, racks=RACKS | {"core": ["sw-core"]}, dark=())
+    desk.report(switch, links(switch, "new"))
+    assert awaiting(desk, "new") == expected
+
+
+def test_an_address_on_a_host_that_moved_unseen_is_not_given_out():
+    desk = fleet(WHOLE | {"sw1": "a"})
     assert desk.read("ip", "10.0.0.9", "s2") == "unknown unconfirmed"
-    assert [Scopes(desk.world).get(f"rack:r{n}").state for n in (2, 3)] == ["open", "complete"]
-    assert desk.provision("elsewhere", subnet="s3").outcome == "created"
     problem = desk.provision("new", subnet="s2", ip="10.0.0.9").problem
     assert problem.code == "subnet-blocked" and problem.evidence == ["no answer from x"]
-    assert "One is x: no cable of rack r1 leads to it" in problem.message
+    assert "One is x: rack r1 is accounted for without it" in problem.message
     assert "rollcall retire --host x" in problem.next_step
     (item,) = queue.queue(desk.world)
-    assert "subnet:s2" in item.blocks and "subnet:s3" not in item.blocks
-    assert any("no cable of rack r1 leads to it" in line for line in item.evidence)
-    assert item.commands == ["rollcall attest --host x", "rollcall retire --host x"]
+    assert "subnet:s2" in item.blocks and "rack:r2" not in item.blocks
+    assert any("moved or been scrapped" in line for line in item.evidence)
 
     desk.join("x", vm("hidden", "x", ip="10.0.0.9", subnet="s2"), rack="r2")
+    desk.report("sw2", links("sw2", "x"))
     desk.roll_call()
     assert desk.provision("again", subnet="s2", ip="10.0.0.9").problem.code == "ip-taken"
     assert desk.provision("other", subnet="s2").outcome == "created"
 
 
-@pytest.mark.parametrize("act", [requests.Attest, requests.Retire])
-def test_the_operators_word_on_the_host_opens_the_subnet(act):
-    desk = fleet({"sw1": "a", "sw3": "c"})
-    desk.decide(act(hosts=["x"]))
+@pytest.mark.parametrize(
+    "word", [requests.Attest(hosts=["x"]), requests.Retire(hosts=["x"]), requests.Roster(hosts=[host_row("x")])]
+)
+def test_the_operators_word_on_the_host_opens_the_subnet(word):
+    desk = fleet(WHOLE | {"sw1": "a"})
+    desk.decide(word)
     assert desk.provision("new", subnet="s2").outcome == "created"
 
 
-def test_a_cable_that_turns_up_narrows_the_wait():
-    desk = fleet({"sw1": "a"})
-    assert awaiting(desk) == "s1 s2 s3"
-    desk.report("sw2", links("sw2", "b"))
+def test_a_registrar_keeps_its_subnet_open_while_a_host_is_lost():
+    desk = fleet(WHOLE | {"sw1": "a"}, stated=[])
+    desk.report("sw2", rows(subnets=[SUBNETS[1] | {"registrar": "sw2"}]))
+    assert desk.provision("new", subnet="s2").proof == "registrar"
+
+
+def test_a_reach_that_only_the_backup_states_is_fleet_wide():
+    desk = fleet(WHOLE, stated=SUBNETS[:2])
     assert awaiting(desk) == "s1 s3"
-    desk.report("sw2", links("sw2", "x"))
-    assert awaiting(desk) == "s1 s2"
-    desk.report("sw1", links("sw1", "x"))
+    assert desk.provision("new", subnet="s3").problem.code == "subnet-blocked"
+    desk.report("c", rows(subnets=SUBNETS[2:]))
     assert awaiting(desk) == "s1"
 
 
-def test_a_dark_rack_hides_nobody_once_it_is_attested():
-    desk = fleet({"sw1": "a", "sw2": "b", "sw3": "c"})
-    desk.cut("sw2")
-    desk.decide(requests.Attest(hosts=["sw2"]))
-    assert awaiting(desk) == "s1 s2"
-    desk.cut("b")
-    desk.decide(requests.Attest(racks=["r2"]))
-    assert awaiting(desk) == "s1"
-    assert proofs.cover_proof(desk.world, desk.world.topology.subnet("s2")) == "attested"
+def test_a_dark_rack_hides_nobody_once_it_is_attested_with_its_switch():
+    desk = fleet(WHOLE, dark=("sw1", "a", "x"))
+    subnet = desk.world.topology.subnet("s1")
+    assert [item.id for item in queue.queue(desk.world)] == ["silent:r1"]
+    desk.decide(requests.Attest(racks=["r1"]))
+    desk.roll_call()
+    assert proofs.cover_proof(desk.world, subnet) == "attested" and not desk.world.cover.hosts_whole()
 
 
-def test_a_host_that_said_its_rack_is_believed_when_it_goes_dark():
-    desk = fleet({"sw1": "a", "sw3": "c"}, dark=())
+def test_a_roster_confirms_the_rack_that_a_host_gave_itself():
+    desk = fleet({}, dark=(), roster={})
     desk.cut("x")
     assert awaiting(desk) == "s1"
-
-
-def test_a_host_that_gets_its_first_cable_in_another_rack_while_dark_is_awaited_there():
-    desk = fleet({"sw2": "b"}, dark=())
-    desk.cut("x")
     desk.report("sw2", links("sw2", "x"))
     assert awaiting(desk) == "s1 s2"
 
 
+@pytest.mark.parametrize("roster", [None, {}])
 @pytest.mark.parametrize("dark", [(), ("x",)])
-def test_a_host_that_is_recabled_while_dark_is_followed(dark):
-    desk = fleet({"sw1": "a x", "sw2": "b"}, dark=dark)
+def test_a_host_that_is_recabled_while_dark_is_followed(dark, roster):
+    desk = fleet(WHOLE, dark=dark, roster=roster)
     if not dark:
         desk.cut("x")
     assert awaiting(desk) == "s1"
     desk.report("sw1", removed=links("sw1", "x"))
-    assert awaiting(desk) == "s1 s3"
+    assert awaiting(desk) == "s1 s2 s3"
     desk.report("sw2", links("sw2", "x"))
     assert awaiting(desk) == "s1 s2"
-    assert "x: it is on record in rack r1, but cabled to sw2" in desk.provision("new", subnet="s2").problem.message
     desk.world.claims.compact()
     assert awaiting(desk) == "s1 s2"
     desk.join("x")
@@ -165,39 +239,64 @@ def test_a_host_that_is_recabled_while_dark_is_followed(dark):
 
 
 def test_a_switch_that_stops_listing_a_host_which_answers_could_hide_another():
-    desk = fleet({"sw1": "a", "sw2": "b", "sw3": "c"})
+    desk = fleet(WHOLE)
     desk.report("sw2", removed=links("sw2", "b"))
-    assert awaiting(desk) == "s1 s2"
+    assert awaiting(desk, UNLISTED) == "s2"
 
 
-def test_retiring_a_switch_unplugs_nothing():
-    desk = fleet({"sw2": "b x"})
+def test_a_retired_switch_accounts_for_nothing():
+    desk = fleet(WHOLE, dark=())
     desk.cut("sw2")
     desk.decide(requests.Retire(hosts=["sw2"]))
-    assert awaiting(desk) == "s1 s2"
+    assert awaiting(desk, UNLISTED) == "s2"
 
 
 def test_a_storage_node_that_reported_without_a_cable_needs_none():
-    desk = fleet({"sw1": "a x"}, racks=RACKS | {"r1": ["sw1", "a", "x", "st"]}, dark=())
+    desk = fleet(WHOLE, racks=having("st"), dark=())
     desk.cut("st")
     assert awaiting(desk, "st") == "s1"
+
+
+@pytest.mark.parametrize("rack", ["Rack 1", "Rack  1", " 1"])
+def test_a_reach_may_name_a_rack_with_a_space(rack):
+    hosts = rows(hosts=[host_row("a", rack), host_row("x", rack), host_row("b", "r2"), host_row("c", "r3")])
+    desk = Desk(hosts)
+    desk.join("a", rows(subnets=[SUBNETS[0] | {"racks": f"r2 {rack}"}]), rack=rack)
+    desk.join("b", rack="r2")
+    desk.settle()
+    for _ in range(2):
+        assert desk.read("ip", "10.0.0.5", "s1") == "unknown unconfirmed"
+        assert desk.world.topology.subnet("s1").racks == (rack, "r2") and not desk.world.topology.empty_racks()
+        desk.restart()
+    desk.join("x", rack=rack)
+    desk.decide(requests.Roster(hosts=[host_row("c", "r3")]))
+    assert desk.provision("new", subnet="s1", host="a").outcome == "created"
 
 
 @pytest.mark.parametrize("seed", range(20))
 def test_what_is_cached_never_changes_the_answer(seed):
     random, hosts = Random(seed), [host for names in RACKS.values() for host in names]
-    desk, plugged = fleet({}, dark=hosts), set()
-    for _ in range(40):
-        host, peer = random.choice(hosts), random.choice(hosts)
-        if host not in desk.connections:
+    desk, plugged = fleet({}, dark=set(hosts) - {"c"}), set()
+    hosts.remove("c")
+    for _ in range(50):
+        host, peer = random.choice(hosts), random.choice([*hosts, "c", "alias"])
+        if random.random() < 0.02:
+            desk.decide(requests.Roster(hosts=[host_row(host, random.choice(list(RACKS)))] * random.randint(0, 1)))
+        elif host not in desk.connections:
+            if random.random() < 0.3:
+                desk.decide(random.choice([requests.Attest, requests.Readmit])(hosts=[host]))
+                continue
             if desk.world.topology.agent(host):
                 desk.decide(requests.Retire(hosts=[host]))
                 plugged = {cable for cable in plugged if cable[0] != host}
             if random.random() < 0.7:
-                desk.join(host, rack=random.choice(list(RACKS)))
+                desk.connect(host)
+                row = host_row(host, random.choice(list(RACKS))) | {"aliases": random.choice(["", "alias"])}
+                desk.report(host, rows(hosts=[row]))
         elif not host.startswith("sw") or random.random() < 0.1:
             desk.cut(host)
         else:
             desk.report(host, **{"removed" if (host, peer) in plugged else "added": links(host, peer)})
             plugged ^= {(host, peer)}
-        awaiting(desk, random.choice(hosts))
+        for name in (random.choice(hosts), "alias", UNLISTED):
+            awaiting(desk, name)

@@ -4,8 +4,8 @@ from random import Random
 
 import pytest
 
-from rollcall.core.ledger import decisions, history, jobs, world
 from rollcall.model import requests
+from rollcall.replica.ledger import decisions, history, jobs, world
 from tests import containers
 from tests.ledger.desk import Desk, rows, vm
 
@@ -40,8 +40,8 @@ class Churn:
     def provision(self, name):
         made, claims = self.desk.provision(name), self.desk.world.claims
         assert made.outcome == "created"
-        self.desk.world.catch_up()
-        keys = {"vms": (name,), "ports": (made.port,), "ips": ("s", made.ip)}
+        self.desk.world.judge()
+        keys = {"vms": (made.vm,), "ports": (made.port,), "ips": ("s", made.ip)}
         held = {table: [claim.row for claim in claims.current(table, key)] for table, key in keys.items()}
         self.desk.report(made.host, removed=held, why="deleted")
         assert self.desk.provision(f"{name}-too-large", vcpus=100).outcome == "refused"
@@ -51,7 +51,7 @@ class Churn:
         self.desk.run(0.3)
         ledger = self.desk.world
         ledger.effects = world.Effects()
-        ledger.catch_up()
+        ledger.judge()
         if ledger.claims.notes.forgotten > 50:
             ledger.claims.compact()
         return containers.sizes([ledger, self.desk._planner])
@@ -62,9 +62,9 @@ def small_bounds(monkeypatch):
     for module, bound in [(jobs, "MAX_CREATED"), (jobs, "MAX_REFUSED"), (decisions, "MAX_DECIDED")]:
         monkeypatch.setattr(module, bound, 10)
     monkeypatch.setattr(world, "MAX_DECISIONS", 10)
+    monkeypatch.setattr(world, "MAX_PROVISIONS", 10)
     monkeypatch.setattr(history, "KEPT_ROWS", 30)
     monkeypatch.setattr(history, "_STEP", 10)
-    monkeypatch.setattr(history, "RETOLD_S", 5)
 
 
 @pytest.mark.parametrize("seed", [1, 2])
@@ -78,7 +78,8 @@ def test_no_container_grows(seed):
             churn.desk.decide(requests.Release())
         samples.append(churn.sample())
     assert samples[-1]["[].claims.notes.reports._packed"] and samples[-1]["[].state.created"]
-    assert not containers.growing(samples)
+    assert containers.growing(samples).keys() == {"[].state.spent_ids"}
+    assert sum(map(len, churn.desk.world.state.spent_ids.values())) <= 6 * (400 + 200 + 50)  # Six bytes an id.
 
 
 def test_rows_that_were_needed_for_a_while_go_without_any_release():
@@ -101,4 +102,4 @@ def test_a_row_keeps_its_report_through_compactions_and_restarts():
         claims = churn.desk.world.claims
         for name in expected.keys() & churn.guests.keys():
             assert claims.provenance("vms", *claims.current("vms", (name,))) == expected[name]
-    assert claims.notes.reports.last < 60
+    assert len(claims.notes.reports) < 60

@@ -6,20 +6,18 @@ from random import Random
 import numpy as np
 import pytest
 
-from rollcall.core.ledger.column import view
-from rollcall.core.ledger.columns import Columns, hash_key
-from rollcall.core.ledger.hashing import among, hash_text, hash_texts
-from rollcall.core.ledger.lots import Intake
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
+from rollcall.replica.ledger.column import view
+from rollcall.replica.ledger.columns import Columns, hash_key
+from rollcall.replica.ledger.hashing import among, hash_text, hash_texts
+from rollcall.replica.ledger.intake import Intake
 
 
 def add(columns, packed):
-    intake = Intake()
-    for block in packed:
-        intake.add(block, None)
-    for new in columns.append(intake.take()[0]):
-        columns.indexing(new.table).perform()
+    intake = Intake(columns, ())
+    intake.wait(intake.expect(packed))
+    columns.reveal_all()
 
 
 def filled(seed, count=90_000):
@@ -78,7 +76,7 @@ def test_the_index_finds_what_a_dict_does(sample):
     found = index.tally((np.arange(len(listed)) % 3).astype(np.uint8), plain=1)
     assert found.tolist() == [1 if n % 3 == 1 else tallies[row[:2]] for n, row in enumerate(listed)]
     few = set(wanted[:500].tolist())
-    assert among(view(index.keys), few).tolist() == [n for n, key in enumerate(index.keys.cells) if key in few]
+    assert among(view(index.keys), few).tolist() == [n for n, key in enumerate(view(index.keys).tolist()) if key in few]
 
 
 def test_rows_are_compared_by_text_and_no_row_equals_none(sample):
@@ -101,7 +99,7 @@ def test_near_strings_get_different_hashes_and_spread_over_buckets():
 
 @pytest.mark.parametrize("codes", [b"\x01\0\0\0" * 3, b"\xff" * 12, bytes(10)])
 def test_a_block_that_points_outside_itself_is_never_read(codes):
-    with pytest.raises(ValueError, match="links"):
+    with pytest.raises(ValueError, match="damaged"):
         add(Columns(), [blocks.pack(blocks.Block(b"a\0", {"links": codes}))])
 
 

@@ -1,16 +1,22 @@
 """Cover is kept up to date one host at a time. Whenever it is asked, it must equal a count from scratch."""
 
 from collections import Counter
+from copy import deepcopy
 from random import Random
 
 import pytest
 
-from rollcall.core.ledger import entries
-from rollcall.core.ledger.cover import host_status, is_fenced
 from rollcall.model import requests
+from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import KINDS
-from rollcall.protocol import agent, gateway
+from rollcall.replica.ledger import cover as cover_module
+from rollcall.replica.ledger import entries, roll
+from rollcall.replica.ledger.roll import host_status, is_fenced
+from rollcall.replica.ledger.rows import SubnetRow
+from rollcall.replica.ledger.topology import Subnet
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import status
 from tests.ledger.desk import KEY, Desk, host_row, rows
 
 HOSTS = ["hv-1", "hv-2", "hv-3", "hv-4", "sw-1", "st-1"]
@@ -35,7 +41,7 @@ def disturb(desk, random):
         desk.commit(entries.CallRound(random.choice([None, [host]])))
         desk.send(gateway.Answered(state.index, [n for n in desk.connections.values() if random.random() < 0.8]))
     elif draw < 0.3:
-        desk.commit(entries.Admit(state.last_ticket))
+        desk.world.judge()
     elif not connection:
         desk.connect(host, boot=f"boot-{name}", name=name)
     elif draw < 0.35:
@@ -49,23 +55,58 @@ def disturb(desk, random):
     else:
         old = desk.world.state.map.reported_hosts.get(connection.source)
         moved = rows(hosts=[host_row(host, random.choice(RACKS))])
-        desk.report(name, moved, {"hosts": [old]} if old else {}, legacy=random.choice([[], [], ["nova-compute"]]))
+        desk.report(
+            name, moved, {"hosts": [old]} if old else {}, legacy=random.choice([[], [], ["nova-compute"]]), obeys=True
+        )
+
+
+def answers(world):
+    subnet = Subnet(SubnetRow("s", "", "", "r1", "", ""), "agent", ("r1",), "st-1", False)
+    windows = [world.cover.anywhere("hypervisor"), world.cover.reach(subnet), *map(world.cover.rack, RACKS)]
+    return [*map(unordered, windows), world.cover.hosts_whole()]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_what_a_storm_puts_off_and_what_is_kept_between_changes_is_as_after_a_restart(seed, monkeypatch):
+    monkeypatch.setattr(cover_module, "STORM_HOSTS", 2)
+    random, desk = Random(seed), Desk(rows(hosts=[host_row(host) for host in HOSTS[1:]]), roster=False)
+    for _ in range(200):
+        disturb(desk, random)
+        world = desk.world
+        assert answers(world) == answers(World(deepcopy(world.state)))
+        names = sorted({*world.topology.hosts, *world.state.map.retired})
+        assert status.hosts(world) == [status.host_view(world, name) for name in names]
 
 
 @pytest.mark.parametrize("seed", range(20))
 def test_running_counts_equal_a_recount(seed):
-    random, desk = Random(seed), Desk(rows(hosts=[host_row(host) for host in HOSTS[1:]]))
+    random, desk = Random(seed), Desk(rows(hosts=[host_row(host) for host in HOSTS[1:]]), roster=False)
     for _ in range(150):
         for _ in range(random.randint(1, 4)):
             disturb(desk, random)
-        desk.world.catch_up()
         cover, topology = desk.world.cover, desk.world.topology
         for kind in ("", *KINDS):
             members = [name for name, host in topology.hosts.items() if host.kind == kind]
             assert unordered(cover.kinds(kind)) == unordered(cover.hosts(members))
+            assert cover.roll().has_answered(kind) == all(cover.host(name).whole() for name in members)
+        everyone = cover.everyone()
+        assert cover.progress() == (everyone.baseline, everyone.round, len(everyone.unfenced))
         rack = random.choice(RACKS)
         assert unordered(cover.racks((rack,))) == unordered(cover.hosts(topology.racks.get(rack, ())))
-        assert cover.awaits_reports() == any(source.owes_report for source in desk.world.state.sources.values())
+        assert cover.awaits_reports() == any(source.stage == "owing" for source in desk.world.state.sources.values())
         if random.random() < 0.3:
             sources = [topology.sources.get(host, []) for host in topology.hosts]
             assert cover.statuses() == Counter(map(host_status, sources)) + Counter(fenced=sum(map(is_fenced, sources)))
+
+
+def test_a_crowd_that_has_yet_to_answer_blocks_without_being_named(monkeypatch):
+    monkeypatch.setattr(roll, "_MOST_FRESH", 2)
+    desk = Desk(rows(hosts=[host_row(host) for host in HOSTS[:4]]))
+    for host in HOSTS[:4]:
+        desk.join(host)
+    desk.commit(entries.CallRound(None))
+    fresh = []
+    for host in HOSTS[:4]:
+        desk.send(gateway.Answered(desk.world.state.round, [desk.connections[host]]))
+        fresh.append(desk.world.cover.kinds("hypervisor").fresh)
+    assert fresh == [(roll.ANSWERING,), ("hv-3", "hv-4"), ("hv-4",), ()]

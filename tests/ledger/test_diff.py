@@ -4,8 +4,8 @@ from itertools import permutations
 
 import pytest
 
-from rollcall.core.queries import diff, lists
 from rollcall.model.requests import Filter
+from rollcall.replica.queries import diff, lists
 from tests.ledger.desk import Desk, host_row, merged, rows
 
 HOSTS = rows(hosts=map(host_row, "ab"), subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}])
@@ -20,7 +20,6 @@ def settled(backup, a, b):
     desk.join("a", a)
     desk.join("b", b)
     desk.settle()
-    desk.world.catch_up()
     return desk
 
 

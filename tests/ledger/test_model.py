@@ -5,12 +5,13 @@ from random import Random
 
 import pytest
 
-from rollcall.core.ledger import entries, lots, reported, verdicts
-from rollcall.core.ledger.apply import apply
-from rollcall.core.ledger.world import World
-from rollcall.core.queries import census
-from rollcall.core.queries.scopes import Scopes
+from rollcall.model import requests
 from rollcall.model.tables import row_key
+from rollcall.replica.ledger import entries, intake, reported, verdicts
+from rollcall.replica.ledger.apply import apply
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import census
+from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import Desk, host_row, merged, rows
 
 HYPERVISORS = [f"hv{n}" for n in range(4)]
@@ -73,7 +74,7 @@ def naive_states(machines):
 
 
 def everything(world):
-    world.catch_up()
+    world.judge()
     found = {}
     for table in reported.JUDGED:
         taken = census.take(world, table)
@@ -102,22 +103,41 @@ def play(random, causes):
             desk.join(host, new, rows(subnets=SUBNETS[:1] if host == "sw" else []))
         machines[host] = new
         if random.random() < 0.3:
-            desk.world.catch_up()
+            desk.world.judge()
         if random.random() < 0.1:
             desk.restart()
     desk.settle()
     return desk, machines
 
 
-@pytest.fixture(params=[1, 3000, lots.LOT_BYTES], ids=["each", "some", "all"])
+@pytest.fixture(params=[1, 3000, intake.LOT_BYTES], ids=["each", "some", "all"])
 def _lot_size(request, monkeypatch):
-    monkeypatch.setattr(lots, "LOT_BYTES", request.param)
+    monkeypatch.setattr(intake, "LOT_BYTES", request.param)
 
 
 @pytest.mark.usefixtures("_lot_size")
 @pytest.mark.parametrize("seed", range(25))
 def test_verdicts_match_a_naive_model(seed):
     desk, machines = play(Random(seed), ["", "deleted"])
+    bound = {row[2] for row in machines["sw"]["ips"]}
+    for (table, key), (state, _) in everything(desk.world)[0].items():
+        if table == "vms" and state == "unknown" and (table, key) not in naive_states(machines):
+            assert f"p{key[0][1:]}" in bound  # Nobody saw it deleted, and its port is still bound.
+            desk.decide(requests.Abandon(vm=key[0]))
+    for (table, key), (state, _) in everything(desk.world)[0].items():
+        if table == "ports" and state == "unknown" and (table, key) not in naive_states(machines):
+            # The same, but a host has what may be a copy of its VM, which lacks it.
+            name = f"v{key[0][1:]}"
+            history = desk.world.claims.find("vms", (name,))
+            holders = {claim.source.host for claim in history if not claim.ending}
+            listed = {row[1] for row in desk.world.backup.find("vms", (name,))}
+            assert key[0] in bound and holders
+            powers = [(claim.source.host, claim.row[6]) for claim in sorted(history, key=lambda claim: claim.number)]
+            stopped_unseen = any(
+                power != "stopped" and (host, "stopped") in powers[at:] for at, (host, power) in enumerate(powers)
+            )  # These reports tell of no passages.
+            assert any(claim.ending and not claim.ending.why for claim in history) or listed - holders or stopped_unseen
+            desk.decide(requests.Abandon(vm=name))
     expected, found = naive_states(machines), everything(desk.world)[0]
     assert {name: found[name][0] for name in expected} == expected
     for (table, key), (state, _) in found.items():
@@ -138,7 +158,7 @@ def test_replicas_agree_whenever_they_merge_restart_or_compact(seed):
     for entry in desk.log:
         apply(lazy, entry)
         apply(eager, entry)
-        eager.catch_up()
+        eager.judge()
     after = everything(desk.world)
     assert everything(lazy) == everything(eager) == after
     assert lazy.state.map == eager.state.map == desk.world.state.map

@@ -1,607 +1,299 @@
-"""When a migration is over, and when only the operator can say."""
+"""When a flight is over, when only the operator can say, and that no read goes backwards. See `Racks.play`."""
+
+from itertools import pairwise
+from random import Random
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
-from rollcall.core.ledger import entries
-from rollcall.core.queries import queue
 from rollcall.model import requests
-from rollcall.model.signed import Generation, sign
-from rollcall.protocol import agent
-from tests.ledger.desk import KEY, Desk, merged, rows, vm
-from tests.ledger.test_rules import listed
-
-MOVING, GONE = ["unknown moving"] * 4, ["absent", "absent", "absent", "reserved"]
-
-
-def on(host, power="running"):
-    return vm("v", host, power, ip="10.0.0.5", volume="vol")
+from rollcall.replica.ledger import stays, verdicts
+from rollcall.replica.queries import queue
+from rollcall.replica.queries.scopes import Scopes
+from tests.ledger.desk import host_row, merged, rows, vm
+from tests.ledger.racks import GONE, LIVE, MOVING, Racks, on
 
 
-def trio(on_a=None, on_b=None):
-    desk = Desk(listed("a", "b", "c"))
-    for host, held in (("a", on("a") if on_a is None else on_a), ("b", on_b or {}), ("c", {})):
-        desk.join(host, held)
-    desk.settle()
-    return desk
+def after(story, holders="a", **options):
+    return Racks({host: on(host) for host in holders}, **options).play(story)
 
 
-def switch(desk, host, old, new):
-    desk.report(host, {"vms": on(host, new)["vms"]}, removed={"vms": on(host, old)["vms"]})
+def retire(racks, host):
+    racks.kill(host)
+    racks.desk.decide(requests.Retire(hosts=[host]))
+    racks.play("call")
 
 
-def leave(desk, host="a", power="running"):
-    desk.report(host, removed=on(host, power), why="migrated")
+def items(racks):
+    racks.desk.world.judge()
+    return [item for item in queue.queue(racks.desk.world) if item.cause == "moving"]
 
 
-def retire(desk, host="b"):
-    desk.world.catch_up()
-    desk.cut(host)
-    desk.decide(requests.Retire(hosts=[host]))
-    desk.roll_call()
+OPEN = {
+    "it has not arrived": ("a", "a>"),
+    "a copy is deleted before": ("ab", "b! a>"),
+    "a copy outlasts a roll call": ("ab", "a> call b!"),
+    "a copy changes its power": ("ab", "a> b=stopped b=running call trim b!"),
+    "a definition that never ran is deleted": ("a", "a> +b=stopped call b!"),
+    "so is one of a VM that left stopped": ("a", "a=stopped a> +b=stopped call b!"),
+    "a stopped VM moves twice, and a copy runs": ("a", "a=stopped a> +b=stopped b> +d call d!"),
+    "a twin that vanished may be what arrived": ("ad", "d? +b a> b!"),
+    "a destination gives up": ("a", "a=migrating-out +b=migrating-in a> b!"),
+    "what came vanishes with no cause": ("a", "a> +b call b?"),
+    "an earlier stay is deleted": ("b", "slow:a b! +a a> tell:a"),
+    "an earlier stay was seen to begin": ("", "+b b! call +a a>"),
+    "it was born in view and moved twice": ("", "+a a> +b b>"),
+    "it was made again on one host": ("", "+a a! +a a> +b b>"),
+    "it came back and left again": ("a", "slow:a a> +b b> +a a> tell:a"),
+    "it left twice, once with no agent": ("a", "a> +b call kill:a b! +a a> start:a"),
+    "its arrival is told twice": ("a", "slow:a a> +b b! +a a> reconnect:b kill:b start:b tell:a"),
+    "only its own host saw a stay begin": ("a", "a> +a a!"),
+    "another migration arrived": ("a", "a>#m1 +b#m0 b!"),
+    "something came with no id": ("a", "a>#m1 +b b!"),
+    "something came to another host": ("a", "a>c +b b!"),
+}
 
 
-def readings(desk):
-    names = [("vm", "v"), ("port", "v-port"), ("attachment", "v", "vol"), ("ip", "10.0.0.5", "s")]
-    return [desk.read(*name) for name in names]
+@pytest.mark.parametrize("name", OPEN)
+def test_a_flight_stays_open_until_its_own_arrival(name):
+    holders, story = OPEN[name]
+    racks = after(f"{story} call", holders)
+    assert racks.readings() == MOVING
+    assert racks.play("trim").readings() == MOVING
+    assert racks.play("+c#m1 call").readings() == LIVE
+    assert racks.play("c! call").readings() == GONE
 
 
-def trim(desk):
-    desk.commit(entries.Forget(desk.world.state.index - 1))
-    desk.restart()
+@pytest.mark.parametrize("told", ["a> +b b! call", "slow:a a> +b b! call"])
+@pytest.mark.parametrize("known", ["by its report", "by the backup"])
+def test_what_arrived_may_have_come_from_a_host_that_is_then_retired(known, told):
+    listed = merged(rows(hosts=[host_row("e")]), on("e")) if known == "by the backup" else {}
+    racks = Racks({"a": on("a")} | ({} if listed else {"d": on("d")}), listed).play(f"kill:d {told}")
+    racks.desk.world.judge()
+    racks.desk.decide(requests.Retire(hosts=["d", "e"] if listed else ["d"]))
+    assert racks.play("tell:a call").readings() == MOVING
+    racks.desk.now += 400
+    assert racks.play("call trim").readings() == MOVING
+    assert items(racks)[0].commands[-1] == "rollcall abandon v"
+    racks.desk.decide(requests.Abandon(vm="v"))
+    assert racks.readings() == GONE
 
 
-def passed_through():
-    """It went to b and came back, and b fell silent before it could say so."""
-    desk = trio()
-    desk.report("b", on("b", "migrating-in"))
-    switch(desk, "b", "migrating-in", "running")
-    leave(desk)
-    return desk
+@pytest.mark.parametrize("before", ["", "a=migrating-out"])
+def test_what_stopped_unseen_may_be_a_definition_that_was_left_behind(before):
+    story = f"+a {before} kill:a a> +a=stopped +b start:a b> +c c> a! call"
+    racks = after(story, holders="", journal="none")
+    assert racks.readings()[0] == "unknown moving"
+    assert racks.play("+d call").readings() == LIVE
 
 
-def reported_late():
-    desk = trio()
-    leave(desk)
-    desk.report("b", on("b"))
-    return desk
+def test_a_flight_with_no_row_outlasts_history():
+    racks = after("kill:d a! call trim")  # A silent host keeps its past stays waiting to be forgotten.
+    say = racks.desk.say
+    with patch.object(racks.desk, "say", lambda host, report: say(host, replace(report, departures=[]))):
+        racks.play("slow:b +b b>#m1 tell:b")
+    assert racks.play("start:d call trim").desk.read("vm", "v") == "unknown moving"
+    assert racks.play("+c#m1 call c! call trim").readings() == GONE
 
 
-def still_arriving():
-    desk = trio()
-    leave(desk)
-    desk.report("b", on("b", "migrating-in"))
-    desk.roll_call()
-    return desk
+def test_a_vm_that_was_evacuated_from_a_retired_host_is_still_counted():
+    racks = after("")
+    retire(racks, "a")
+    assert racks.play("+b b> +c c! call").readings() == GONE
 
 
-def a_copy_that_changed():
-    desk = trio(on_b=on("b", "stopped"))
-    leave(desk)
-    switch(desk, "b", "stopped", "running")
-    desk.roll_call()
-    return desk
+@pytest.mark.parametrize("moves", range(13, 19))
+def test_dropping_finished_flights_does_not_make_a_copy_an_arrival(moves):
+    racks, hosts = after(""), ["ab"[n % 2] for n in range(moves + 1)]
+    for here, there in pairwise(hosts):
+        racks.play(f"{here}> +{there} call")
+    retire(racks.play(f"{hosts[-1]}> +c call"), "c")
+    assert racks.readings() == MOVING
 
 
-def a_copy_that_changed_and_was_trimmed():
-    desk = a_copy_that_changed()
-    trim(desk)
-    return desk
+OVER = {
+    "cold": "a> +b b!",
+    "cold, and stopped": "a=stopped a> +b=stopped b=running b=stopped b!",
+    "cold, and stopped, by id": "a=stopped a>#m1 +b=stopped#m1 b!",
+    "defined first": "+b=stopped a> b=running b=stopped b!",
+    "live": "a=migrating-out +b=migrating-in b=running call a> b!",
+    "it arrived before it left": "+b call a> b!",
+    "the departure is told last": "slow:a a> +b call b! call tell:a",
+    "by way of a third, told in any order": "slow:a slow:b a> +b b> +c c! tell:b tell:a",
+    "there and back in one report": "slow:a a> +b call slow:b b> +a tell:a a! call tell:b",
+    "it moved on with no cause": "a> +b +c b? c!",
+    "the agents reconnect": "a> +b b! call trim reconnect:a reconnect:b",
+    "the agents restart": "a> +b b> +a a! call trim kill:a start:a kill:b start:b",
+    "it arrived while no agent ran": "kill:b a> +b start:b b!",
+    "by id": "a>#m1 +b=migrating-in#m1 b=running b!",
+    "by id, and then it vanished": "a>#m1 +b#m1 b?",
+    "by id, back to where it was": "a>#m1 +a#m1 a!",
+    "by an alias of the destination": "a>b.example +b b!",
+}
 
 
-def a_copy_that_came_first():
-    desk = trio()
-    desk.report("b", on("b", "stopped"))
-    leave(desk)
-    desk.roll_call()
-    return desk
+@pytest.mark.parametrize("name", OVER)
+def test_a_vm_that_arrived_and_was_deleted_is_absent(name):
+    racks = after(f"{OVER[name]} call")
+    assert racks.readings() == GONE
+    assert racks.play("trim").readings() == GONE
 
 
-def a_copy_found_on_return():
-    desk = trio()
-    desk.cut("b")
-    leave(desk)
-    desk.connect("b")
-    desk.report("b", on("b", "stopped"))
-    desk.roll_call()
-    return desk
+def test_the_store_sees_an_arrival_in_the_rows_of_a_machine_with_no_journal():
+    assert after("kill:b a> +b start:b b! call", journal="none").readings() == GONE
 
 
-def leaving_the_retired_host():
-    desk = trio(on_a={}, on_b=on("b"))
-    switch(desk, "b", "running", "migrating-out")
-    return desk
+@pytest.mark.parametrize(("story", "expected"), [("a> +b b!", MOVING), ("a>#m1 +b#m1 b!", GONE)])
+def test_a_departure_that_may_be_new_is_new(story, expected):
+    assert after(f"{story} call kill:a start:a call", journal="unnumbered").readings() == expected
 
 
-@pytest.mark.parametrize(
-    "history",
-    [
-        *(passed_through, reported_late, still_arriving, leaving_the_retired_host),
-        *(a_copy_that_changed, a_copy_that_changed_and_was_trimmed, a_copy_that_came_first, a_copy_found_on_return),
-    ],
-)
-def test_a_retirement_ends_no_migration(history):
-    desk = history()
-    retire(desk)
-    assert readings(desk) == MOVING
-    trim(desk)
-    assert readings(desk) == MOVING
-    desk.report("c", on("c"))
-    assert readings(desk) == ["live"] * 4
+def test_a_destination_is_expected():
+    racks = after("a>elsewhere call")
+    assert racks.desk.read("vm", "other") == "unknown unconfirmed"
 
 
-def test_the_queue_says_at_once_what_a_retirement_left_open():
-    desk = reported_late()
-    retire(desk)
-    desk.world.catch_up()
-    (item,) = queue.queue(desk.world)
+@pytest.mark.parametrize("seed", range(20))
+def test_a_long_itinerary_is_bounded_and_still_counted(seed):
+    random, racks, here = Random(seed), after(""), "a"
+    for _ in range(60):
+        there = random.choice([host for host in "abcd" if host != here])
+        racks.play(random.choice([f"{here}> +{there}", f"+{there} {here}>"]) + random.choice([" call", ""]))
+        here = there
+    assert len(racks.desk.world.state.itineraries["vms"]["v"].stays) <= stays.MOST_STAYS
+    assert racks.play(f"{here}{'!>'[seed % 2]} call").readings() == (GONE, MOVING)[seed % 2]
+
+
+@pytest.mark.parametrize(("holders", "story"), [("a", "a> +b call"), ("ab", "a> call"), ("b", "b=migrating-out")])
+def test_a_retirement_ends_no_flight(holders, story):
+    racks = after(story, holders)
+    retire(racks, "b")
+    assert racks.play("trim").readings() == MOVING
+    (item,) = items(racks)
     assert item.commands == ["rollcall explain vm v", "rollcall abandon v"]
-    assert item.evidence[0] == "It left a by migration." and item.evidence[1].startswith("The retired b had it.")
-    desk.decide(requests.Abandon(vm="v"))
-    assert readings(desk) == GONE
+    assert any(line.startswith("The retired b had it.") for line in item.evidence)
+    racks.desk.decide(requests.Abandon(vm="v"))
+    assert racks.readings() == GONE
+    assert racks.play("+c call").readings() == LIVE
 
 
-def arrived_cold():
-    desk = reported_late()
-    desk.roll_call()
-    return desk
+def test_a_flight_that_stays_open_does_not_keep_a_live_vms_history():
+    racks = after("a=stopped a> +b=stopped b> +a" + " a> +b b> +a call trim" * 10 + " call call trim")
+    assert racks.readings() == LIVE and racks.desk.world.claims.count("ports") == 1
+    assert len(racks.desk.world.claims.find("ports", ("v-port",))) <= 4
+    assert racks.play("a! call trim").readings() == MOVING
 
 
-def arrived_and_stopped():
-    desk = arrived_cold()
-    switch(desk, "b", "running", "stopped")
-    return desk
+def test_a_vm_that_arrived_by_id_goes_with_its_host():
+    racks = after("a>#m1 +b#m1 call")
+    retire(racks, "b")
+    assert racks.readings() == GONE
 
 
-def arrived_live():
-    desk = trio()
-    switch(desk, "a", "running", "migrating-out")
-    desk.report("b", on("b", "migrating-in"))
-    switch(desk, "b", "migrating-in", "running")
-    leave(desk, power="migrating-out")
-    desk.roll_call()
-    return desk
+def test_an_open_flight_never_bars_live_but_bars_what_the_copy_lacks():
+    racks = Racks({"a": on("a"), "b": {"vms": on("b")["vms"]}}).play("a> call trim")
+    assert racks.readings() == ["live", *MOVING[1:]]
+    racks.desk.now += 400
+    racks.play("call")
+    assert {item.commands[-1] for item in items(racks)} == {"rollcall abandon v"}
+    racks.desk.decide(requests.Abandon(vm="v"))
+    assert racks.readings() == ["live", *GONE[1:]]
 
 
-@pytest.mark.parametrize("history", [arrived_cold, arrived_and_stopped, arrived_live])
-def test_a_vm_that_a_roll_call_found_at_its_destination_goes_with_that_host(history):
-    desk = history()
-    trim(desk)
-    retire(desk)
-    assert readings(desk) == GONE
-    desk.restart()
-    assert readings(desk) == GONE
+def test_what_was_detached_before_does_not_fly():
+    racks = after("a> +b call")
+    racks.change("b", removed={"attachments": on("b")["attachments"]}, why="detached")
+    assert racks.play("b> call").readings() == [*MOVING[:2], "absent", MOVING[3]]
 
 
-def test_a_port_that_migrates_alone_is_moving_after_a_retirement_until_it_is_abandoned():
+def test_a_port_that_migrates_alone_is_moving_until_it_is_abandoned():
     port = {host: rows(ports=[{"port": "p", "host": host}]) for host in "ab"}
-    desk = trio(merged(on("a"), port["a"]), port["b"])
-    desk.report("a", removed=port["a"], why="migrated")
-    retire(desk)
-    assert desk.read("port", "p") == "unknown moving"
-    assert queue.queue(desk.world)[0].commands[-1] == "rollcall abandon p"
-    desk.decide(requests.Abandon(vm="p"))
-    assert desk.read("port", "p") == "absent"
-
-
-def deleted():
-    desk = arrived_cold()
-    desk.report("b", removed=on("b"), why="deleted")
-    desk.roll_call()
-    return desk
-
-
-def told_and_deleted(version):
-    desk = trio()
-    desk.report("a", removed=on("a"), why="migrated", first_told=version or 0, version=version)
-    desk.report("b", on("b"))
-    desk.roll_call()
-    delete(desk)
-    desk.roll_call()
-    return desk
-
-
-def repeat(desk, boot="restarted", **versions):
-    """In a baseline, as an agent does that cannot tell whether the store has heard of it."""
-    if "a" in desk.connections:
-        desk.cut("a")
-    desk.connect("a", boot)
-    desk.report("a", passed=on("a"), why="migrated", **versions)
-    desk.roll_call()
-
-
-def test_a_deleted_vms_migration_is_remembered_for_as_long_as_it_may_be_repeated():
-    desk = deleted()
-    trim(desk)
-    repeat(desk)
-    assert readings(desk) == GONE
-
-
-def test_a_restarted_agent_repeats_a_migration_in_the_place_of_its_clone():
-    desk = deleted()
-    desk.connect("a", boot="twin", name="twin")
-    for name in ("a", "twin"):
-        desk.say(name, agent.Proof(desk.world.state.gateways["g"].connections[desk.connections[name]].challenge))
-    desk.report("twin")
-    desk.roll_call()
-    desk.cut("twin")
-    desk.connect("a", boot="restarted", name="restarted")
-    assert desk.source("restarted") is not desk.source("a")
-    desk.report("restarted", passed=on("a"), why="migrated")
-    desk.cut("a")
-    desk.decide(requests.Retire(hosts=["a"]))
-    desk.roll_call()
-    assert readings(desk) == GONE
-
-
-def test_a_repeat_is_known_by_its_version_once_its_first_telling_is_trimmed(monkeypatch):
-    monkeypatch.setattr("rollcall.core.ledger.history.RETOLD_S", -1)
-    desk = told_and_deleted(1)
-    trim(desk)
-    assert not desk.world.claims.find("vms", ("v",))
-    repeat(desk, "boot-a", first_told=1, version=1)
-    assert desk.read("vm", "v") == "absent"
-
-
-def test_a_running_agent_repeats_a_migration_to_a_new_generation():
-    desk = deleted()
-    desk.decide(requests.Epoch(generation=sign(Generation(101, desk.world.state.store, 0), KEY)))
-    for host in "bc":
-        desk.report(host)
-    repeat(desk, boot="boot-a")
-    assert readings(desk) == GONE
-
-
-def test_a_running_agent_repeats_a_migration_whose_acknowledgement_it_missed():
-    desk = reported_late()
-    desk.report("b", removed=on("b"), why="deleted")
-    desk.roll_call("b", "c")
-    repeat(desk, boot="boot-a")
-    assert readings(desk) == GONE
-
-
-def test_a_silent_hosts_migrations_are_remembered_however_old():
-    desk = deleted()
-    desk.cut("a")
-    desk.now += 3600
-    desk.roll_call()
-    trim(desk)
-    repeat(desk)
-    assert readings(desk) == GONE
-
-
-def test_a_retired_host_that_comes_straight_back_revives_no_deleted_vm():
-    desk = deleted()
-    retire(desk, "a")
-    trim(desk)
-    desk.join("a", passed=on("a"), why="migrated")
-    desk.roll_call()
-    assert readings(desk) == GONE
-
-
-def test_a_migration_that_history_has_dropped_is_taken_for_a_new_one():
-    """The same report would come if a VM with that id had been made there meanwhile, and were now on its way."""
-    desk = deleted()
-    desk.now += 3600
-    desk.roll_call()
-    trim(desk)
-    assert not desk.world.claims.find("vms", ("v",))
-    repeat(desk)
-    assert readings(desk) == MOVING
-
-
-def delete(desk, host="b", power="running", why="deleted"):
-    desk.world.catch_up()
-    desk.report(host, removed=on(host, power), why=why)
-
-
-def a_copy_deleted_just_before():
-    desk = trio(on_b=on("b"))
-    delete(desk)
-    leave(desk)
-    return desk
-
-
-def a_copy_deleted_just_after():
-    desk = trio(on_b=on("b"))
-    leave(desk)
-    delete(desk)
-    return desk
-
-
-def a_copy_deleted_after_a_snapshot():
-    desk = trio(on_b=on("b"))
-    leave(desk)
-    trim(desk)
-    delete(desk)
-    return desk
-
-
-def a_copy_stopped_and_deleted():
-    desk = trio(on_b=on("b"))
-    leave(desk)
-    switch(desk, "b", "running", "stopped")
-    desk.report("b", removed=on("b", "stopped"), passed={"vms": on("b", "paused")["vms"]}, why="deleted")
-    return desk
-
-
-def a_stopped_copy_deleted_after_a_roll_call():
-    desk = trio(on_b=on("b", "stopped"))
-    leave(desk)
-    desk.roll_call()
-    delete(desk, power="stopped")
-    return desk
-
-
-def came_with_no_cause():
-    desk = trio(on_a={}, on_b=on("b"))
-    delete(desk, why="")
-    desk.report("a", on("a"))
-    leave(desk)
-    return desk
-
-
-def came_with_no_cause_told_late():
-    desk = trio(on_a={}, on_b=on("b"))
-    desk.report("a", passed=on("a"), why="migrated")
-    delete(desk, why="")
-    return desk
-
-
-def reused_unseen():
-    desk = trio(on_a={}, on_b=on("b"))
-    delete(desk)
-    desk.roll_call()
-    desk.cut("a")
-    repeat(desk)
-    return desk
-
-
-def reused_while_its_agent_was_cut_off():
-    repeat(desk := deleted(), boot="boot-a")
-    return desk
-
-
-def reused_and_seen():
-    desk = deleted()
-    desk.report("a", on("a"))
-    desk.cut("a")
-    desk.connect("a")
-    leave(desk)
-    return desk
-
-
-@pytest.mark.parametrize(
-    "history",
-    [
-        *(a_copy_deleted_just_before, a_copy_deleted_just_after, a_copy_deleted_after_a_snapshot),
-        *(a_copy_stopped_and_deleted, a_stopped_copy_deleted_after_a_roll_call),
-        *(came_with_no_cause, came_with_no_cause_told_late, reused_unseen, reused_and_seen),
-        reused_while_its_agent_was_cut_off,
-    ],
-)
-def test_the_end_of_what_was_there_before_ends_no_migration(history):
-    desk = history()
-    desk.roll_call()
-    assert readings(desk) == MOVING
-    trim(desk)
-    assert readings(desk) == MOVING
-    desk.report("c", on("c"))
-    assert readings(desk) == ["live"] * 4
-    delete(desk, "c")
-    desk.roll_call()
-    assert readings(desk) == GONE
-
-
-def test_a_port_that_migrates_alone_is_moving_after_its_copy_is_deleted():
-    port = {host: rows(ports=[{"port": "p", "host": host}]) for host in "ab"}
-    desk = trio(port["a"], port["b"])
-    desk.report("a", removed=port["a"], why="migrated")
-    assert desk.read("port", "p") == "live"
-    desk.report("b", removed=port["b"], why="deleted")
-    desk.roll_call()
-    assert desk.read("port", "p") == "unknown moving"
-
-
-def arrived_live_slowly():
-    desk = trio()
-    switch(desk, "a", "running", "migrating-out")
-    desk.report("b", on("b", "migrating-in"))
-    switch(desk, "b", "migrating-in", "running")
-    desk.roll_call()
-    leave(desk, power="migrating-out")
-    return desk
-
-
-def found_as_a_pair():
-    desk = trio(on("a", "migrating-out"), on("b"))
-    leave(desk, power="migrating-out")
-    return desk
-
-
-def stopped_and_found_as_a_pair():
-    desk = trio(on("a", "migrating-out"), on("b", "stopped"))
-    leave(desk, power="migrating-out")
-    return desk
-
-
-def arrived_before_it_left():
-    desk = trio()
-    desk.report("b", on("b"))
-    leave(desk)
-    return desk
-
-
-def arrived_long_before_it_left():
-    desk = trio(on_b=on("b"))
-    leave(desk)
-    desk.roll_call()
-    return desk
-
-
-def defined_first_and_started():
-    desk = trio(on_b=on("b", "stopped"))
-    leave(desk)
-    switch(desk, "b", "stopped", "running")
-    desk.roll_call()
-    return desk
-
-
-def by_way_of_a_third():
-    desk = trio()
-    desk.report("b", on("b"))
-    desk.report("c", passed=on("c"), why="migrated")
-    leave(desk)
-    return desk
-
-
-def there_and_back():
-    desk = trio(on_a={}, on_b=on("b"))
-    leave(desk, "b")
-    desk.report("a", passed=on("a"), why="migrated")
-    desk.report("b", on("b"))
-    return desk
-
-
-@pytest.mark.parametrize("why", ["deleted", ""])
-@pytest.mark.parametrize(
-    "history",
-    [
-        *(reported_late, arrived_cold, arrived_live, arrived_live_slowly, found_as_a_pair, arrived_before_it_left),
-        *(arrived_long_before_it_left, defined_first_and_started, by_way_of_a_third, there_and_back),
-        stopped_and_found_as_a_pair,
-    ],
-)
-def test_a_vm_that_migrated_and_was_then_deleted_is_absent(history, why):
-    desk = history()
-    delete(desk, power="stopped" if history is stopped_and_found_as_a_pair else "running", why=why)
-    desk.roll_call()
-    assert readings(desk) == GONE
-    trim(desk)
-    assert readings(desk) == GONE
-
-
-def a_running_copy_outlasts_a_roll_call():
-    """Or it was the destination."""
-    delete(desk := arrived_long_before_it_left())
-    return desk
-
-
-def a_copy_appears_and_its_host_is_retired():
-    """Or it was the VM itself."""
-    retire(desk := arrived_cold())
-    return desk
-
-
-def two_moves_between_roll_calls_the_first_with_no_cause():
-    """Or it went from a to b, and was deleted there with no cause given."""
-    desk = trio(on_a={})
-    desk.report("b", passed=on("b"))
-    desk.report("a", passed=on("a"), why="migrated")
-    return desk
-
-
-def deleted_and_reused_between_roll_calls():
-    """Or it went from b to a, came back and was deleted. An agent tells only how a VM left the last time."""
-    desk = trio(on_a={}, on_b=on("b"))
-    desk.cut("a")
-    delete(desk)
-    repeat(desk)
-    return desk
-
-
-def reused_on_the_host_that_it_had_just_left():
-    """Or the restarted agent repeats the first migration."""
-    repeat(desk := deleted())
-    return desk
-
-
-@pytest.mark.parametrize(
-    "history",
-    [
-        *(a_running_copy_outlasts_a_roll_call, a_copy_appears_and_its_host_is_retired),
-        two_moves_between_roll_calls_the_first_with_no_cause,
-        *(deleted_and_reused_between_roll_calls, reused_on_the_host_that_it_had_just_left),
-    ],
-)
-def test_a_flight_with_the_reports_of_an_ordinary_end_reads_absent_until_it_lands(history):
-    """The limit in docs/promises.md. Its address is not given out meanwhile."""
-    desk = history()
-    desk.roll_call()
-    assert readings(desk) == GONE
-    desk.report("c", on("c"))
-    assert readings(desk) == ["live"] * 4
-
-
-def test_a_trip_there_and_back_that_one_report_hides_leaves_no_deleted_vm_moving():
-    desk = trio(on("a", "migrating-in"), on("b", "migrating-out"))
-    switch(desk, "a", "migrating-in", "running")
-    leave(desk)
-    delete(desk, power="migrating-out")
-    desk.roll_call()
-    assert readings(desk) == GONE
-
-
-def former_holder(host):
-    return vm("old", host, ip="10.0.0.5")
+    racks = Racks(port)
+    racks.change("a", removed=port["a"], why="migrated")
+    assert racks.play("call").desk.read("port", "p") == "live"
+    racks.change("b", removed=port["b"], why="deleted")
+    assert racks.play("call").desk.read("port", "p") == "unknown moving"
+    racks.desk.decide(requests.Abandon(vm="p"))
+    assert racks.desk.read("port", "p") == "absent"
 
 
 @pytest.mark.parametrize("why", ["", "deleted"])
-@pytest.mark.parametrize("told", ["passed", "removed"])
-@pytest.mark.parametrize("restored", [False, True])
-def test_late_word_of_the_former_holder_of_an_address_does_not_end_its_migration(why, told, restored):
-    desk = trio(on_b=former_holder("b") if told == "removed" else {})
-    leave(desk)
-    desk.world.catch_up()
-    if restored:
-        trim(desk)
-        desk.world.catch_up()
-    desk.report("b", why=why, **{told: former_holder("b")})
-    desk.roll_call()
-    assert readings(desk) == MOVING
-    desk.decide(requests.Abandon(vm="v"))
-    assert readings(desk) == GONE
-
-
-def test_a_second_migration_is_no_repeat_either_if_its_agent_had_connected_before_the_order():
-    desk = Desk(order=False)
-    for host in "abc":
-        desk.connect(host)
-    desk.order(listed("a", "b", "c"))
-    for host in "abc":
-        desk.report(host, on("a") if host == "a" else {})
-    desk.settle()
-    leave(desk)
-    desk.report("b", on("b"))
-    desk.roll_call()
-    delete(desk)
-    desk.roll_call()
-    repeat(desk, boot="boot-a")
-    assert readings(desk) == MOVING
+@pytest.mark.parametrize("trim", ["", "trim"])
+def test_late_word_of_the_former_holder_of_an_address_does_not_end_its_flight(why, trim):
+    old = vm("old", "b", ip="10.0.0.5")
+    racks = Racks({"a": on("a"), "b": old}).play(f"a> {trim}")
+    racks.desk.world.judge()
+    racks.change("b", removed=old, why=why)
+    assert racks.play("call").readings() == MOVING
 
 
 @pytest.mark.parametrize(
-    ("saved", "boot", "first_told", "expected"),
+    "story",
     [
-        pytest.param(1, "boot-a", 3, MOVING, id="not told before"),
-        pytest.param(1, "boot-a", 2, MOVING, id="told in a report that was lost"),
-        pytest.param(1, "boot-a", 1, GONE, id="told in the report that was saved"),
-        pytest.param(1, "restarted", 1, MOVING, id="seen by a restarted agent"),
-        pytest.param(1, "restarted", 0, GONE, id="remembered by the machine"),
-        pytest.param(None, "boot-a", 1, GONE, id="first told through a gateway that drops versions"),
+        "slow:a a> +b b! call tell:a call",
+        "slow:a a> +b call b> call +c tell:a c! call",
+        "slow:a a> +b b> tell:a call +c call",
+        "slow:a a=migrating-out +b=migrating-in a> tell:a b=running call",
+        "+b call a=stopped a> call",
+        "slow:b a> +b b> +c call tell:b c! call",
+        "slow:a slow:b a> +b b> +c c> tell:b tell:a call +d call",
     ],
 )
-def test_versions_tell_a_second_migration_from_a_repeat_in_a_new_generation(saved, boot, first_told, expected):
-    desk = told_and_deleted(saved)
-    desk.restart()
-    desk.decide(requests.Epoch(generation=sign(Generation(101, desk.world.state.store, 0), KEY)))
-    for host in "bc":
-        desk.report(host)
-    repeat(desk, boot, first_told=first_told, version=3)
-    assert readings(desk) == expected
+def test_no_read_goes_back_to_an_earlier_host(story):
+    racks, shown = after(""), []
+    for step in story.split():
+        racks.play(step).desk.world.judge()
+        shown.append(
+            [verdicts.judge(racks.desk.world, *name).row[1] for name in [("vms", ("v",)), ("ports", ("v-port",))]]
+        )
+    assert shown == sorted(shown) and shown[-1] != ["a", "a"]
 
 
-@pytest.mark.parametrize(("first_told", "expected"), [(1, GONE), (2, MOVING)])
-def test_versions_decide_within_one_generation_too(first_told, expected):
-    desk = told_and_deleted(1)
-    repeat(desk, "boot-a", first_told=first_told, version=2)
-    assert readings(desk) == expected
+def test_nor_does_a_quick_return_show_first_and_then_give_way():
+    racks, shown = after("a> +b"), []
+    for step in ("+a", "b>", "call"):
+        racks.play(step).desk.world.judge()
+        shown.append(verdicts.judge(racks.desk.world, "vms", ("v",)).row[1])
+    assert shown == ["b", "b", "a"]
+
+
+@pytest.mark.parametrize(("start", "shown"), [("call slow:b a=stopped", "a"), ("call a=stopped call slow:b", "b")])
+@pytest.mark.parametrize("end", ["", "trim"])
+def test_trimming_does_not_change_which_host_is_shown(start, shown, end):
+    """Only a call after the VM was stopped shows that the slow host's copy is the later row."""
+    racks = after(f"{start} tell:b +b=stopped a> b! {end}")
+    assert verdicts.judge(racks.desk.world, "vms", ("v",)).row[1] == shown
+
+
+def test_a_retired_hosts_row_is_not_shown_once_the_later_one_is_old():
+    racks = after("kill:a +b b! call")
+    racks.desk.decide(requests.Retire(hosts=["a"]))
+    racks.play("call call trim")
+    assert verdicts.judge(racks.desk.world, "vms", ("v",)).row[1] == "b"
+
+
+def test_an_arrival_outlasts_its_rows_while_a_host_is_silent():
+    racks = after("kill:a +a a> +b b! call", holders="")
+    racks.desk.decide(requests.Release())
+    racks.play("call trim")
+    assert not racks.desk.world.claims.find("vms", ("v",))
+    assert racks.play("start:a call").desk.read("vm", "v") == "absent"
+
+
+def test_a_journal_that_is_told_again_brings_back_nothing_that_history_has_dropped():
+    racks = after("a> +b b! call call trim kill:b start:b kill:a start:a call")
+    assert racks.desk.read("vm", "v") == "absent" and not racks.desk.world.claims.find("vms", ("v",))
+
+
+def test_the_host_that_a_vm_may_have_left_must_answer_before_its_row_counts_again():
+    racks = after("+b b!")
+    assert racks.readings() == MOVING
+    assert Scopes(racks.desk.world).get("rack:r1").state == "open"
+    racks.desk.restart()
+    racks.desk.run(0.35)
+    assert racks.readings() == LIVE
+
+
+def test_an_overtaken_row_of_a_silent_host_is_unreachable():
+    assert after("kill:a +b b! call").readings() == ["unknown unreachable"] * 4

@@ -3,13 +3,13 @@
 import asyncio
 from random import Random
 
-from rollcall.core.ledger import entries, proofs
-from rollcall.core.queries import status
-from rollcall.core.store.planner import Planner
+from rollcall.model.protocol import gateway
 from rollcall.model.requests import Provision
-from rollcall.protocol import gateway
-from rollcall.store import scope_counter
-from tests.ledger.desk import Desk, host_row, rows
+from rollcall.replica.control.planner import Planner
+from rollcall.replica.ledger import entries, proofs
+from rollcall.replica.queries import status
+from rollcall.replica.store import scope_counter
+from tests.ledger.desk import Desk, host_row, new_id, rows
 
 HOSTS = {"a": "r1", "b": "r1", "c": "r2", "d": "r3"}
 
@@ -18,16 +18,15 @@ def settled():
     subnet = rows(subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24", "racks": "r1"}])
     desk = Desk(rows(hosts=[host_row(*pair) for pair in HOSTS.items()]) | subnet)
     for host, rack in HOSTS.items():
-        desk.join(host, rack=rack)
+        desk.join(host, subnet if host == "a" else {}, rack=rack)
     desk.settle()
-    desk.world.catch_up()
     return desk
 
 
 def test_a_waiting_provision_is_left_alone_until_its_last_host_answers(monkeypatch):
     desk, planner, looks, check = settled(), Planner(Random(1), 0), [], proofs.check_request
     monkeypatch.setattr(proofs, "check_request", lambda *arguments: looks.append(1) or check(*arguments))
-    desk.commit(entries.Ask(Provision(request="r", vm="v", vcpus=1, ram_mb=1, subnet="s")))
+    desk.commit(entries.Ask(Provision(request="r", vm=new_id("v"), vcpus=1, ram_mb=1, subnet="s")))
     [call] = planner.plan(desk.world, 0)
     desk.commit(call)
     called = desk.world.state.index
@@ -48,4 +47,19 @@ def test_scopes_counted_in_steps_follow_the_ledger_and_let_others_run(monkeypatc
         return before, await counter.count(desk.world), len(turns)
 
     before, after, others_ran = asyncio.run(count_twice())
-    assert before != after == status.scope_counts(desk.world) and others_ran
+    assert before != after == (status.scope_counts(desk.world), False) and others_ran
+
+
+def test_nobody_waits_for_many_scopes_to_be_counted(monkeypatch):
+    monkeypatch.setattr(scope_counter, "FEW", 0)
+    desk, counter = settled(), scope_counter.ScopeCounter()
+
+    async def poll():
+        answers = [await counter.count(desk.world)]
+        while answers[-1][1]:
+            await asyncio.sleep(0)
+            answers.append(await counter.count(desk.world))
+        return answers
+
+    first, *_, last = asyncio.run(poll())
+    assert first == (status.count_states(()), True) and last == (status.scope_counts(desk.world), False)

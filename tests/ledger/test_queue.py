@@ -1,7 +1,7 @@
 """What the queue tells the operator."""
 
-from rollcall.core.queries import queue
 from rollcall.model import requests
+from rollcall.replica.queries import queue
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/16", "registrar": "sw"}
@@ -9,7 +9,6 @@ SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/16", "registrar": "sw
 
 def items(desk):
     desk.run(11)
-    desk.world.catch_up()
     return queue.queue(desk.world)
 
 

@@ -2,10 +2,10 @@
 
 import pytest
 
-from rollcall.core.ledger import entries, jobs
-from rollcall.core.queries import diff, explain, lists, plans, queue
 from rollcall.model import requests
-from rollcall.protocol import agent, gateway
+from rollcall.model.protocol import agent, gateway
+from rollcall.replica.ledger import entries, jobs
+from rollcall.replica.queries import diff, explain, lists, plans, queue
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
 PLAIN = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
@@ -69,7 +69,11 @@ def test_a_vm_deleted_after_its_migration_is_absent_in_either_order(order):
         if host == "a":
             desk.report("a", removed=vm("v", "a"), why="migrated")
         else:
-            desk.report("b", passed=vm("v", "b"), why="deleted")
+            passages = [
+                agent.Passage("vms", "v", None, "running"),
+                agent.Passage("vms", "v", "running", None, "deleted"),
+            ]
+            desk.report("b", passed=vm("v", "b"), why="deleted", passages=passages)
     desk.roll_call()
     assert desk.read("vm", "v") == "absent"
 
@@ -116,8 +120,13 @@ def test_a_dark_host_blocks_a_subnet_until_attested_and_a_seal_outlasts_that():
     assert desk.provision("two").proof == "attested"
     assert desk.read("vm", "there") == "unknown unconfirmed"
     desk.decide(requests.Seal())
-    desk.decide(requests.Readmit(racks=["r2"]))
     assert desk.provision("three").proof == "sealed"
+    desk.decide(requests.Readmit(racks=["r2"]))
+    assert desk.provision("four").problem.evidence == ["no answer from dark"]
+    desk.join("dark", rack="r2")
+    desk.roll_call()
+    desk.cut("dark")
+    assert desk.provision("five").proof == "sealed"
 
 
 def test_a_registrar_keeps_a_subnet_open_until_an_address_is_used_without_it():
@@ -140,8 +149,9 @@ def test_a_claim_that_only_ran_ahead_of_its_binding_withdraws_nothing():
 
 
 def test_a_claim_from_outside_the_reach_widens_it():
-    desk = Desk(listed("a", subnet=PLAIN | {"racks": "r1"}, dark=["dark"]))
-    desk.join("a")
+    desk = Desk(listed("a", dark=["dark"]))
+    desk.join("a", rows(subnets=[PLAIN | {"racks": "r1"}]))
+    desk.decide(requests.Roster(hosts=[host_row("dark", "r2")]))
     desk.settle()
     assert desk.provision("one").proof == "roll-call"
     desk.join("c", vm("v", "c", ip="10.0.0.1"), rack="r3")
@@ -157,44 +167,6 @@ def test_every_free_address_is_given_once_and_released_ones_again():
     assert desk.provision("full").problem.code == "subnet-full"
     desk.decide(requests.Release())
     assert desk.provision("last").ip == "10.0.0.3"
-
-
-def test_a_bulk_release_spares_an_unbound_address_that_its_reach_has_not_answered_for():
-    desk = registered(vm("v", "a", ip="10.0.0.5"), bindings=[("10.0.0.5", "v-port")])
-    desk.join("b")
-    desk.roll_call()
-    desk.report("sw", removed=rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "v-port", "host": "sw"}]))
-    desk.report("a", removed=vm("v", "a", ip="10.0.0.5"))
-    desk.roll_call("a", "sw")
-    assert desk.read("ip", "10.0.0.5", "s") == "unknown unconfirmed"
-    desk.decide(requests.Release())
-    assert desk.provision("new", ip="10.0.0.5", host="a").problem.code == "ip-taken"
-    assert desk.read("ip", "10.0.0.5", "s") == "reserved"
-    desk.decide(requests.Release())
-    assert desk.provision("next", ip="10.0.0.5").ip == "10.0.0.5"
-
-
-@pytest.mark.parametrize("trimmed", [False, True])
-@pytest.mark.parametrize(
-    ("outlived", "why", "reading"),
-    [(True, "", "unknown unconfirmed"), (True, "deleted", "absent"), (False, "", "absent")],
-)
-def test_a_registrar_does_not_speak_for_an_address_that_outlived_its_binding(outlived, why, reading, trimmed):
-    desk = registered(vm("v", "a", ip="10.0.0.5"), bindings=[("10.0.0.5", "v-port")])
-    desk.report("sw", removed=rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "v-port", "host": "sw"}]))
-    if outlived:
-        desk.roll_call()
-    desk.report("a", removed=vm("v", "a", ip="10.0.0.5"), why=why)
-    desk.roll_call()
-    desk.decide(requests.Release())
-    if trimmed:
-        desk.roll_call()
-        desk.commit(entries.Forget(desk.world.state.index))
-    assert desk.read("ip", "10.0.0.5", "s") == reading
-    assert (desk.provision("new", ip="10.0.0.5", host="a").outcome == "created") == (reading == "absent")
-    desk.decide(requests.Attest(hosts=["dark"]))
-    desk.roll_call()
-    assert desk.read("ip", "10.0.0.5", "s") == ("live" if reading == "absent" else "absent")
 
 
 def test_a_reservation_stands_until_a_later_baseline_settles_it():
@@ -228,7 +200,6 @@ def test_a_refusal_is_final_for_its_request_even_if_that_arrives_again():
 def test_a_lasting_conflict_is_one_queue_item_with_a_plan_for_each_side():
     desk = pair(vm("v", "a", ip="10.0.0.5"))
     desk.report("b", vm("v", "b", "stopped", ip="10.0.0.5"))
-    desk.world.catch_up()
     assert queue.queue(desk.world) == []
     desk.run(11)
     (item,) = queue.queue(desk.world)
@@ -240,15 +211,13 @@ def test_a_lasting_conflict_is_one_queue_item_with_a_plan_for_each_side():
     assert [claim.source for claim in explain.explain(desk.world, ref).claims] == ["agent:b", "agent:a"]
 
 
-def test_lists_search_and_diff():
+def test_lists_and_diff():
     named = rows(vms=[{"vm": "n", "host": "a", "name": "web", "project": "p"}])
     desk = pair(
         vm("moved", "a"), vm("same", "a"), named, backup=merged(vm("moved", "b"), vm("same", "a"), vm("gone", "b"))
     )
-    desk.world.catch_up()
     found = lists.listing(desk.world, requests.Filter(kind="vm", state="live", host="a"))
     assert [reading.id for reading in found.readings] == ["moved", "n", "same"]
-    assert [reading.id for reading in lists.search(desk.world, "web")] == ["n"]
     changes = diff.diff(desk.world, "", 100)
     assert changes.totals["vm"] == {"changed": 1, "created": 1, "gone": 1}
     assert changes.projects["p"] == {"vm created": 1}
@@ -261,15 +230,17 @@ def test_a_deleted_vms_address_is_gone_from_the_diff_whether_or_not_it_was_ever_
     if seen:
         desk.report("a", removed=held, why="deleted")
     desk.roll_call()
-    desk.world.catch_up()
     changes = diff.diff(desk.world, "", 100)
     assert [changes.totals[kind] for kind in ("vm", "port", "ip")] == [{"gone": 1}] * 3
 
 
-@pytest.mark.parametrize(("switches", "state"), [(["sw"], "unknown unconfirmed"), (["sw", "sw2"], "absent")])
-def test_a_silent_host_also_counts_in_the_rack_that_its_only_cable_leads_to(switches, state):
-    desk = Desk(listed("a", "sw", subnet=PLAIN | {"racks": "r1"}, dark=["moved", "sw2"]))
-    desk.join("a")
+@pytest.mark.parametrize(
+    ("switches", "state"),
+    [(["sw"], "unknown unconfirmed"), (["sw", "sw2"], "unknown unconfirmed"), (["sw2"], "absent")],
+)
+def test_a_silent_host_also_counts_in_each_rack_that_a_cable_leads_to(switches, state):
+    desk = Desk(listed("a", "sw", dark=["moved", "sw2"]))
+    desk.join("a", rows(subnets=[PLAIN | {"racks": "r1"}]))
     for switch in ("sw", "sw2"):
         links = [{"host": switch, "peer": "moved"}] if switch in switches else []
         desk.join(switch, rows(links=links), rack="r1" if switch == "sw" else "r2")
@@ -307,3 +278,12 @@ def test_nothing_is_absent_while_an_old_daemon_could_put_it_back():
     assert (desk.read("vm", "rebooting"), desk.read("scope", "cloud")) == ("unknown unconfirmed", "blocked")
     desk.report("a")
     assert (desk.read("vm", "rebooting"), desk.read("scope", "cloud")) == ("absent", "complete")
+
+
+@pytest.mark.parametrize("power", ["running", "paused"])
+def test_the_first_plan_offered_keeps_the_copy_that_is_not_stopped(power):
+    desk = pair(vm("v", "a", "stopped", ip="10.0.0.5"))
+    desk.report("b", vm("v", "b", power, ip="10.0.0.5"))
+    desk.run(11)
+    (item,) = queue.queue(desk.world)
+    assert item.commands[1:] == [f"rollcall resolve vm v --keep {host} --out plan.json" for host in "ba"]

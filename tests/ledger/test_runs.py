@@ -4,10 +4,10 @@ from random import Random
 
 import pytest
 
-from rollcall.core.ledger import entries, runs
 from rollcall.model import requests
+from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Approval, sign
-from rollcall.protocol import agent
+from rollcall.replica.ledger import entries, runs
 from tests.ledger.desk import KEY, Desk, host_row, rows
 
 HOSTS = ["a", "b", "c", "d"]
@@ -24,6 +24,7 @@ def applied(*steps, side_by_side=True, first=0):
         seen = rows(ips=[{"subnet": "s", "ip": f"10.0.0.{n}", "port": "p", "host": host}])
         approvals.append(sign(Approval("p", number, host, f"boot-{host}", action, n, seen, 100, 3600), KEY))
     assert desk.decide(requests.Apply(approvals=approvals, side_by_side=side_by_side)).count == len(steps)
+    desk.send(gateway.Answered(desk.world.state.round, [*desk.connections.values()]))
     return desk
 
 
@@ -129,3 +130,11 @@ def test_no_step_overtakes_one_that_it_could_depend_on(monkeypatch, seed):
         if random.random() < 0.2:
             desk.restart()
     assert (progress(desk).state, progress(desk).done, len(done)) == ("done", 30, 30)
+
+
+def test_a_step_that_may_yet_happen_is_not_called_refused():
+    desk = applied("delete a 9", "unbind a 1", side_by_side=False)
+    desk.report("a", outcomes=[agent.Outcome("p.0", False, "uncertain: the guest was asked")])
+    problem = progress(desk).problem
+    assert (problem.code, problem.evidence) == ("step-uncertain", ["Steps that may have been carried out: 1."])
+    assert not sent(desk)

@@ -3,16 +3,18 @@
 import errno
 import heapq
 import itertools
-from collections import deque
+from collections import Counter, defaultdict, deque
 from contextlib import suppress
 from copy import deepcopy
 from dataclasses import dataclass, field
 
-from rollcall.core.raft.member import Diverged
-from rollcall.core.raft.messages import BULK
-from rollcall.core.raft.node import Node
-from rollcall.log import storage
-from rollcall.log.frames import Damaged
+from rollcall.replica.log import storage
+from rollcall.replica.log.core.member import Diverged
+from rollcall.replica.log.core.messages import lane_of
+from rollcall.replica.log.core.node import Node
+from rollcall.replica.log.frames import Damaged
+
+_SHARE_SECONDS = 0.002
 
 
 class Clock:
@@ -23,7 +25,10 @@ class Clock:
         self._order = itertools.count()
 
     def after(self, seconds, action, *arguments):
-        heapq.heappush(self._events, (self.now + seconds, next(self._order), action, arguments))
+        self.at(self.now + seconds, action, *arguments)
+
+    def at(self, time, action, *arguments):
+        heapq.heappush(self._events, (time, next(self._order), action, arguments))
 
     def run(self, seconds, until=lambda: False):
         """Returns whether `until` came true in time."""
@@ -45,15 +50,47 @@ class Network:
         self.clock, self.random = clock, random
         self.cut = set()  # (from, to)
         self.loss = self.duplication = self.late = 0.0
+        self.withheld = set()  # (to, a kind of the log's messages)
+        self.bytes_per_s = {}  # By end, each way. Only entries and payloads weigh anything.
+        self.sent_bytes = Counter()  # By end.
+        self.has_reordered = False
         self._free_at = {}
+        self._carrying = defaultdict(deque)  # By lane: the weight that is left of each message, and how it goes on.
 
-    def send(self, source, target, deliver, message, lane=0):
+    def send(self, source, target, deliver, message, lane=0, weight=0):
+        self.sent_bytes[source] += weight
+        key = source, target, lane
+        if key in self._carrying or (weight and self.bytes_per_s.keys() & {source, target}):
+            if not self._carrying:
+                self.clock.after(_SHARE_SECONDS, self._share_links)
+            self._carrying[key].append([weight, (source, target, deliver, message, lane)])
+        else:
+            self._carry(source, target, deliver, message, lane)
+
+    def _share_links(self):
+        """The lanes that are busy at one end share its rate equally, as TCP's connections do."""
+        busy = [Counter(key[side] for key in self._carrying) for side in (0, 1)]
+        for key, queue in list(self._carrying.items()):
+            shares = [self.bytes_per_s.get(end, 1e12) / users[end] for end, users in zip(key[:2], busy, strict=True)]
+            allowance = min(shares) * _SHARE_SECONDS
+            while queue and queue[0][0] <= allowance:
+                allowance -= queue[0][0]
+                self._carry(*queue.popleft()[1])
+            if queue:
+                queue[0][0] -= allowance
+            else:
+                del self._carrying[key]
+        if self._carrying:
+            self.clock.after(_SHARE_SECONDS, self._share_links)
+
+    def _carry(self, source, target, deliver, message, lane):
         random = self.random
         if (source, target) in self.cut or random.random() < self.loss:
             return
         for _ in range(1 + (random.random() < self.duplication)):
             delay = random.uniform(0.0002, 0.004)
             if random.random() < self.late:
+                self.has_reordered = True
                 delay += random.choice([0.02, 0.3, 4]) * random.random()
             else:
                 delay = max(delay, self._free_at.get((source, target, lane), 0) - self.clock.now + 1e-6)
@@ -64,7 +101,7 @@ class Network:
         self.cut |= {pair for other in others if other != end for pair in [(end, other), (other, end)]}
 
     def heal(self):
-        self.cut = set()
+        self.cut, self.withheld, self.bytes_per_s = set(), set(), {}
         self.loss = self.duplication = self.late = 0.0
 
 
@@ -79,7 +116,7 @@ class File:
 
 
 class FakeFolder:
-    """A `rollcall.log.folder.Folder` in memory. A path is just a name."""
+    """A `rollcall.replica.log.folder.Folder` in memory. A path is just a name."""
 
     def __init__(self):
         self.files = {}
@@ -100,6 +137,9 @@ class FakeFolder:
 
     def read(self, name, offset, size):
         return bytes(self._file(name).data[offset : offset + size])
+
+    def warm(self, name):
+        pass
 
     def write(self, name, offset, parts):
         self._burn()
@@ -194,7 +234,7 @@ def _torn(synced, written, random):
 
 
 class LogMachine:
-    """Does what `rollcall.log.process` does. `machines` is the shared list of all replicas, this one among them.
+    """Does what `replica.log.process` does. `machines` is the shared list of all replicas, this one among them.
 
     `new_store(machine)` is called at each start, and returns an object with `receive(message)`. It answers through
     `from_store`, beginning with `Subscribe`, and writes its snapshots with `folder.put`.
@@ -208,7 +248,7 @@ class LogMachine:
         storage.create(self.folder, number, size, "simulated")
         self.node = self.store = None
         self.disk_seconds = 0.003
-        self.paused_until = 0.0
+        self.paused_until, self._held = 0.0, deque()
 
     def start(self):
         self.storage = storage.Storage(self.folder, self.number, self.size, self.tuning)
@@ -224,7 +264,7 @@ class LogMachine:
         if power_loss:
             self.folder.lose_power(self.random)
         self.node = self.store = None
-        self.paused_until = 0.0
+        self.paused_until, self._held = 0.0, deque()
         for other in self.machines if reset else ():
             if other is not self:
                 self.network.send(self.number, other.number, other.peer_lost, self.number)
@@ -253,8 +293,21 @@ class LogMachine:
     def _step(self, node, action, *arguments):
         if node is not self.node:
             return
+        if self.clock.now < self.paused_until or self._held:
+            self._held.append((node, action, arguments))
+            return self.clock.at(max(self.paused_until, self.clock.now), self._release)
+        self._run(action, *arguments)
+
+    def _release(self):
+        """In the order of arrival, even if pauses overlap."""
         if self.clock.now < self.paused_until:
-            return self._later(self.paused_until - self.clock.now + 1e-9, action, *arguments)
+            return self.clock.at(self.paused_until, self._release)
+        if self._held:
+            node, action, arguments = self._held.popleft()
+            if node is self.node:
+                self._run(action, *arguments)
+
+    def _run(self, action, *arguments):
         try:
             action(*arguments)
         except (Damaged, Diverged) as error:
@@ -272,10 +325,14 @@ class LogMachine:
         self._flush_due = False
         ready = self.node.ready()
         for envelope in ready.to_peers:
-            deliver = self.machines[envelope.to].from_peer
-            self.network.send(self.number, envelope.to, deliver, envelope, isinstance(envelope.body, BULK))
+            deliver, body = self.machines[envelope.to].from_peer, envelope.body
+            if (envelope.to, type(body)) not in self.network.withheld:
+                weight = sum(len(getattr(part, "data", b"")) for part in getattr(body, "records", [body]))
+                self.network.send(self.number, envelope.to, deliver, envelope, lane_of(body), weight)
         for message in ready.to_store:
             self.store.receive(message)
+        for client, message in ready.to_clients:
+            self.to_client(client, message)
         for adoption in ready.adoptions:
             self._later(self.random.uniform(0, 0.1), self._adopt, adoption)
         self._jobs.extend(ready.jobs)

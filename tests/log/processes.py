@@ -4,15 +4,26 @@ import asyncio
 import socket
 import subprocess
 import sys
+import zlib
 
-from rollcall import config
-from rollcall.log import admin
-from rollcall.net.link import Link
-from rollcall.net.pki import Authority
-from rollcall.protocol.log import Applied, AskIndex, Committed, IndexIs, LogStatus, Propose, Restore, Subscribe, ToStore
+from rollcall.common import config
+from rollcall.common.net.link import Link
+from rollcall.common.net.pki import Authority
+from rollcall.model.protocol.log import (
+    Applied,
+    AskIndex,
+    Committed,
+    IndexIs,
+    LogStatus,
+    Propose,
+    Restore,
+    Subscribe,
+    ToStore,
+)
+from rollcall.replica.log import admin
 
 _MAIN = """
-import sys, pathlib, rollcall.config as c, rollcall.log.process as p
+import sys, pathlib, rollcall.common.config as c, rollcall.replica.log.process as p
 p.run(c.load(pathlib.Path(sys.argv[1]), c.ServerConfig))
 """
 
@@ -39,6 +50,7 @@ class Store:
         self.status = LogStatus(-1, "rejoining", 0, None, False)
         self.index = 0
         self.keys, self.kinds, self.terms = {}, [], set()
+        self.checksums = {}  # By key.
         self.restored = b""
         self._waiting = {}
         self._reads = 0
@@ -50,6 +62,7 @@ class Store:
                 self.terms.add(entry.term)
                 if entry.kind == "data":
                     self.keys.setdefault(entry.data[:24], entry.index)
+                    self.checksums[entry.data[:24]] = zlib.crc32(entry.data)
                     self._wake(entry.data[:24], entry.index)
                 else:
                     self.kinds.append(entry.kind)
@@ -121,7 +134,7 @@ class Cluster:
     async def __aenter__(self):
         try:
             for number in range(self.size):
-                await self._configure(number)
+                await self.configure(number)
             await asyncio.gather(*(self.start(number) for number in range(self.size)))
             await self.serving()
         except BaseException:
@@ -139,7 +152,7 @@ class Cluster:
     def data(self, number):
         return self.folder / str(number) / "data"
 
-    async def _configure(self, number):
+    async def configure(self, number):
         ports = list(self.ports)
         for other in range(self.size) if self.proxied else ():
             proxy = self.proxies[number, other] = Proxy(ports[other])

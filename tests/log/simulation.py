@@ -8,16 +8,37 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from random import Random
 
-from rollcall.core.raft.messages import Standing
-from rollcall.core.raft.tuning import Tuning
-from rollcall.core.raft.waiting import OVERRIDE
-from rollcall.protocol.log import Applied, AskIndex, Committed, Compact, IndexIs, Propose, Restore, Subscribe
+from rollcall.model.protocol.log import (
+    HEAD_BYTES,
+    Applied,
+    AskIndex,
+    Committed,
+    Compact,
+    IndexIs,
+    Propose,
+    Restore,
+    Subscribe,
+)
+from rollcall.replica.log.core.messages import Have, Payload, Served, Standing, Want
+from rollcall.replica.log.core.tuning import Tuning
+from rollcall.replica.log.core.waiting import OVERRIDE
 from tests.log.fakes import Clock, FakeFolder, LogMachine, Network
 
 # Tiny sizes, so that every window fills and every cache misses.
 TUNING = Tuning(
     batch_bytes=400,
+    read_bytes=1000,
+    payload_bytes=100,
+    pull_bytes=700,
+    pool_bytes=3000,
+    kept_bytes=1500,
+    spare_bytes=300,
+    known_payloads=60,
+    ordering_bytes=1200,
     window_bytes=1500,
+    unsynced_bytes=4000,
+    kept_for=1.0,
+    known_for=8.0,
     store_window_bytes=1500,
     backlog_bytes=8000,
     cache_bytes=1500,
@@ -77,6 +98,7 @@ class Store:
             cluster.entries.append(entry)
             cluster.states.append(self.state)
             cluster.data.add(entry.data)
+            cluster.check_proposed(entry)
         if self.state != cluster.states[entry.index]:
             raise Violation(f"{entry} replaced {cluster.entries[entry.index - 1]}")
         if self.index >= self.compact_at:
@@ -94,6 +116,10 @@ class Cluster:
         self.ids = itertools.count()
         self.counts = Counter()
         self.entries, self.states, self.data = [], [bytes(16)], set()
+        self.proposed = {}  # Each proposal's stream, and its place in time.
+        self.knows_every_proposal = False
+        self._tails = [b""]
+        self._ordered = {}  # By stream: the place of its last entry.
         self.bad = {}  # Replicas whose disk was spoiled, and how, until they rejoin.
         self._leaders = {}
         self._commits = [(0, 0)]  # By index: its stamp, and a term by which it was committed.
@@ -117,10 +143,25 @@ class Cluster:
     def serving(self):
         return all(machine.store.status and machine.store.status.serving for machine in self.up())
 
-    def propose(self, machine):
-        data = b"%d:" % next(self.ids) + bytes(self.random.choice([0, 0, 20, 600]))
-        machine.from_store(Propose(data, urgent=len(data) < 10))
+    def propose(self, machine, stream=""):
+        """Some proposals repeat an earlier one's payload under another head, as retries do."""
+        random, number = self.random, next(self.ids)
+        size = random.choice([0, 0, 20, 150, 600, 600, None])
+        self._tails.append(random.choice(self._tails[-20:]) if size is None else random.randbytes(size))
+        data = b"%*d" % (HEAD_BYTES, number) + self._tails[-1]
+        self.proposed[data] = (machine.number, stream), number
+        machine.from_store(Propose(data, len(data) == HEAD_BYTES, stream))
         return data
+
+    def check_proposed(self, entry):
+        if entry.kind != "data" or not self.knows_every_proposal:
+            return
+        if entry.data not in self.proposed:
+            raise Violation(f"nobody proposed {entry}")
+        stream, number = self.proposed[entry.data]
+        if number < self._ordered.get(stream, 0) and not self.network.has_reordered:
+            raise Violation(f"{entry} came after a later proposal of its stream")
+        self._ordered[stream] = number
 
     def commit(self, machine, seconds=1):
         data = self.propose(machine)
@@ -167,8 +208,10 @@ class Chaos:
         self.gap = random.choice([0.15, 0.5, 1.2])
         faults = [self.kill, self.kill_leader, self.black_out, self.isolate, self.cut_one_way, self.garble]
         faults += [self.pause, self.fill_disk, self.slow_disk, self.copy_disk, self.outrun]
+        faults += [self.evict, self.withhold, self.throttle, self.kill_proposer]
         self.faults = [self.kill, self.network.heal, *random.sample(faults, random.randint(3, len(faults)))]
         self.calm = False
+        self.cluster.knows_every_proposal = True
 
     def run(self):
         self.load()
@@ -183,7 +226,7 @@ class Chaos:
     def load(self):
         if up := self.cluster.up():
             for _ in range(self.random.choice([1, 1, 1, 6])):
-                self.cluster.propose(self.random.choice(up))
+                self.cluster.propose(self.random.choice(up), self.random.choice("ab"))
             self.random.choice(up).store.read()
         if not self.calm:
             self.clock.after(self.random.expovariate(12), self.load)
@@ -284,6 +327,31 @@ class Chaos:
         folder = self.anyone().folder
         folder.full = True
         self.clock.after(self.random.uniform(0, 3), setattr, folder, "full", False)
+
+    def evict(self):
+        for machine in self.cluster.up():
+            pool, share = machine.node.member.pool, self.random.choice([0, 0.5, 1])
+            for known in pool.known.values():
+                if self.random.random() < share:
+                    pool.drop(known)
+
+    def withhold(self):
+        """One kind of the messages that spread payloads stops arriving, at one replica or at all."""
+        kind = self.random.choice([Have, Want, Payload, Served])
+        self.network.withheld |= {
+            (m.number, kind) for m in self.random.choice([[self.anyone()], self.cluster.machines])
+        }
+
+    def throttle(self):
+        self.network.bytes_per_s[self.anyone().number] = self.random.choice([500, 5000])
+
+    def kill_proposer(self):
+        """Just as its payloads are on their way."""
+        if (machine := self.anyone()).node:
+            for _ in range(6):
+                self.cluster.propose(machine)
+            self.clock.run(self.random.uniform(0, 0.015))
+            self.kill(machine)
 
     def slow_disk(self):
         self.anyone().disk_seconds = self.random.choice([0.003, 0.05, 0.5])

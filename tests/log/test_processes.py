@@ -7,16 +7,17 @@ import resource
 import shutil
 import signal
 import subprocess
+import zlib
 from random import Random
 
 import pytest
 
-from rollcall.core.raft.waiting import OVERRIDE
-from rollcall.log import admin
+from rollcall.common.net import tls
+from rollcall.common.net.pki import Authority
 from rollcall.model.errors import BadInput
-from rollcall.net import tls
-from rollcall.net.pki import Authority
-from rollcall.protocol.log import MAX_ENTRY_BYTES, AskIndex, Compact, Subscribe
+from rollcall.model.protocol.log import MAX_ENTRY_BYTES, AskIndex, Compact, Join, Propose, Subscribe
+from rollcall.replica.log import admin
+from rollcall.replica.log.core.waiting import OVERRIDE
 from tests.log.processes import Cluster, Store, until
 
 KEYS = (b"%24d" % number for number in itertools.count())
@@ -132,6 +133,24 @@ async def test_a_request_before_the_subscription_does_not_cost_the_link(tmp_path
 
 
 @in_loop
+async def test_other_processes_propose_and_read_beside_the_store(tmp_path):
+    async with Cluster(tmp_path, 3) as cluster:
+        number, clients = cluster.roles()[1], [Store(), Store()]
+        for client in clients:
+            address = admin.socket_address(cluster.data(number))
+            await asyncio.get_running_loop().create_unix_connection(lambda client=client: client.link, address)
+            client.link.send(Join())
+        await until(lambda: all(client.status.serving for client in clients))
+        clients[0].link.send(Propose(key := next(KEYS)))
+        await until(lambda: key in cluster.stores[number].keys)
+        clients[0].link.send(AskIndex(1))
+        clients[0].link.close()
+        assert await clients[1].read(retry=60) >= cluster.stores[number].keys[key]
+        assert not clients[1].keys
+        await write(cluster.stores[number])
+
+
+@in_loop
 async def test_damage_is_set_aside_and_the_replica_rejoins(tmp_path):
     async with Cluster(tmp_path, 3) as cluster:
         b = cluster.roles()[1]
@@ -242,3 +261,30 @@ async def test_nothing_acknowledged_is_lost_and_no_read_goes_back_under_faults(t
             cluster.kill(number)
         await asyncio.gather(*(cluster.start(number) for number in range(size)))
         await until(lambda: all(acknowledged.items() <= store.keys.items() for store in cluster.stores.values()))
+
+
+@in_loop
+async def test_bulk_arrives_intact_everywhere_though_its_proposers_and_leaders_fail(tmp_path):
+    acknowledged, random = {}, Random(1)
+
+    async def client(cluster):
+        while True:
+            data = next(KEYS) + random.randbytes(random.choice([20_000, 70_000, 700_000]))
+            while await is_held_up(random.choice(list(cluster.stores.values())).write(data), 1):
+                pass  # The same bytes go to another replica.
+            acknowledged[data[:24]] = zlib.crc32(data)
+            await asyncio.sleep(0.1)
+
+    async with Cluster(tmp_path, 3) as cluster, asyncio.TaskGroup() as tasks:
+        clients = [tasks.create_task(client(cluster)) for _ in range(6)]
+        for disk, place in itertools.product(["kept", "empty"], [0, 1]):
+            target = len(acknowledged) + 20
+            await until(lambda target=target: len(acknowledged) >= target)
+            await restart(cluster, cluster.roles()[place], disk)
+            await cluster.serving()
+        for task in clients:
+            task.cancel()
+        for number in range(3):
+            cluster.kill(number)
+        await asyncio.gather(*(cluster.start(number) for number in range(3)))
+        await until(lambda: all(acknowledged.items() <= store.checksums.items() for store in cluster.stores.values()))

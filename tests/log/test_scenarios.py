@@ -5,11 +5,11 @@ from dataclasses import replace
 
 import pytest
 
-from rollcall.core.raft.messages import Standing
-from rollcall.core.raft.node import NoOverride
-from rollcall.core.raft.waiting import OVERRIDE
-from rollcall.log import storage
-from rollcall.protocol.log import Propose
+from rollcall.model.protocol.log import Propose
+from rollcall.replica.log import storage
+from rollcall.replica.log.core.messages import Standing
+from rollcall.replica.log.core.node import NoOverride
+from rollcall.replica.log.core.waiting import OVERRIDE
 from tests.log.fakes import FakeFolder
 from tests.log.simulation import TUNING, Cluster
 
@@ -368,10 +368,11 @@ def test_a_leader_whose_disk_hangs_gives_way_before_its_backlog_refuses_every_wr
 @pytest.mark.parametrize("another_works", [True, False])
 def test_a_leader_whose_store_hangs_gives_way_if_another_store_works(another_works):
     cluster, (hung, *others) = started(3)
-    hung.store.receive = lambda _: None
+    for machine in [hung] if another_works else cluster.machines:
+        machine.store.receive = lambda _: None
     for turn in range(40):
-        if another_works or not turn:
-            others[0].from_store(Propose(b"%d" % turn))
+        others[0].from_store(Propose(b"%d" % turn))
         cluster.clock.run(0.5)
-        assert turn > 15 or cluster.leader() is hung
+        assert turn > 4 or cluster.leader() is hung
+        assert turn < 12 or (cluster.leader() in others) == another_works
     assert cluster.leader() in (others if another_works else [hung])

@@ -1,11 +1,15 @@
 """The simulation passes, and fails once a rule is taken out."""
 
 import pytest
+from msgspec.structs import replace
 
-from rollcall.core.raft import quorum
-from rollcall.core.raft.leader import Leader
-from rollcall.core.raft.member import Member
-from rollcall.core.raft.messages import Standing
+from rollcall.replica.log.core import quorum
+from rollcall.replica.log.core.follower import Follower
+from rollcall.replica.log.core.intake import Intake
+from rollcall.replica.log.core.leader import Leader
+from rollcall.replica.log.core.member import Member
+from rollcall.replica.log.core.messages import Standing
+from rollcall.replica.log.core.pool import Pool
 from tests.log import simulation
 from tests.log.fakes import FakeFolder
 from tests.log.overrides import Overrides
@@ -68,6 +72,23 @@ def without_forgetting_an_earlier_boot(patch):
     patch.setattr(Leader, "meet", remembering)
 
 
+def without_waiting_for_payloads(patch):
+    patch.setattr(Follower, "_whole", lambda self, records: [_filled(self.member.pool, record) for record in records])
+
+
+def _filled(pool, record):
+    return replace(record, data=pool.get(record.ref) or record.data) if record.ref else record
+
+
+def without_a_retrys_own_head(patch):
+    patch.setattr(Pool, "get", lambda self, ref: self.known[ref.digest].data if self.holds(ref) else None)
+
+
+def without_small_ones_waiting_their_turn(patch):
+    add = Intake.add
+    patch.setattr(Intake, "add", lambda self, sender, p: add(self, sender, p if p.ref else replace(p, stream="")))
+
+
 LOSS = "lacks committed|committed another|replaced|a read got|two leaders"
 
 
@@ -79,6 +100,9 @@ LOSS = "lacks committed|committed another|replaced|a read got|two leaders"
         (without_fsync, LOSS),
         (without_directory_fsync, LOSS),
         (without_forgetting_an_earlier_boot, f"{LOSS}|no recovery"),
+        (without_waiting_for_payloads, "replaced|nobody proposed"),
+        (without_a_retrys_own_head, "replaced"),
+        (without_small_ones_waiting_their_turn, "came after a later proposal"),
     ],
 )
 def test_removing_a_rule_is_caught(remove, symptom, monkeypatch):

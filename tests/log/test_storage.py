@@ -1,16 +1,18 @@
+import errno
+import os
 from collections import deque
 from contextlib import suppress
 from random import Random
 
 import pytest
 
-from rollcall.core.raft.disk import Adopt, Install, Read, Save, State, Trim, Write, WriteChunk
-from rollcall.core.raft.messages import Record, Snapshot
-from rollcall.core.raft.tuning import Tuning
-from rollcall.log import admin, frames
-from rollcall.log.folder import RealFolder
-from rollcall.log.storage import Storage, create
 from rollcall.model.errors import BadInput
+from rollcall.replica.log import admin, frames
+from rollcall.replica.log.core.disk import Adopt, Install, Read, Save, State, Trim, Write, WriteChunk
+from rollcall.replica.log.core.messages import Record, Snapshot
+from rollcall.replica.log.core.tuning import Tuning
+from rollcall.replica.log.folder import RealFolder
+from rollcall.replica.log.storage import Storage, create
 from tests.log.fakes import FakeFolder, PowerCut
 
 SMALL = Tuning(segment_bytes=500)
@@ -173,3 +175,24 @@ def test_create_never_overwrites(tmp_path):
         admin.create(tmp_path, 0, 3, "ours")
     with pytest.raises(BadInput, match="1, 3 or 5"):
         admin.create(tmp_path / "other", 0, 2, "ours")
+
+
+@pytest.mark.parametrize("direct", [True, False])
+@pytest.mark.parametrize("seed", range(5))
+def test_large_writes_and_reads_keep_every_byte_at_any_alignment(tmp_path, monkeypatch, seed, direct):
+    def refusing(path, flags, *rest, plain=os.open):
+        if flags & os.O_DIRECT:
+            raise OSError(errno.EINVAL, "Invalid argument")
+        return plain(path, flags, *rest)
+
+    if not direct:
+        monkeypatch.setattr(os, "open", refusing)
+    random, folder, whole = Random(seed), RealFolder(tmp_path / "log"), b""
+    for _ in range(5):
+        parts = [random.randbytes(random.choice([0, 1, 42, 4096, 300_000, 5 << 20])) for _ in range(4)]
+        folder.write("file", len(whole), parts)
+        whole += b"".join(parts)
+    assert (tmp_path / "log" / "file").read_bytes() == whole
+    for start in 0, 4096, random.randrange(len(whole)), len(whole) - 5:
+        for size in 3 << 20, len(whole) - start:
+            assert bytes(folder.read("file", start, size)) == whole[start : start + size]

@@ -6,12 +6,12 @@ from unittest.mock import Mock
 
 import pytest
 
-from rollcall.core.raft.messages import Append, Envelope, Forward, Record, Standing
-from rollcall.log import frames
-from rollcall.log.folder import RealFolder
-from rollcall.log.wire import Paced, slices
-from rollcall.net.link import frame
-from rollcall.protocol.log import Committed, Entry
+from rollcall.common.net.link import frame
+from rollcall.model.protocol.log import Committed, Entry
+from rollcall.replica.log import frames
+from rollcall.replica.log.core.messages import Append, Envelope, Forward, Record, Standing
+from rollcall.replica.log.folder import RealFolder
+from rollcall.replica.log.wire import Paced, slices
 
 MIB = 1 << 20
 

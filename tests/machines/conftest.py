@@ -1,7 +1,7 @@
 import pytest
 
-from rollcall.config import AgentConfig
-from rollcall.machines import open_machine
+from rollcall.agent.machines import open_machine
+from rollcall.common.config import AgentConfig
 
 
 @pytest.fixture

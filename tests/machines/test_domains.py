@@ -4,13 +4,13 @@ import json
 
 import pytest
 
-from rollcall.machines.hypervisor import departures
-from rollcall.machines.hypervisor.domain import parse
-from rollcall.machines.hypervisor.history import History
-from rollcall.machines.hypervisor.rows import Describer, Surroundings
-from rollcall.machines.hypervisor.template import Wiring, domain_xml
-from rollcall.machines.network.ovs import Plug, SwitchView
-from rollcall.machines.settings import VolumeAccess
+from rollcall.agent.machines.hypervisor import departures
+from rollcall.agent.machines.hypervisor.domain import parse
+from rollcall.agent.machines.hypervisor.history import History
+from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings
+from rollcall.agent.machines.hypervisor.template import Wiring, domain_xml
+from rollcall.agent.machines.network.ovs import Plug, SwitchView
+from rollcall.agent.machines.settings import VolumeAccess
 from rollcall.model.machine import Change
 from tests.machines.samples import NETWORK, SUBNET, Guest, addresses, create_order, one, some_uuid
 

@@ -6,9 +6,9 @@ import time
 import psutil
 import pytest
 
-from rollcall.machines import programs
+from rollcall.agent.machines import programs
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import ActionFailed, Blind
+from rollcall.model.machine import UNCOUNTED, ActionFailed, Blind
 from tests.machines.samples import causes, create_order, one
 
 
@@ -128,8 +128,8 @@ def test_a_bad_configuration_is_refused_by_name(machine, sources, message):
 def test_an_exec_agent_loads_no_heavy_library():
     program = """
 import sys
-from rollcall.config import AgentConfig
-from rollcall.machines import open_machine
+from rollcall.common.config import AgentConfig
+from rollcall.agent.machines import open_machine
 sources = [{"type": "exec", "command": ["echo", "{}"]}]
 open_machine(AgentConfig(host="h", gateways=[], machine={"kind": "switch", "sources": sources}))
 print(sorted({"numpy", "libvirt", "pyarrow"} & sys.modules.keys()))
@@ -144,3 +144,16 @@ def test_a_program_of_an_action_ends_as_any_other():
             programs.run(["sh", "-c", "echo no room >&2; exit 7"], 60)
         with pytest.raises(programs.ProgramFailed, match="killed by signal 9"):
             programs.run(["sh", "-c", "sleep 600 & kill -9 $$"], 60)
+
+
+def test_a_departure_that_is_listed_for_ever_ends_as_one_flight_that_no_arrival_closes(machine, tmp_path):
+    left = {"changes": [{"remove": {"vms": [{"vm": "b"}]}, "why": "migrated"}]}
+    host = machine(shell(f"cat {tmp_path / 'out'}"))
+
+    def told(document):
+        (tmp_path / "out").write_text(json.dumps(document))
+        return [change.migration for change in host.scan().changes]
+
+    assert [told(left) for _ in range(7)] == [[""], [""], [""], [UNCOUNTED], [], [], []]
+    told(left | {"vms": [{"vm": "b"}]})
+    assert told(left) == [""]  # It was here, so this one is new.

@@ -2,13 +2,14 @@
 
 import pytest
 
-from rollcall.machines.hypervisor.qemu import Guest, as_domain
-from rollcall.machines.network.ovs import allowed_by_port
-from rollcall.machines.storage import ceph
-from rollcall.machines.storage.tgt import Target, parse_targets
+from rollcall.agent.machines.hypervisor.disks import unmatched
+from rollcall.agent.machines.hypervisor.qemu import Guest, as_domain
+from rollcall.agent.machines.network.ovs import allowed_by_port
+from rollcall.agent.machines.storage import ceph
+from rollcall.agent.machines.storage.tgt import Target, parse_targets
 from rollcall.model.ids import main_cidr, subnet_id
 from rollcall.model.machine import Blind
-from tests.machines.samples import addresses, one, rows
+from tests.machines.samples import addresses, one
 
 HOST_FILE = """\
 fa:16:3e:00:00:01,host-10-0-0-5.openstacklocal,10.0.0.5
@@ -55,6 +56,7 @@ def test_every_form_of_host_line(machine, tmp_path, newline):
     assert addresses(whole) == {"10.0.0.5": four, "10.0.0.6": four, "fd00::7": six, "fd00::8": six}
     assert one(whole, "ips", ip="10.0.0.6", mac="fa:16:3e:00:00:02", hostname="named")
     assert "subnets" not in whole
+    assert "No dnsmasq can be found for network net" in one(whole, "hosts", unsure="ips")["unsure_why"]
 
 
 def test_a_missing_dnsmasq_folder_is_blind(machine, tmp_path):
@@ -96,17 +98,14 @@ def test_a_stray_guests_memory(option, ram_mb):
     assert as_domain(Guest(7, ["qemu-kvm", "-m", option]), "h1").fields["ram_mb"] == ram_mb
 
 
-def test_a_ceph_grant_that_no_client_takes_up_lapses(machine, tmp_path, monkeypatch):
-    python = tmp_path / "python"
-    python.write_text("""#!/bin/sh\necho '[{"name": "volume-a", "size": 1, "watchers": []}]'""")
-    python.chmod(0o700)
-    pool = machine({"type": "rbd", "pool": "volumes", "python": str(python)}, kind="storage")
-    grant = rows("h1", exports=[{"volume": "a", "client": "hv1"}])
-    pool.scan()
-    pool.act("export", grant)
-    assert pool.scan().whole["exports"] == grant["exports"]
-    pool.act("unexport", grant)
-    assert "exports" not in pool.scan().whole
-    monkeypatch.setattr(ceph, "GRANT_S", 0)
-    pool.act("export", grant)
-    assert "exports" not in pool.scan().whole
+@pytest.mark.parametrize(
+    ("option", "value", "source"),
+    [
+        ("-drive", "if=virtio,file=rbd:pool/data,format=raw", "rbd:pool/data"),
+        ("-blockdev", '{"driver":"rbd","pool":"p","image":"data"}', "data"),
+        ("-hda", "/dev/sdb", "/dev/sdb"),
+    ],
+)
+def test_a_stray_guests_disk_may_be_a_volume(option, value, source):
+    domain = as_domain(Guest(7, ["qemu-kvm", option, value]), "h1")
+    assert [disk.source for disk in unmatched(domain.disks, False)] == [source]

@@ -5,8 +5,8 @@ import uuid
 import psutil
 import pytest
 
-from rollcall.machines.legacy import daemon_name
-from rollcall.machines.processes import Process
+from rollcall.agent.machines.legacy import daemon_name
+from rollcall.agent.machines.processes import Process
 from tests.machines.samples import one
 
 DAEMON = """

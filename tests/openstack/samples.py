@@ -2,8 +2,11 @@
 
 import csv
 import gzip
+import re
 import shutil
 from pathlib import Path
+
+from rollcall.backup.openstack import write_repair
 
 DATA = Path(__file__).with_name("data")
 DUMP = DATA / "zed.sql.gz"
@@ -20,11 +23,25 @@ def read_table(folder, table):
         return list(csv.DictReader(file))
 
 
+def repair_approved(export, dump, out):
+    """Write the repair after an operator has approved all that seems gone."""
+    write_repair(export.folder, [dump], out)
+    write_repair(export.folder, [dump], out, delete=out / "gone.txt")
+
+
 class Export:
     """A copy of a sample export: `complete`, or `dark`, from while hv2 was cut off."""
 
     def __init__(self, name, folder):
         self.folder = shutil.copytree(DATA / name, folder)
+        # The samples are older than this attribute. Every port in them has its project's default group.
+        members = ["+".join(["@self", *ips]) for ips in (["198.51.100.14"], ["2001:db8:1::9d"])]
+        rules = "egress,4,,,, egress,6,,,, ingress,4,,,,{} ingress,6,,,,{}".format(*members)
+        self.change("ports", {"owner": ""}, firewall=rules)
+
+    def forget_roster(self):
+        manifest = self.folder / "manifest.json"
+        manifest.write_text(manifest.read_text().replace('"hosts_whole":true', '"hosts_whole":false'))
 
     def rows(self, table, **where):
         return [row for row in read_table(self.folder, table) if where.items() <= row.items()]
@@ -51,3 +68,12 @@ class Export:
             writer = csv.DictWriter(file, list(dict.fromkeys(name for row in rows for name in row)))
             writer.writeheader()
             writer.writerows(rows)
+
+
+def section(report, heading):
+    found = re.search(rf"^{heading}.*\n((?:  .*\n)+)", report, re.MULTILINE)
+    return found[1].splitlines() if found else []
+
+
+def locked(report):
+    return {line.split()[0] for line in section(report, "VMs locked")}

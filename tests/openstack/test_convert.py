@@ -5,10 +5,10 @@ import pytest
 from typer.testing import CliRunner
 
 from rollcall.backup import read_backup
+from rollcall.backup.openstack import convert
 from rollcall.cli.backup import app
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
-from rollcall.openstack import convert
 from tests.openstack.samples import CLOSING, DUMP, OPENING, dump_text, read_table
 
 
@@ -110,9 +110,86 @@ def test_hosts_can_be_renamed_and_left_out(tmp_path):
         (lambda text: [text.replace("'198.51.100.2'", "'banana'")], {}, "not an IP address"),
         (lambda text: [OPENING + CLOSING], {}, "no nova, neutron or cinder"),
         (lambda text: [text], {"skip": ["hv9"]}, "no host hv9"),
+        (lambda text: [text], {"rename": {"hv1": "hv2"}}, "two hypervisors"),
+        (lambda text: [re.sub(r"(?ms)^INSERT INTO .*?;$", "", text)], {}, "no rows"),
+        (lambda text: [text.replace("'steady'", "'stemysqldump: [Warning] slow\nady'", 1)], {}, "interrupts"),
+        (lambda text: [text.replace("USE `neutron`", "mysqldump: Got error: 1146\nUSE `neutron`")], {}, "an error"),
+        (lambda text: [text.replace("INSERT INTO `ports`", "hello\nINSERT INTO `ports`")], {}, "neither SQL"),
     ],
 )
 def test_a_refusal_writes_nothing(tmp_path, texts, options, problem):
     with pytest.raises(BadInput, match=problem):
         converted(tmp_path, *texts(dump_text()), **options)
     assert not list(tmp_path.glob("out/*"))
+
+
+def test_a_subnet_keeps_its_pools_and_gateway(tmp_path):
+    subnets = table(
+        "subnets", "id network_id cidr gateway_ip", "('a','n','10.0.0.0/24','10.0.0.1')", "('b','m','10.1.0.0/24',NULL)"
+    )
+    pools = table(
+        "ipallocationpools",
+        "subnet_id first_ip last_ip",
+        "('a','10.0.0.20','10.0.0.29')",
+        "('a','10.0.0.5','10.0.0.6')",
+    )
+    ips = table("ipallocations", "network_id ip_address port_id", "('n','10.0.0.5','p')")
+    rows = converted(tmp_path, OPENING + subnets + pools + ips + CLOSING)["subnets"]
+    assert [(row["gateway_ip"], row["allocation_pools"]) for row in rows] == [
+        ("10.0.0.1", "10.0.0.20-10.0.0.29 10.0.0.5-10.0.0.6"),
+        ("", "10.1.0.0-10.1.0.0"),
+    ]
+
+
+def test_a_migrated_volume_names_its_image(tmp_path):
+    volumes = table("volumes", "deleted id host size attach_status _name_id", "(0,'v','s@a',1,'detached','image')")
+    held = table("volume_attachment", "deleted volume_id instance_uuid attach_status", "(1,'v','vm','detached')")
+    assert converted(tmp_path, OPENING + volumes + held + CLOSING)["volumes"][0]["backend_id"] == "image"
+
+
+@pytest.mark.parametrize(("host", "roles"), [("net1", "storage switch"), ("hv1", "hypervisor storage")])
+def test_a_machine_keeps_every_role(tmp_path, host, roles):
+    merged = converted(tmp_path, dump_text(), rename={"ceph1": host})["hosts"]
+    assert {row["host"]: row["roles"] for row in merged if row["roles"]} == {host: roles}
+    shared = converted(tmp_path, dump_text().replace("ceph1@", f"{host}@"))["hosts"]
+    assert [(row["kind"], row["roles"]) for row in shared] == [(row["kind"], row["roles"]) for row in merged]
+
+
+def test_an_ovn_cloud_waits_for_an_agent_that_reads_ovn(tmp_path):
+    hosts = converted(tmp_path, dump_text().replace("'openvswitch'", "'ovn'"))["hosts"]
+    assert [(row["kind"], row["roles"]) for row in hosts if row["host"] == "ovn"] == [("switch", "ovn")]
+
+
+def test_cells_may_share_a_name(tmp_path):
+    def cell(vm, host):
+        instances = table("instances", "deleted vm_state uuid host", f"(0,'active','{vm}','{host}')")
+        return f"{OPENING}USE `nova`;\n{instances}{CLOSING}"
+
+    for texts in ([cell("a", "hv1"), cell("b", "hv2")], [cell("a", "hv1") + cell("b", "hv2")]):
+        assert [row["vm"] for row in converted(tmp_path, *texts)["vms"]] == ["a", "b"]
+
+
+@pytest.mark.parametrize("before", ["-- MariaDB dump", "INSERT INTO `instances`", "USE `neutron`", r"\Z"])
+@pytest.mark.parametrize(
+    "warning",
+    [
+        "mysqldump: [Warning] Using a password on the command line interface can be insecure.",
+        "/usr/bin/mysqldump: Deprecated program name. It will be removed in a future release",
+        "Warning: A partial dump from a server that has GTIDs will by default include the GTIDs of all transactions",
+        "mysqldump: Error: 'Access denied; you need the PROCESS privilege' when trying to dump tablespaces",
+    ],
+)
+def test_a_warning_caught_in_the_file_changes_nothing(tmp_path, before, warning):
+    noisy, count = re.subn(f"(?={before})", f"{warning}\n", dump_text(), count=1)
+    assert count and converted(tmp_path, noisy) == converted(tmp_path, dump_text())
+
+
+@pytest.mark.parametrize("name", ["backup", "db.dump", "all.sql.2027-01-05.gz"])
+def test_a_dump_may_have_any_name(tmp_path, name):
+    (tmp_path / name).write_bytes(DUMP.read_bytes())
+    assert read_backup([tmp_path / name]).id == read_backup([tmp_path]).id == read_backup([DUMP]).id
+
+
+def test_what_no_dump_holds_is_said(tmp_path):
+    notes = " ".join(convert([DUMP], tmp_path).notes)
+    assert all(f"`{column}`" in notes for column in ("rack", "racks", "registrar"))

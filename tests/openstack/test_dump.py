@@ -4,9 +4,9 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
+from rollcall.backup.openstack import dump
+from rollcall.backup.openstack.dump import Wanted, read_dump
 from rollcall.model.errors import BadInput
-from rollcall.openstack import dump
-from rollcall.openstack.dump import Wanted, read_dump
 from tests.openstack.samples import CLOSING, OPENING
 
 WANTED = {"t": Wanted(("name", "id", "newer"), frozenset({"id", "name"}))}

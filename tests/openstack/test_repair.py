@@ -5,50 +5,48 @@ import re
 import pytest
 
 from rollcall.model.errors import BadInput
-from rollcall.openstack import write_repair
-from tests.openstack.samples import Export, dump_text
+from tests.openstack.samples import Export, dump_text, locked, section
 
 
-@pytest.fixture
-def repair(tmp_path):
-    def repair(export, text=None):
-        (tmp_path / "dump.sql").write_text(text or dump_text())
-        write_repair(export.folder, [tmp_path / "dump.sql"], tmp_path / "out")
-        return [(tmp_path / "out" / name).read_text() for name in ("repair.sql", "report.txt")]
-
-    return repair
-
-
-@pytest.fixture
-def complete(tmp_path):
-    return Export("complete", tmp_path / "export")
-
-
-def section(report, heading):
-    found = re.search(rf"^{heading}.*\n((?:  .*\n)+)", report, re.MULTILINE)
-    return found[1].splitlines() if found else []
-
-
-def test_only_the_vm_that_is_proven_gone_is_deleted(complete, repair):
+def test_by_default_what_seems_gone_is_only_held(complete, repair, tmp_path):
     script, report = repair(complete)
+    doomed, dozer = complete.vm("doomed"), complete.vm("dozer")
+    assert not re.search(rf"'deleted'|'unbound'|`deleted` = id.*(?:{doomed}|{dozer})", script)
+    assert "UPDATE `cinder`.`volume_attachment` SET `deleted`" not in script
+    assert locked(report) == {doomed, dozer} and not section(report, "Marked deleted")
+    listed = [line.split("  #")[0].split() for line in (tmp_path / "out/gone.txt").read_text().splitlines()[3:]]
+    assert [(entry[0], entry[-1]) for entry in listed] == [("vm", doomed), ("attachment", dozer)]
+    assert section(report, "Volumes put") == [f"  {listed[1][1]}"]
+
+
+def test_only_what_is_both_gone_and_approved_is_deleted(complete, repair):
+    script, report = repair(complete, approve=f"\ufeffvm {complete.vm('doomed')} # yes\r\n\nvm {complete.vm('steady')}")
     assert section(report, "Marked deleted") == [f"  VM {complete.vm('doomed')} (doomed)"]
     assert script.count("`vm_state` = 'deleted'") == 1
-    assert not section(report, "VMs locked") and not section(report, "Ranges withheld")
+    assert locked(report) == {complete.vm("dozer")} and not section(report, "Ranges withheld")
+    assert f"vm {complete.vm('steady')} is approved for deletion, but" in report
+
+
+def test_nothing_is_deleted_unless_the_list_of_hosts_is_whole(complete, repair):
+    complete.forget_roster()
+    with pytest.raises(BadInput, match="not proven whole"):
+        repair(complete, approve=f"vm {complete.vm('doomed')}")
+    assert "not proven whole" in repair(complete)[1]
+
+
+def test_a_damaged_approval_is_refused(complete, repair):
+    with pytest.raises(BadInput, match="line 2: expected"):
+        repair(complete, approve="# fine\nall")
 
 
 def test_with_a_dark_host_nothing_is_deleted_and_the_unknown_is_withheld(tmp_path, repair):
     dark = Export("dark", tmp_path / "export")
     script, report = repair(dark)
     assert "'deleted'" not in script and "queued_for_delete` = 1" not in script
-    locked = {line.split()[0] for line in section(report, "VMs locked")}
-    assert locked == set(map(dark.vm, ("holder", "sleeper", "mover", "doomed")))
+    # The last has stopped since the dump, as the old copy of a VM that was resized to hv2 would have.
+    assert locked(report) == set(map(dark.vm, ("holder", "sleeper", "mover", "doomed", "dozer")))
     assert section(report, "Hosts disabled") == ["  hv2"]
     assert len(section(report, "Ranges withheld")) == 3
-
-
-def test_a_vm_in_conflict_is_locked(complete, repair):
-    complete.change("vms", {"name": "pioneer"}, state="unknown", reason="conflict")
-    assert section(repair(complete)[1], "VMs locked") == [f"  {complete.vm('pioneer')} (conflict)"]
 
 
 def test_a_report_that_its_agent_took_back_adds_nothing(complete, repair):

@@ -5,8 +5,8 @@ import os
 import psutil
 import pytest
 
+from rollcall.backup.openstack import convert, workers
 from rollcall.model.errors import BadInput, RollcallError
-from rollcall.openstack import convert, workers
 from tests.openstack.samples import dump_text
 
 

@@ -1,12 +1,12 @@
-"""Real replicas and agents, set up as the manual says and reached by plain HTTPS. It imports nothing of Rollcall."""
+"""Real replicas and agents, set up as the manual says and reached by plain HTTPS. Of Rollcall it imports only ports."""
 
 import contextlib
 import http.client
 import json
+import math
 import os
 import random
 import signal
-import socket
 import ssl
 import subprocess
 import sys
@@ -19,9 +19,12 @@ from urllib.parse import urlencode
 import psutil
 import pytest
 
+from rollcall.drill.replicas import free_addresses
 from tests.outsider import machine
 from tests.outsider.estate import KEYS, read_lines, read_table, row, write_tables
 
+ORDER = ("--backup", "backup", "--roster", "roster/hosts.csv")  # No switch lists the cables here.
+PORTS_OF_A_REPLICA = 6
 slow = pytest.mark.skipif(not os.environ.get("ROLLCALL_ALL_ESTATES"), reason="set ROLLCALL_ALL_ESTATES=1")
 
 
@@ -33,21 +36,26 @@ def until(holds, seconds=60):
     return found
 
 
-def _free_ports(count):
-    while True:
-        first = random.SystemRandom().randrange(10_000, 30_000, 100)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
-            for port in range(first, first + count):
-                held.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first
+@contextlib.contextmanager
+def _ports(count):
+    """The first of so many in a row. They come from the drill's allocator, so no other test or drill can draw them."""
+    with free_addresses(math.ceil(count / PORTS_OF_A_REPLICA)) as block:
+        first, last = (int(address.rpartition(":")[2]) for address in (block[0].api, block[-1].health))
+        assert last - first + 1 == len(block) * PORTS_OF_A_REPLICA
+        yield first
 
 
 class Cloud:
-    """`source` is the `src` folder of another release to run, wherever it can be given."""
+    """`source` is the `src` folder of another release to run, wherever it can be given.
 
-    def __init__(self, folder, replicas=3, source=None):
+    `scan_s` is the `timeout_s` of each machine, if not the default. `ready_s` is how long a replica may take to serve.
+    """
+
+    def __init__(self, folder, replicas=3, source=None, scan_s=None, ready_s=60):
+        self._timeout, self._ready_s = f", timeout_s = {scan_s}" if scan_s else "", ready_s
         self.folder, self.site, self.replicas = folder, folder / "rollcall-site", range(replicas)
-        self.port, self.running, self.hosts, self._contexts = _free_ports(10 * replicas), {}, [], {}
+        self.running, self.hosts, self._contexts, self._claim = {}, [], {}, contextlib.ExitStack()
+        self.port = self._claim.enter_context(_ports(10 * replicas))
         self.cli("init", "--replicas", replicas, "--port", self.port, source=source)
 
     def __enter__(self):
@@ -56,6 +64,7 @@ class Cloud:
     def __exit__(self, *_):
         for name in list(self.running):
             self.kill(name)
+        self._claim.close()
 
     def spawn(self, name, *arguments, source=None):
         env = os.environ | ({"PYTHONPATH": str(source)} if source else {})
@@ -97,7 +106,7 @@ class Cloud:
 
     def ready(self, *replicas):
         for number in replicas or self.replicas:
-            until(lambda number=number: self.get(number, "status")[1].get("stale") is False)
+            until(lambda number=number: self.get(number, "status")[1].get("stale") is False, self._ready_s)
 
     def leader(self):
         views = (self.get(number, "replica")[1] for number in self.replicas if number in self.running)
@@ -117,7 +126,8 @@ class Cloud:
             with (self.folder / f"agents/{host}/agent.toml").open("a") as file:
                 file.write(f'kind = "{kind}"\nrack = "{racks[host]}"\nlegacy = []\n')
                 file.write("vcpus = 100000\nram_mb = 1000000000\n" if kind == "hypervisor" else "")
-                file.write(f'sources = [{{ type = "exec", command = ["cat", "{path}"], act = {act} }}]\n')
+                command = f'command = ["cat", "{path}"]'
+                file.write(f'sources = [{{ type = "exec", {command}, act = {act}{self._timeout} }}]\n')
             self.start_agent(host, source)
 
     def start_agent(self, host, source=None):
@@ -131,7 +141,7 @@ class Cloud:
         write_tables(self.folder / "backup", {"hosts": self.hosts} | backup)
         self.ready()
         until(lambda: self.hosts_are("connected"))
-        self.cli("rebuild", "--backup", "backup", source=source)
+        self.cli("rebuild", *(ORDER[:2] if source else ORDER), source=source)
 
     def tables(self, host):
         return json.loads((self.folder / f"{host}.json").read_text())
@@ -174,7 +184,10 @@ class Cloud:
             return ask(connection, f"/v1/{route}", body)
 
     def tracebacks(self):
-        return [path.name for path in self.folder.glob("*.log") if "Traceback" in path.read_text(errors="replace")]
+        logs = {path.name: path.read_text(errors="replace") for path in self.folder.glob("*.log")}
+        return [
+            f"{name}: {text[text.index('Traceback') :][:3000]}" for name, text in logs.items() if "Traceback" in text
+        ]
 
 
 def _has_ended(process):
@@ -217,7 +230,11 @@ class Load:
 
     def goes_on(self):
         wanted = len(self.granted) + 5
-        until(lambda: len(self.granted) >= wanted)
+        try:
+            until(lambda: len(self.granted) >= wanted)
+        except AssertionError as error:
+            error.add_note(f"The last answers: {[answer for _, answer in self.provisions[-6:]]}")
+            raise
 
     def _call(self, replica):
         dice, (writes, reads) = random.Random(replica), (self._cloud.connect(replica) for _ in range(2))

@@ -20,10 +20,11 @@ def untidy_rows(e):
     e.add("attachments", "no-such-volume", "v1", "a")
     e.add("exports", "no-such-volume-either", "st", "b")
     e.live["vms"].append(dict(e.live["vms"][0]))
-    e.provision(4, "refused", "n1", "s1", ip="10.1.0.40")
-    e.provision(4, "refused", "n2", "wide", host="rackless")
-    e.provision(4, "created", "n3", "s1")
-    e.provision(4, "refused", "n4", "old-net", ip="10.6.0.5")
+    e.operator(1, "roster confirm")  # No cable leads to the host that has no rack.
+    e.provision(5, "refused", "n1", "s1", ip="10.1.0.40")
+    e.provision(5, "refused", "n2", "wide", host="rackless")
+    e.provision(5, "created", "n3", "s1")
+    e.provision(5, "refused", "n4", "old-net", ip="10.6.0.5")
     e.ends("vms", "overfull", "live", power="paused")
     e.ends("ports", "orphan", "live")
     e.ends("ips", "s1 192.168.0.1", "live")
@@ -383,14 +384,14 @@ def retired_with_its_rows_and_back(e):
 
 
 def unbound_and_gone_before_a_slow_host_returns(e):
-    """It could have gone there, so the registrar's word waits for that host once it can answer."""
+    """It could have gone there, so the registrar's word waits for that host."""
     small(e)
     e.fault(0, "cut", "b")
     e.fault(0, "slow", "b", seconds=1)
     e.change(2, "d", remove=e.rows("v4", "d", "reg", "10.4.0.5"))
     e.change(2, "sw-r1", remove={"ips": e.rows("v4", "sw-r1", "reg", "10.4.0.5")["ips"]})
     e.fault(14, "heal", "b")
-    e.read(13, "reserved", subnet="reg", ip="10.4.0.5")
+    e.read(13, "unknown/unconfirmed", subnet="reg", ip="10.4.0.5")
     for tenth in range(140, 240):
         e.read(tenth / 10, "reserved|unknown/unconfirmed", subnet="reg", ip="10.4.0.5")
     e.read(26, "reserved", subnet="reg", ip="10.4.0.5")

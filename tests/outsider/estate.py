@@ -2,10 +2,14 @@
 
 import copy
 import csv
+import functools
+import hashlib
 import ipaddress
 import json
+import re
 import subprocess
 import sys
+import uuid
 from collections import Counter, defaultdict
 
 COLUMNS = {
@@ -23,12 +27,31 @@ KEYS = {"vms": ("vm",), "ports": ("port",), "ips": ("subnet", "ip"), "volumes": 
 KEYS |= {"attachments": ("volume", "vm"), "hosts": ("host",), "subnets": ("subnet",)}
 
 
+def random_id(name):
+    """A version 4 UUID that is the same in every run."""
+    return str(uuid.UUID(bytes=hashlib.sha256(name.encode()).digest()[:16], version=4))
+
+
 def row(table, *values, **extra):
     return dict(zip(COLUMNS[table].split(), map(str, values), strict=True)) | extra
 
 
+@functools.cache
+def _spelt(ip):
+    return str(ipaddress.ip_address(ip))
+
+
 def key_of(table, cells):
-    return tuple(str(ipaddress.ip_address(cells[c])) if c == "ip" else cells[c] for c in KEYS[table])
+    return tuple(_spelt(cells[c]) if c == "ip" else cells[c] for c in KEYS[table])
+
+
+def renamed(value, names):
+    """The same JSON value, with these texts replaced wherever they are a whole string."""
+    if isinstance(value, dict):
+        return {key: renamed(each, names) for key, each in value.items()}
+    if isinstance(value, list | tuple):
+        return [renamed(each, names) for each in value]
+    return names.get(value, value)
 
 
 def read_table(path):
@@ -42,12 +65,13 @@ def read_lines(path):
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
-def write_tables(folder, tables):
+def write_tables(folder, tables, dialect=csv.excel):
     folder.mkdir(parents=True)
     for table, rows in tables.items():
         if rows:
             with (folder / f"{table}.csv").open("w", newline="", encoding="utf-8") as file:
-                writer = csv.DictWriter(file, list(dict.fromkeys(column for cells in rows for column in cells)))
+                columns = list(dict.fromkeys(column for cells in rows for column in cells))
+                writer = csv.DictWriter(file, columns, dialect=dialect)
                 writer.writeheader()
                 writer.writerows(rows)
 
@@ -61,7 +85,9 @@ class Estate:
     def __init__(self):
         self.live, self.backup, self.epoch, self.replicas = defaultdict(list), None, None, 3
         self.events, self.answers, self.final, self.scopes, self.checks = [], {}, [], {}, []
-        self.registrars = {}
+        self.registrars, self.placed = {}, []
+        self.chosen_ids = set()  # New VMs to ask for under these very names. See `random_ids`.
+        self.backup_dialect = csv.excel
 
     def add(self, table, *values, **extra):
         self.live[table].append(row(table, *values, **extra))
@@ -122,6 +148,11 @@ class Estate:
     def operator(self, at, command):
         self.events.append({"at": at, "operator": command.split()})
 
+    def roster(self, at, **racks):
+        """The operator confirms the list of hosts, with a file that places these hypervisors."""
+        self.placed = [row("hosts", host, "hypervisor", rack, 64, 65536) for host, rack in racks.items()]
+        self.operator(at, "roster confirm ../../estate/roster/hosts.csv")
+
     def request(self, at, expected, fields, **request):
         name = f"q{len(self.answers)}"
         self.events.append({"at": at, "id": name, **request})
@@ -138,23 +169,34 @@ class Estate:
     def ends(self, table, key, expected, rows=1, **cells):
         self.final.append((table, tuple(key.split()), expected, rows, cells))
 
+    def random_ids(self):
+        """A new VM has a short name in the test and a random id in the drill, as a caller's should."""
+        changes = [event.get(verb, {}) for event in self.events for verb in ("add", "remove")]
+        known = {cells["vm"] for tables in (self.live, self.backup or {}, *changes) for cells in tables.get("vms", ())}
+        asked = {event["provision"]["vm"] for event in self.events if "provision" in event} - known - self.chosen_ids
+        return {vm: random_id(vm) for vm in asked if re.fullmatch("[a-z][a-z0-9-]*", str(vm))}
+
     def run(self, folder):
         """Runs the drill and returns every disagreement."""
         estate, out = folder / "estate", folder / "out"
         write_tables(estate / "live", self.live)
         if self.backup is not None:
-            write_tables(estate / "backup", self.backup)
+            write_tables(estate / "backup", self.backup, self.backup_dialect)
+        if self.placed:
+            write_tables(estate / "roster", {"hosts": self.placed})
         if self.epoch is not None:
             (estate / "backup/epoch.txt").write_text(f"{self.epoch}\n")
         self.events.sort(key=lambda event: event["at"])
+        ids = self.random_ids()
         if self.events:
-            (estate / "events.jsonl").write_text("".join(json.dumps(event) + "\n" for event in self.events))
+            lines = (json.dumps(with_ids(event, ids)) + "\n" for event in self.events)
+            (estate / "events.jsonl").write_text("".join(lines))
         command = ["drill", "--estate", estate, "--out", out, "--replicas", str(self.replicas)]
         done = subprocess.run([sys.executable, "-m", "rollcall", *command], capture_output=True, text=True)
         (folder / "drill.txt").write_text(done.stdout + done.stderr)
         faults = [f"exit {done.returncode}: {(done.stdout + done.stderr)[-3000:]}"] if done.returncode else []
         if (out / "export").exists():
-            result = Result(out)
+            result = Result(out, {id: name for name, id in ids.items()})
             faults += [*self.judge_answers(result), *self.judge_export(result), *self.judge_safety(result)]
             faults += [text for text, holds in self.checks if not holds(result)]
         return faults
@@ -218,12 +260,19 @@ class Estate:
             holders[key_of("ips", cells)].add(cells["port"])
         yield from (f"{ip} held twice" for ip, ports in holders.items() if len(ports) > 1 and ports & new_ports)
         if result.scopes["cloud"] == "complete":
-            gone = self.gone_for_good()
+            gone, old = self.gone_for_good(), (self.backup or {}).get("volumes", ())
+            volumes = {cells["backend_id"]: cells["volume"] for cells in old if cells.get("backend_id")}
             for table in ("vms", "ports", "attachments", "volumes"):
                 listed = Counter((*key_of(table, r), r["host"]) for r in result.export[table] if r["state"] == "live")
-                there = (r for r in result.after[table] if r["host"] not in gone)
+                there = (renamed(r, volumes) for r in result.after[table] if r["host"] not in gone)
                 if listed != Counter((*key_of(table, r), r["host"]) for r in there):
                     yield f"the cloud is complete, but {table} differ from the data plane"
+
+
+def with_ids(event, ids):
+    asked = {verb: event[verb] for verb in ("read", "provision") if "vm" in event.get(verb, ())}
+    event = event | {verb: what | {"vm": ids.get(what["vm"], what["vm"])} for verb, what in asked.items()}
+    return event | {"operator": renamed(event["operator"], ids)} if "operator" in event else event
 
 
 def matches(expected, state, reason):
@@ -231,13 +280,17 @@ def matches(expected, state, reason):
 
 
 class Result:
-    def __init__(self, out):
+    def __init__(self, out, names=None):
         self.export = {table: read_table(out / f"export/{table}.csv") for table in KEYS}
         self.after = {table: read_table(out / f"after/{table}.csv") for table in COLUMNS}
+        if names:
+            self.export, self.after = renamed(self.export, names), renamed(self.after, names)
+        self.operator = read_lines(out / "operator.jsonl")
+        self.out = out
         self.scopes = {r["scope"]: r["state"] for r in read_table(out / "export/scopes.csv")}
         self.lines = read_lines(out / "history.jsonl")
         self.history = {line["id"]: line for line in self.lines}
-        self.commands = read_lines(out / "commands.jsonl")
+        self.commands = renamed(read_lines(out / "commands.jsonl"), names or {})
         self.timings = json.loads((out / "timings.json").read_text())
 
     def created(self, names):

@@ -22,7 +22,7 @@ def editing(path):
             tables = json.load(file)
         yield tables
         with open(f"{path}.new", "w") as file:
-            json.dump(tables, file)
+            file.write(json.dumps(tables))
         os.replace(f"{path}.new", path)
 
 

@@ -8,9 +8,10 @@ def dark_rack(e):
     e.vm("deleted", "a", "s1", "10.1.0.6")
     e.vm("went-dark", "a", "reg", "10.4.0.6")
     e.volume("theirs", "st")
-    e.volume("free", "st", ("v2", "c"))
+    e.volume("free", "st", ("v3", "b"))
+    e.volume("was-dark", "st", ("v2", "c"))
     e.take_backup()
-    e.drop("deleted", "p-deleted", "went-dark", "p-went-dark", "theirs", "free")
+    e.drop("deleted", "p-deleted", "went-dark", "p-went-dark", "theirs", "free", "was-dark")
     e.vm("s1-seen", "a", "s1", "10.1.0.7")
     e.vm("went-dark", "c", "reg", "10.4.0.6")
     for number in (1, 2, 3):
@@ -18,8 +19,10 @@ def dark_rack(e):
         e.vm(f"newer{number}", "d", "wide", f"10.3.0.{number}")
     e.volume("theirs", "st", ("new1", "d"))
     e.volume("free", "st")
+    e.volume("was-dark", "st")
     e.fault(0, "cut", rack="r2")
     e.fault(0, "zombie", seconds=4)
+    e.provision(4, "refused", "n6", "s1", volume="was-dark")
     e.provision(4, "refused", "n1", "wide")
     e.provision(4, "created", "n2", "reg")
     e.provision(4, "created", "n3", "s1", volume="free")
@@ -34,7 +37,8 @@ def dark_rack(e):
     e.ends("vms", "v2", "unknown")
     e.ends("ips", "s1 10.1.0.6", "reserved")
     e.ends("ips", "s2 10.2.0.5", "unknown")
-    e.ends("attachments", "free v2", "absent")
+    e.ends("attachments", "free v3", "absent")
+    e.ends("attachments", "was-dark v2", "unknown/unconfirmed")
     e.scopes = {"cloud": "open", "rack:r1": "complete", "rack:r2": "blocked", "subnet:s1": "complete"}
     e.scopes |= {"subnet:s2": "blocked", "subnet:wide": "blocked", "subnet:reg": "open", "storage:st": "complete"}
     e.checks.append(
@@ -253,7 +257,10 @@ def attest_and_seal(e):
     e.provision(13, "created", "n3", "wide")
     e.provision(13, "refused", "n4", "reg", ip="10.4.0.5")
     e.operator(15, "readmit --rack r2")
-    e.provision(19, "created", "n5", "wide")
+    e.provision(19, "refused", "n5", "wide")  # Nobody says any more that its hosts are off, and none has reported.
+    e.fault(20, "heal", rack="r2")
+    e.fault(31, "cut", rack="r2")
+    e.provision(42, "created", "n6", "wide")
     e.ends("vms", "v2", "unknown")
     e.scopes = {"subnet:wide": "open", "subnet:s2": "blocked"}
 
@@ -284,6 +291,7 @@ def moved_and_dark(e):
     small(e)
     e.rack("r3", "e")
     e.subnet("s3", "10.5.0.0/24", "r3")
+    e.vm("v5", "e", "s3", "10.5.0.5")
     e.add("links", "sw-r3", "sw-r1")
     e.host("moved", "r1")
     e.take_backup()
@@ -303,7 +311,10 @@ def one_switch_for_all(e):
     e.add("hosts", "b", "hypervisor", "r2", 8, 8192)
     e.add("links", "sw-r1", "b")
     e.subnet("s1", "10.1.0.0/24", "r1")
+    e.vm("v", "a", "s1", "10.1.0.5")
     e.take_backup()
     e.fault(0, "cut", rack="r2")
-    e.provision(3, "created", "n", "s1")
-    e.scopes = {"rack:r1": "complete", "rack:r2": "blocked"}
+    e.provision(2, "refused", "early", "s1")  # The cable would be the same if b had moved to r1.
+    e.operator(3, "attest --host b")
+    e.provision(7, "created", "n", "s1")
+    e.scopes = {"rack:r1": "open", "rack:r2": "blocked"}

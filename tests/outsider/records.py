@@ -104,7 +104,9 @@ def empty_backup_folder(e):
 def headers_only(e):
     e.add("hosts", "a", "hypervisor", "r1", 8, 8192)
     e.take_backup()
-    e.read(2, "absent", vm="x")
+    e.read(2, "unknown/unconfirmed", vm="x")
+    e.operator(2.5, "roster confirm")
+    e.read(6, "absent", vm="x")
     e.scopes = {"cloud": "complete", "rack:r1": "complete"}
 
 
@@ -120,8 +122,10 @@ def no_witnesses(e):
     e.take_backup()
     e.provision(0, "created|refused", "early", "s")
     e.read(0, "live|unknown|None", vm="v")
-    e.provision(4, "created", "n1", "empty")
-    e.provision(4, "refused", "n2", "s", volume="disk")
+    e.provision(2, "refused", "n0", "empty")
+    e.operator(3, "roster confirm")
+    e.provision(7, "created", "n1", "empty")
+    e.provision(7, "refused", "n2", "s", volume="disk")
     e.ends("attachments", "disk v", "live")
     e.scopes = {"cloud": "complete", "subnet:empty": "complete", "rack:r9": "complete", "storage:st": "complete"}
 
@@ -153,6 +157,7 @@ def newer_than_backup(e):
 def host_only_in_backup(e):
     small(e)
     e.backup["hosts"].append(row("hosts", "scrapped", "hypervisor", "r2", 8, 8192))
+    e.add("links", "sw-r2", "scrapped")
     e.backup["vms"].append(row("vms", "old", "scrapped", "old", "proj", 1, 1, "running"))
     e.provision(4, "created", "n1", "s1")
     e.provision(4, "refused", "n2", "s2")

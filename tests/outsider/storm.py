@@ -16,13 +16,14 @@ from urllib.parse import urlencode
 
 import psutil
 
-from tests.outsider.cloud import ask, until
+from tests.outsider.cloud import ORDER, ask, until
 from tests.outsider.estate import row, write_tables
 
 RACKS = {f"h{number}": f"r{1 + number % 2}" for number in range(10)}
 CLONED, TWINS = "h9", ("h0", "h3")
 SUBNETS = [row("subnets", "wide", "n", "10.1.0.0/16", "", ""), row("subnets", "reg", "n", "10.2.0.0/16", "", "sw")]
 SECONDS = 10
+PARTS = [f"rollcall-{name}" for name in ("front", "api", "store", "log", "gate")]
 
 
 @dataclass
@@ -82,6 +83,7 @@ class Storm:
         everyone = list(self.vms.values())
         self.watched = everyone[:36] + everyone[-20:]
         self.listed = {vm.name for vm in everyone if vm.fate == "gone" or dice.random() < 0.5}
+        self.flags = ORDER
         self.scrapped = dice.random() < 0.3
 
     def prepare(self):
@@ -135,9 +137,12 @@ class Storm:
 
     def order(self):
         """Returns once the command has read the backup, and the store has an order."""
-        self.cloud.spawn("rebuild", "rebuild", "--backup", "backup", "--timeout", 40, source=self.source)
-        self._orders += 1
+        self.cloud.spawn("rebuild", "rebuild", *self.flags, "--timeout", 40, source=self.source)
+        self._orders += "--backup" in self.flags
         until(lambda: self.cloud.log("rebuild").count("Read the backup") == self._orders)
+        if "--backup" not in self.flags:  # Nothing else shows that it has got under way.
+            command = psutil.Process(self.cloud.running["rebuild"].pid)
+            until(lambda: command.status() == psutil.STATUS_ZOMBIE or command.net_connections())
         until(self._ordered)
 
     def signal_agents(self, number, hosts=(*RACKS, "sw")):
@@ -147,7 +152,7 @@ class Storm:
     def settle(self):
         """And waits for one more VM."""
         cloud = self.cloud
-        cloud.cli("rebuild", "--backup", "backup", "--timeout", 60)
+        cloud.cli("rebuild", *self.flags, "--timeout", 60)
         until(lambda: cloud.hosts_are("covered"))
         if self.scrapped:
             cloud.cli("retire", "--host", "scrapped", codes=(0, 3))
@@ -239,7 +244,7 @@ class Storm:
                         cloud.signal(victim, number)
                     time.sleep(seconds * (number == signal.SIGSTOP))
             else:
-                if fault == "hang":  # Only the leader's store admits, so this keeps the lobby full.
+                if fault == "hang":  # Only the leader's store plans, so the rebuild cannot settle.
                     until(lambda leader=leader: cloud.parts(leader, "rollcall-store"))[0].suspend()
                     time.sleep(3 * seconds)
                     victims = dice.choice([[leader], list(cloud.replicas)])
@@ -334,3 +339,22 @@ class PipelinedStorm(Storm):
             answer = json.loads(stream.read(int(parse_headers(stream).get("Content-Length", ""))))
             assert status != b"200" or (answer["kind"], answer["id"]) == (asked["kind"], asked["id"]), "out of order"
             self.reads.append(Call(sent, time.monotonic(), asked, int(status), answer))
+
+
+class PiecemealStorm(Storm):
+    """Single processes of the replicas are killed or paused, one after another."""
+
+    def _hit_replicas(self, dice):
+        cloud = self.cloud
+        until(self._ordered)
+        for part in dice.sample(PARTS, len(PARTS)):
+            leader = until(lambda: [found] if (found := cloud.leader()) is not None else [])[0]
+            victim = dice.choice([leader, dice.choice(cloud.replicas)])
+            processes = until(lambda part=part, victim=victim: cloud.parts(victim, part))
+            self._note(fault := dice.choice(["kill", "suspend"]), part, victim, f"{leader=}")
+            for action, seconds in ((fault, dice.choice([0.2, 2, 7])), ("resume", 0)):
+                for process in processes:
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        getattr(process, action)()
+                time.sleep(seconds)
+            cloud.ready()

@@ -14,7 +14,7 @@ from random import Random
 
 import pytest
 
-from tests.outsider.cloud import Cloud, Load, slow, until
+from tests.outsider.cloud import ORDER, Cloud, Load, slow, until
 from tests.outsider.estate import COLUMNS, key_of, row, write_tables
 
 pytestmark = slow
@@ -23,6 +23,8 @@ SUBNETS = [row("subnets", "v4", "n", "10.0.0.0/8", "", ""), row("subnets", "v6",
 SUBNETS += [row("subnets", "load", "m", "11.1.0.0/16", "", "")]
 TEXTS = ["plain", "a,b", 'say "x"', "two\nlines", "cr\rlf\r\n", "ü€😀", "=1+1", " edge ", "x" * 3000, ""]
 SIZES = {"empty": 0, "one": 1, "few": 129, "some": 5000, "many": 33_000, "most": 40_000}
+# No promise says how fast a large host is scanned, or churn replayed. benchmarks/large_hosts.py times both.
+PATIENCE = {} if os.environ.get("ROLLCALL_TIMED") else {"scan_s": 60, "ready_s": 240}
 
 
 class Model:
@@ -116,7 +118,7 @@ def test_exports_lists_and_diffs_follow_a_model_through_churn_and_restarts(tmp_p
         model.grow(host, count)
     backup = model.whole()
     backup["ips"] = [cells | {"host": ""} for cells in backup["ips"]]
-    with Cloud(tmp_path) as cloud:
+    with Cloud(tmp_path, **PATIENCE) as cloud:
         cloud.start(*cloud.replicas)
         cloud.add_agents({host: ("hypervisor", model.tables(host)) for host in SIZES})
         cloud.rebuild(backup | {"subnets": SUBNETS})
@@ -169,7 +171,7 @@ def test_a_backup_arrives_whole_although_a_replica_fails_during_its_upload(tmp_p
         until(lambda: cloud.hosts_are("connected"))
         victim = (cloud.leader() + (who == "follower")) % 3
         other = (victim + 1) % 3
-        cloud.spawn("rebuild", "rebuild", "--backup", "backup")
+        cloud.spawn("rebuild", "rebuild", *ORDER)
         status = until(lambda: (status := cloud.get(other, "status")[1])["backup_parts"] and status)
         cloud.signal(victim, how)
         began = time.monotonic()
@@ -224,7 +226,7 @@ def test_rows_ended_in_bulk_disturb_no_other_host(tmp_path):
     first = ipaddress.ip_address("10.0.0.1")
     ips = [row("ips", "v4", first + number, f"p{number // 8}", "", "false") for number in range(400_000)]
     machines = {host: ("switch", {"ips": ips[side::2]}) for side, host in enumerate(["emptied", "retired"])}
-    with Cloud(tmp_path) as cloud:
+    with Cloud(tmp_path, **PATIENCE) as cloud:
         cloud.start(*cloud.replicas)
         registrar = row("subnets", "load", "m", "11.1.0.0/16", "", "sw")
         cloud.add_agents(machines | {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [registrar]})})

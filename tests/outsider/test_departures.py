@@ -1,15 +1,14 @@
-"""A migration told again, and a second one from the same host. ROLLCALL_RELEASED adds a release's agent and gateway."""
+"""A migration told again, and a second one from the same host."""
 
 import re
 
-import pytest
-
 from tests.outsider.cloud import Cloud, slow, until
-from tests.outsider.test_upgrade import OLD, SUBNETS, vm_on
+from tests.outsider.test_upgrade import SUBNETS, vm_on
 
 pytestmark = slow
 PARTS = [("vm", "v5", ""), ("port", "p5", ""), ("ip", "10.1.0.5", "wide")]
 GONE, MOVING, LIVE = ["absent", "absent", "reserved"], ["moving"] * 3, ["live"] * 3
+SCRIPT = 'now=$(cat "$0"); case "$now" in *changes*) echo {} > "$0";; esac; printf %s "$now"; echo >> "$0.scans"'
 
 
 def readings(cloud):
@@ -33,12 +32,11 @@ def arrive(cloud, host):
 
 
 def leave(cloud, host, why):
+    """The script lists it in one run only, as `changes` asks. Listed again, it would be a second departure."""
     with cloud.editing(host) as tables:
         tables.clear()
         tables["changes"] = [{"remove": vm_on(host, 5), "why": why}]
     scanned(cloud, host)
-    with cloud.editing(host) as tables:
-        tables.clear()
 
 
 def stop_gateway(cloud):
@@ -46,30 +44,24 @@ def stop_gateway(cloud):
     until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("silent"))
 
 
-def start_gateway(cloud, source):
-    cloud.spawn("gw", "gateway", "--config", "gw/gateway.toml", source=source)
+def start_gateway(cloud):
+    cloud.spawn("gw", "gateway", "--config", "gw/gateway.toml")
 
 
-@pytest.mark.parametrize("gateways", ["new new", "old old", "old new", "new old"])
-@pytest.mark.parametrize("agent", ["new", "old"])
-def test_a_repeat_leaves_a_deleted_vm_absent_and_a_second_departure_is_a_move(tmp_path, agent, gateways):
-    versioned, sources = "old" not in agent + gateways, {"new": None, "old": OLD}
-    if not (versioned or OLD):
-        pytest.skip("set ROLLCALL_RELEASED")
-    first, second = map(sources.get, gateways.split())
+def test_a_repeat_leaves_a_deleted_vm_absent_and_a_second_departure_is_a_move(tmp_path):
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas)
         cloud.add_agents({"a": ("hypervisor", {}), "b": ("hypervisor", {})})
         address = f"127.0.0.1:{cloud.port + 7}"
         cloud.cli("enroll", "gateway", "gw", "--listen", address, "--out", "gw")
-        start_gateway(cloud, first)
+        start_gateway(cloud)
         for host in "ab":
             cloud.kill(host)
             config = tmp_path / f"agents/{host}/agent.toml"
-            text = config.read_text().replace('["cat", ', """["sh", "-c", 'cat "$0" && echo >> "$0.scans"', """)
+            text = config.read_text().replace('["cat", ', f"""["sh", "-c", '{SCRIPT}', """)
             text = re.sub(r"gateways = \[[^]]*]", f'gateways = ["{address}"]', text) if host == "a" else text
             config.write_text(text + "poll_s = 0.5\n")
-            cloud.start_agent(host, sources[agent])
+            cloud.start_agent(host)
         cloud.rebuild({"subnets": SUBNETS[:1]})
         arrive(cloud, "a")
         leave(cloud, "a", "migrated")
@@ -83,18 +75,15 @@ def test_a_repeat_leaves_a_deleted_vm_absent_and_a_second_departure_is_a_move(tm
         cloud.start(leader)
         cloud.ready()
         cloud.cli("epoch", "advance")  # So the agent tells all that it remembers.
-        start_gateway(cloud, second)
+        start_gateway(cloud)
         assert readings(cloud) == GONE
 
         stop_gateway(cloud)
         arrive(cloud, "a")
         leave(cloud, "a", "migrated")
-        if versioned:
-            cloud.cli("epoch", "advance")
-        start_gateway(cloud, second)
-        found = readings(cloud)
-        print(f"second departure, {agent} agent, {gateways} gateways: {found}")
-        assert found == MOVING or (not versioned and found == GONE)  # docs/promises.md states this limit.
+        cloud.cli("epoch", "advance")
+        start_gateway(cloud)
+        assert readings(cloud) == MOVING
         arrive(cloud, "b")
         assert readings(cloud) == LIVE
         assert not cloud.tracebacks()

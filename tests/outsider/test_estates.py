@@ -5,12 +5,14 @@ import os
 
 import pytest
 
-from tests.outsider import corners, outages, records, replicas
+from tests.outsider import corners, evidence, lookalikes, outages, records, replicas
+from tests.outsider.cloud import slow
 from tests.outsider.estate import Estate
+from tests.outsider.journeys import Journeys
 
 ESTATES = {
     name: write
-    for module in (records, outages, replicas, corners)
+    for module in (records, outages, replicas, corners, evidence, lookalikes)
     for name, write in inspect.getmembers(module, inspect.isfunction)
     if write.__module__ == module.__name__ and not name.startswith("_")
 }
@@ -33,4 +35,11 @@ def test_estate(name, tmp_path):
     estate = Estate()
     ESTATES[name](estate)
     faults = estate.run(tmp_path)
+    assert not faults, "\n".join(faults)
+
+
+@slow
+@pytest.mark.parametrize("seed", [5, 10])
+def test_journeys(seed, tmp_path):
+    faults = Journeys(seed).run(tmp_path)
     assert not faults, "\n".join(faults)

@@ -11,7 +11,7 @@ import pytest
 from tests.export.conftest import postgres_bin, postgres_url  # noqa: F401
 from tests.outsider.cloud import Cloud, slow
 from tests.outsider.estate import KEYS, read_lines
-from tests.outsider.test_bulk import SIZES, SUBNETS, Model
+from tests.outsider.test_bulk import PATIENCE, SIZES, SUBNETS, Model
 
 pytestmark = slow
 
@@ -25,7 +25,7 @@ def cloud(tmp_path_factory):
     backup["ips"] = [cells | {"host": ""} for cells in backup["ips"]]
     backup["vms"] = [cells | {"labels": "back\\slash\t\\N \\."} for cells in backup["vms"]]
     model.churn("few")
-    with Cloud(tmp_path_factory.mktemp("exports")) as cloud:
+    with Cloud(tmp_path_factory.mktemp("exports"), **PATIENCE) as cloud:
         cloud.start(*cloud.replicas)
         cloud.add_agents({host: ("hypervisor", model.tables(host)) for host in SIZES})
         cloud.rebuild(backup | {"subnets": SUBNETS})

@@ -15,7 +15,7 @@ pytestmark = slow
 
 
 @pytest.mark.parametrize("fault", ["suspend", "kill"])
-@pytest.mark.parametrize("part", ["rollcall-store", "rollcall-log"])
+@pytest.mark.parametrize("part", ["rollcall-store", "rollcall-log", "rollcall-front", "rollcall-api", "rollcall-gate"])
 def test_the_others_go_on_when_one_process_of_the_leader_fails(tmp_path, part, fault):
     machines = {host: ("hypervisor", {"vms": [row("vms", host, host, "", "p", 1, 1, "running")]}) for host in "ab"}
     registrar = row("subnets", "s", "n", "10.1.0.0/16", "", "sw")
@@ -35,6 +35,20 @@ def test_the_others_go_on_when_one_process_of_the_leader_fails(tmp_path, part, f
             cloud.ready()
             load.goes_on()
         load.judge()
+
+
+@pytest.mark.parametrize("part", ["rollcall-store", "rollcall-log", "rollcall-front"])
+def test_agents_are_not_held_by_a_replica_whose_process_hangs_from_its_start(tmp_path, part):
+    """Its gateways come up first, and take every agent."""
+    with Cloud(tmp_path, replicas=5) as cloud:
+        cloud.start(0)
+        until(lambda: cloud.parts(0, part))[0].suspend()
+        cloud.add_agents({host: ("hypervisor", {}) for host in "ab"})
+        time.sleep(3)
+        cloud.start(1, 2, 3, 4)
+        cloud.ready(1, 2, 3, 4)
+        until(lambda: cloud.get(1, "status")[1]["hosts"].get("connected") == 2, 10)
+        assert not cloud.tracebacks()
 
 
 def test_a_create_that_outlives_its_agent_is_neither_refused_nor_repeated(tmp_path):

@@ -1,4 +1,4 @@
-"""Plain point reads take a shorter way through the API. They must meet the same checks, and get the same answers."""
+"""Point reads reach the store in batches. Whatever their headers, they meet the same checks and get one answer."""
 
 import contextlib
 import json
@@ -38,19 +38,12 @@ def both_ways(cloud, path, **options):
     return answers[0]
 
 
-def test_the_two_ways_differ(cloud):
-    for headers in ({}, LONG_WAY):
-        with contextlib.closing(cloud.connect(0)) as connection:
-            connection.request("GET", READ, headers=headers)
-            assert bool(connection.getresponse().getheader("Date")) == bool(headers)
-
-
 def test_ids_stay_exact_and_bad_queries_are_refused(cloud):
     for number, vm in enumerate(IDS):
         assert both_ways(cloud, f"/v1/read?kind=vm&id={quote(vm, safe='')}")[1]["fields"]["name"] == f"name-{number}"
     assert both_ways(cloud, "/v1/read?kind=vm&id=a+b")[1]["id"] == "a b"
     bad = ["kind=vm", "kind=vm&id=", "kind=cat&id=v", "kind=vm&id=v&id=w", "kind=vm&id=v&more=1", "kind=vm&id=%00"]
-    bad += ["kind=vm&id=%1f", "kind=vm&id=%ff", "kind=vm&id=%ed%a0%80", f"kind=vm&id={'x' * 1025}", "&", "=", "%"]
+    bad += ["kind=vm&id=%1f", "kind=vm&id=%ff", "kind=vm&id=%ed%a0%80", f"kind=vm&id={'x' * 65_537}", "&", "=", "%"]
     for query in bad:
         assert both_ways(cloud, f"/v1/read?{query}")[0] == 400, query
     for query in ["kind=vm&id=%", "kind=vm&id=%zz", "kind=vm&&id=v&", "kind=ip&id=nonsense&within=s", "kind=ip&id=::1"]:

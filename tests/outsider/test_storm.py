@@ -12,7 +12,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import write_tables
-from tests.outsider.storm import CLONED, RACKS, TWINS, PipelinedStorm, Storm
+from tests.outsider.storm import CLONED, RACKS, TWINS, PiecemealStorm, PipelinedStorm, Storm
 from tests.outsider.test_bulk import heavy_backup
 
 FIRST, COUNT = map(int, os.environ.get("ROLLCALL_STORMS", "1:4").split(":"))
@@ -114,7 +114,12 @@ def judge_the_end(storm):
     shown = {cells["vm"]: cells for cells in map(dict, exports[0]["vms"])}
     running = {(r["vm"], host, r["power"]) for host in RACKS for r in cloud.tables(host)["vms"] if r["vm"] != "v0"}
     assert {(r["vm"], r["host"], r["power"]) for r in shown.values() if r["state"] == "live"} == running
-    assert {name: r["reason"] for name, r in shown.items() if r["state"] == "unknown"} == {"v0": "conflict"}
+    # These VMs left with no cause, and their bindings stay. Only retiring their host writes them off.
+    traced = [vm for vm in storm.vms.values() if (vm.fate, vm.subnet) == ("delete", "reg") and vm.name in shown]
+    traced = [vm for vm in traced if vm.changed_at < time.monotonic()]  # Not every storm changes VMs.
+    traced = [vm for vm in traced if vm.host != CLONED or shown[vm.name]["state"] != "absent"]
+    unknown = {name: r["reason"] for name, r in shown.items() if r["state"] == "unknown"}
+    assert unknown == {"v0": "conflict"} | {vm.name: "unconfirmed" for vm in traced}
     assert all(shown[name]["labels"] == f"of {name}" for name in storm.listed)
     recorded = Counter(record["why"] for record in cloud.get(0, "audit", kind="decision", limit=1000)[1])
     for call in storm.decisions:
@@ -153,6 +158,12 @@ def test_so_is_every_answer_to_pipelined_reads(tmp_path, seed):
     weather(PipelinedStorm, tmp_path, seed)
 
 
+@slow
+@pytest.mark.parametrize("seed", range(FIRST + 2 * COUNT, FIRST + 3 * COUNT))
+def test_so_is_every_answer_while_single_processes_fail(tmp_path, seed):
+    weather(PiecemealStorm, tmp_path, seed)
+
+
 def test_reports_that_wait_for_a_hung_leader_survive_a_snapshot_and_a_restart_of_everything(tmp_path):
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas)
@@ -186,7 +197,7 @@ def test_a_wrong_backup_that_was_only_observed_leaves_no_trace(tmp_path, whole):
             cloud.spawn("observe", "rebuild", "--observe", "--backup", "wrong")
             until(lambda: cloud.get(0, "status")[1].get("backup_parts"))
             time.sleep(0.3)
-            cloud.finish("observe") if whole else cloud.kill("observe")
+            cloud.finish("observe", codes=[3]) if whole else cloud.kill("observe")
             storm.blow()
         judge(storm)
         assert cloud.get(0, "list", kind="vm", host="a", limit=1)[1]["total"] == 0

@@ -6,12 +6,12 @@ import re
 
 import pytest
 
-from rollcall import report
-from rollcall.core.queries import diff, queue, status
-from rollcall.core.queries.scopes import Scopes
-from rollcall.model import views
+from rollcall.cli import recovery_report as report
+from rollcall.model import requests, views
 from rollcall.model.errors import BadInput, Unavailable
-from rollcall.store import archive
+from rollcall.replica.queries import diff, losses, queue, status
+from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.store import archive
 from tests.api.scripted import replicas
 from tests.ledger.desk import Desk, host_row, merged, rows
 
@@ -25,14 +25,22 @@ def vms(*fields):
 
 
 @pytest.fixture
-def client(replicas):
+def desk():
     old = {"vm": "old", "host": "a"}
     hidden = {"vm": "hidden", "host": "dark", "name": NASTY}
     desk = Desk(merged(rows(hosts=[host_row("a"), host_row("dark", "r2")]), vms(old | {"labels": "x=y"}, hidden)))
     desk.join("a", vms(old, {"vm": "new", "host": "a", "name": ""}))
     desk.settle()
+    return desk
+
+
+@pytest.fixture
+def client(replicas, desk):
+    return serving(replicas, desk)
+
+
+def serving(replicas, desk):
     world, exported = desk.world, io.BytesIO()
-    world.catch_up()
     archive.write(world, exported)
 
     async def audit(kind, _):
@@ -49,6 +57,7 @@ def client(replicas):
         scopes=Scopes(world).all(),
         queue=queue.queue(world),
         diff=diff.diff(world, "", 0),
+        losses=losses.losses(world, losses.retired(world)),
         audit=audit,
     )
     return replicas.client("read")
@@ -64,7 +73,7 @@ def test_each_section_counts_what_the_ledger_holds(client, tmp_path):
     report.write(client, tmp_path / "r.html")
     found = sections(tmp_path / "r.html")
     assert "VMs 2 · · 1 3" in found["found"]
-    assert "shop 1 · · 1" in found["changed"]
+    assert "shop VMs 1 · · 1 Volumes · · · · Addresses · · · ·" in found["changed"]
     assert f"shop {NASTY} hidden dark unconfirmed" in found["unknown"]
     assert "VMs 1 · labels on 1" in found["backup"]
     assert "VMs newer than the backup: 1. It cannot supply their labels." in found["lost"]
@@ -72,6 +81,17 @@ def test_each_section_counts_what_the_ledger_holds(client, tmp_path):
     assert f"me Attested {NASTY}\\u202e" in found["decided"] and "zombie old 6" in found["decided"]
     assert "Rack r2" in found["decided"]
     assert not re.search(r'<script|<link|<img|url\(|href="[^#]', (tmp_path / "r.html").read_text())
+
+
+def test_the_loss_of_retired_hosts_is_stated_apart_from_deletions(replicas, desk, tmp_path):
+    desk.report("a", removed=vms({"vm": "old", "host": "a"}), why="deleted")
+    desk.decide(requests.Retire(hosts=["dark"]))
+    desk.roll_call()
+    report.write(serving(replicas, desk), out := tmp_path / "r.html")
+    found = sections(out)
+    assert "<b>1</b>of 2 hosts report, and 1 retired" in out.read_text() and "<script" not in out.read_text()
+    assert "Created Changed Gone Lost Unknown VMs 1 · 1 1 ·" in found["changed"]
+    assert f"shop {NASTY} hidden dark" in found["retired"] and "1 never reported" in found["retired"]
 
 
 def test_only_an_earlier_report_is_replaced_and_only_by_a_whole_one(client, replicas, tmp_path):

@@ -7,12 +7,12 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from rollcall.core.agent import inventory, session
-from rollcall.core.gateway import slots
-from rollcall.core.queries import status
+from rollcall.agent.core import inventory, session
+from rollcall.common.net.link import Link, frame
+from rollcall.gateway.core import slots
 from rollcall.model import blocks
-from rollcall.net.link import Link, frame
-from rollcall.protocol import agent as wire
+from rollcall.model.protocol import agent as wire
+from rollcall.replica.queries import status
 from tests.sim.agents import OLD_MEMORY, Zombie
 from tests.sim.chaos import command, roll_back
 from tests.sim.estates import guest
@@ -141,7 +141,7 @@ def test_kubernetes_a_store_killed_again_and_again_in_mid_storm_gets_no_saved_re
             replica.start()
         for replica in sim.replicas:  # A health check answers from memory, with or without a quorum.
             node = replica.store.node
-            node.world.catch_up()
+            node.world.judge()
             assert status.status(node.world, node.status, True, {}).stale
         sim.wait("the ledger", lambda saved=saved: reported(sim) >= saved + 3, step=0.002)
     sim.recover()

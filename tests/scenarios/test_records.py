@@ -3,11 +3,10 @@
 import pytest
 
 from rollcall.backup import read_backup
-from rollcall.core.ledger import verdicts
-from rollcall.core.queries import explain, queue, status
 from rollcall.model import blocks, requests
 from rollcall.model.machine import Change
 from tests.sim.estates import guest
+from tests.sim.reader import Reader
 from tests.sim.stage import acts, rebuilt, refusal, shift
 from tests.sim.truth import placed, rows, vm_rows
 
@@ -22,20 +21,20 @@ def fill(sim, subnet):
 
 
 def claims(sim, kind, id):
-    explained = sim.ask(lambda world: explain.explain(world, requests.Ref(kind=kind, id=id)))
+    explained = sim.ask(lambda reader: reader.describe(kind, id))
     return sorted((claim.source, claim.fields.get("vm", "")) for claim in explained.claims if claim.current)
 
 
 def carry_out(sim, goal):
     sim.operator.plan(goal)
-    sim.wait("the plan", lambda: [run for run in sim.world.state.runs.values() if run.progress.state == "done"])
+    sim.wait("the plan", lambda: [plan for plan in sim.reader().plans() if plan.state == "done"])
     sim.clock.run(2)
 
 
 def test_calico_an_address_that_the_backup_gives_to_a_dead_port_stays_with_the_live_one():
     sim = rebuilt([guest("b", "hv2", "flat", "10.0.0.5")], [guest("a", "hv1", "flat", "10.0.0.5")])
     assert sim.read("ip", "10.0.0.5", "flat") == "live hv2"
-    assert sim.ask(lambda world: verdicts.judge(world, "ips", ("flat", "10.0.0.5")).row[2]) == "b-port"
+    assert sim.ask(lambda reader: reader.read(("ips", ("flat", "10.0.0.5"))).fields["port"]) == "b-port"
     assert sim.read("port", "a-port") == "absent"
     sim.decide(sim.operator.release("flat"))
     assert refusal(sim, ip="10.0.0.5") == "ip-taken"
@@ -60,7 +59,7 @@ def test_nomad_with_an_empty_store_and_no_backup_everything_is_adopted_and_nothi
     assert all(sim.read("vm", f"v{n}") == f"live hv{n}" for n in (1, 2, 3))
     assert sim.read("scope", "cloud") == "open"
     sim.decide(sim.operator.roster())
-    assert not sim.ask(sim.promises.discrepancies)
+    assert not sim.ask(sim.recovery.discrepancies)
     assert not acts(sim) and not any(agent.judged for agent in sim.agents.values())
 
 
@@ -125,7 +124,7 @@ def test_cloudstack_a_vm_on_two_hosts_keeps_both_claims_and_neither_is_stopped_w
     assert sim.read("vm", "v") == sim.read("volume", "v1") == "unknown conflict"
     assert claims(sim, "vm", "v") == [("agent:hv1", "v"), ("agent:hv2", "v")]
     assert refusal(sim, volume="v1") == "volume-unknown"
-    assert [item.cause for item in sim.ask(queue.queue)] == ["conflict"]
+    assert [item.cause for item in sim.ask(Reader.queue)] == ["conflict"]
     assert not acts(sim)
     carry_out(sim, requests.Goal(goal="resolve", ref=requests.Ref(kind="vm", id="v"), keep="hv2"))
     assert sim.read("vm", "v") == "live hv2"
@@ -139,10 +138,9 @@ def test_nova_the_backups_unfinished_deletes_and_evacuations_are_not_replayed_or
     sim = rebuilt([guest(vm, "hv1") for vm in work], [blocks.decode(read_backup([tmp_path]).blocks)])
     sim.clock.run(30)
     assert not any(agent.judged for agent in sim.agents.values())
-    assert not sim.world.state.jobs and not sim.world.state.runs and not sim.ask(queue.queue)
+    assert not sim.reader().status().provisioning and not sim.reader().plans() and not sim.ask(Reader.queue)
     for vm in work:
-        ref = requests.Ref(kind="vm", id=vm)
-        reading = sim.ask(lambda world, ref=ref: explain.explain(world, ref)).reading
+        reading = sim.ask(lambda reader, vm=vm: reader.describe("vm", vm)).reading
         assert (reading.state, reading.fields["power"], reading.fields["label"]) == ("live", "running", "kept")
         assert not {"task_state", "evacuate_to"} & set(reading.fields)
 
@@ -151,7 +149,7 @@ def test_fleet_cloned_machines_are_flagged_and_neither_erases_the_other():
     sim = rebuilt([guest("first", "hv1")])
     sim.clone("hv1", vm_rows("second", "hv1"))
     sim.clock.run(15)
-    assert sim.ask(lambda world: status.host_view(world, "hv1").status) == "clone"
+    assert sim.ask(Reader.hosts)["hv1"].status == "clone"
     for vm in ("first", "second"):
         assert (sim.read("vm", vm), claims(sim, "vm", vm)) == ("unknown conflict", [("agent:hv1", vm)])
     assert refusal(sim, host="hv1", subnet="wide") == "host-cloned"
@@ -163,7 +161,7 @@ def test_fleet_a_plain_restart_is_not_flagged(silently):
     sim.agents["hv1"].kill(silently)
     sim.agents["hv1"].start()
     sim.clock.run(8)  # Every state on the way is audited: none may have two sources.
-    assert sim.ask(lambda world: status.host_view(world, "hv1").status) == "covered"
+    assert sim.ask(Reader.hosts)["hv1"].status == "covered"
     assert sim.read("vm", "v") == "live hv1"
 
 

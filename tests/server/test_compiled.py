@@ -15,7 +15,7 @@ def test_a_missing_or_outdated_library_is_named_before_anything_starts(tmp_path,
         line = [sys.executable, "-m", "rollcall", *arguments]
         return subprocess.run(line, cwd=tmp_path, capture_output=True, text=True, timeout=120)
 
-    native = shutil.copytree(Path(rollcall.__file__).parent, tmp_path / "rollcall") / "native"
+    native = shutil.copytree(Path(rollcall.__file__).parent, tmp_path / "rollcall") / "replica/native"
     if problem == "is missing":
         (native / "libkernel.so").unlink()
     else:

@@ -1,5 +1,5 @@
-from rollcall import config
-from rollcall.server import layout
+from rollcall.common import config
+from rollcall.replica.server import layout
 
 
 def test_only_ports_that_ask_for_credentials_leave_loopback(tmp_path):

@@ -8,15 +8,15 @@ import sys
 import psutil
 import pytest
 
-from rollcall import config
+from rollcall.common import config
 from rollcall.model.errors import BadInput, Refused
-from rollcall.server import run
+from rollcall.replica.server import run
 from tests.api.scripted import eventually, make_site
 
 PROGRAM = """
 import signal, time
-from rollcall.server import supervisor
-from rollcall.server.supervisor import Child
+from rollcall.replica.server import supervisor
+from rollcall.replica.server.supervisor import Child
 
 def stubborn():
     signal.signal(signal.SIGTERM, signal.SIG_IGN)

@@ -4,14 +4,14 @@ from math import inf
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rollcall.core.agent import effects
-from rollcall.core.agent.core import AgentCore
-from rollcall.core.agent.memory import Memory
+from rollcall.agent.core import effects
+from rollcall.agent.core.core import AgentCore
+from rollcall.agent.core.memory import Memory
 from rollcall.drill.machine import effect as change_of
 from rollcall.model.machine import Scan
+from rollcall.model.protocol import agent as wire
 from rollcall.model.signed import Generation, sign
-from rollcall.protocol import agent as wire
-from tests.sim.truth import vm_rows
+from tests.sim.truth import flat, vm_rows
 from tests.sim.wires import TODAY, Process, answers, join
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
@@ -57,13 +57,10 @@ class Agent(Process):
         self.sim.promises.disk_replaced(self)
 
     def lose_events(self):
-        plane, journal = self.sim.plane, self.box.journal
-        start = self._told if self.core else 0
-        plane.forgotten.update(vm for vm, _ in journal[start:] if plane.may_forget(vm))
-        journal[start:] = [(vm, change) for vm, change in journal[start:] if not plane.may_forget(vm)]
+        self.sim.plane.forget(self.box, self._told if self.core else 0)
         self._lost = self._needs_whole = True
         if not self.core:
-            plane.forgetful.append(self.box)
+            self.sim.plane.forgetful.append(self.box)
 
     def haunt(self, zombie, seconds):
         link = self.core.add_link([zombie.name], self.now)
@@ -72,9 +69,16 @@ class Agent(Process):
         self.flush()
 
     def hear(self, end, message):
+        if isinstance(message, wire.Command):
+            self.sim.promises.check_unused(message.order)
         if message is None:
             del self.ends[end.tag]
             self.core.disconnected(end.tag, self.now)
+        elif isinstance(message, wire.Ping) and self.core.rest(end.tag, message, self.now):
+            if pong := self.intercept(wire.Pong(self.steady)):
+                end.send(pong)
+            self._wake_at = inf  # As in the driver, the ping stands for a tick.
+            self._poll()
         else:
             self.core.received(end.tag, message, self.now)
         self._perform()
@@ -89,8 +93,11 @@ class Agent(Process):
         if wake_at == self._wake_at:
             self._wake_at = inf
             self.core.tick(self.now)
-            if self.probe or self._lost or self._told < len(self.box.journal):
-                self.core.machine_changed(self.now)
+            self._poll()
+
+    def _poll(self):
+        if self.probe or self._lost or self._told < len(self.box.journal):
+            self.core.machine_changed(self.now)
 
     def _machine_changed(self):
         """Some changes raise an event at once; the others wait for the next poll."""
@@ -121,10 +128,14 @@ class Agent(Process):
                 case effects.Dial(link):
                     self._dials[link] = effect
                     self.later(0.003, self._connect, effect, self.clock.now + effect.timeout_s)
+                case effects.StopDialling(link):
+                    del self._dials[link]
                 case effects.HangUp(link):
-                    self._dials.pop(link, None)
-                    if end := self.ends.pop(link, None):
-                        end.close()
+                    self._hang_up(link)
+
+    def _hang_up(self, link):
+        if end := self.ends.pop(link, None):
+            end.close()
 
     def _connect(self, dial, deadline):
         if self._dials.get(dial.link) is not dial:
@@ -133,10 +144,11 @@ class Agent(Process):
         if not answers(self, server):
             if self.clock.now < deadline:
                 return self.later(0.3, self._connect, dial, deadline)
-            self.core.disconnected(dial.link, self.now, stalled=server.paused_until > self.clock.now)
+            self.core.dial_failed(dial.link, self.now, stalled=server.paused_until > self.clock.now)
         elif dial.link not in self.zombies and not (server.core and server.core.accepting):
-            self.core.disconnected(dial.link, self.now)
+            self.core.dial_failed(dial.link, self.now)
         else:
+            self._hang_up(dial.link)
             self.ends[dial.link], far = join(self, server, dial.link)
             server.accept(far, self.host)
             self.core.connected(dial.link, server.name, self.now)
@@ -153,7 +165,7 @@ class Agent(Process):
         changes = [change for _, change in box.journal[self._told :]]
         scan = Scan(box.machine.whole() if self._needs_whole else None, changes, self._lost)
         self._told, self._needs_whole, self._lost = len(box.journal), False, False
-        box.scans.append((self.clock.now, box.rows()))
+        box.scans.append((self.clock.now, box.claims()))
         self.later(seconds, self._scanned, scan)
 
     def _scanned(self, scan):
@@ -172,7 +184,8 @@ class Agent(Process):
         if not self.actuator or (self.actuator == "unsure" and self.random.random() < 0.5):
             self.sim.promises.acting(self, command, act)
             vm = command.order.resource if act.action in ("create", "delete", "stop") else ""
-            self.sim.truth.change(self.box, change_of(act.action, act.rows), vm)
+            if act.action != "stop" or flat(act.rows) <= self.box.rows():  # It may have been deleted meanwhile.
+                self.sim.truth.change(self.box, change_of(act.action, act.rows), vm)
         self.core.acted(self.now, self.actuator, certain=self.actuator != "unsure")
 
 

@@ -2,55 +2,29 @@
 
 import heapq
 from contextlib import ExitStack
-from dataclasses import dataclass
 from random import Random
 from unittest.mock import patch
 
-from rollcall.core.agent import memory, session
-from rollcall.core.ledger import history, lots
-from rollcall.core.queries import diff, queue, status
-from rollcall.core.store import admission
+from rollcall.agent.core import memory, session
+from rollcall.gateway.core import core as gateway
 from rollcall.model import requests
-from rollcall.protocol import agent as wire
+from rollcall.model.protocol import agent as wire
+from rollcall.replica.ledger import compaction, history, intake, judging, removals
 from tests.log.fakes import FakeFolder
 from tests.sim import estates
 from tests.sim.agents import OLD_MEMORY, Zombie
+from tests.sim.profiles import PROFILES
 from tests.sim.simulation import Simulation
 from tests.sim.truth import vm_rows
-
-
-@dataclass(frozen=True)
-class Profile:
-    seconds: float  # Of faults.
-    faults: int
-    outage_s: float  # The longest that one lasts.
-    requests: int
-    changes: int
-    decisions: int
-    hypervisors: tuple[int, ...]
-    replicas: tuple[int, ...]
-    vms: int
-    thorough: bool
-    losses: int = 0  # Hypervisors that are destroyed and retired, among slow migrations.
-    lobby_s: float = 0  # How long the leader may rest between lots, so that faults and changes find reports waiting.
-
-
-PROFILES = {
-    "tiny": Profile(0.4, 3, 0.3, 1, 2, 1, (3,), (3,), 3, thorough=False),
-    "short": Profile(1.2, 5, 0.8, 3, 4, 1, (3,), (3,) * 9 + (5,), 3, thorough=False),
-    "medium": Profile(6, 12, 5, 10, 12, 4, (3, 4), (3, 3, 5), 5, thorough=True),
-    "long": Profile(30, 30, 12, 25, 40, 12, (3, 5, 7), (3, 5), 8, thorough=True),
-    "losses": Profile(8, 4, 5, 3, 60, 1, (4, 5), (3,), 6, thorough=True, losses=2),
-    "lobby": Profile(6, 8, 3, 10, 40, 2, (4, 5), (3,), 6, thorough=True, lobby_s=1.2),
-}
 
 
 class Chaos:
     """Stays within the fault model: a minority of the replicas' disks is bad at once, at most one silently so."""
 
-    def __init__(self, seed, profile):
+    def __init__(self, seed, profile, without=()):
         self.profile, shape = profile, Random(f"shape {seed}")
-        estate, backup = estates.drawn(shape, shape.choice(profile.hypervisors), profile.vms)
+        self.kinds = [kind for kind, share in profile.kinds.items() if shape.random() < share and kind not in without]
+        estate, backup, self.hard = estates.drawn(shape, shape.choice(profile.hypervisors), profile.vms, self.kinds)
         sim = self.sim = Simulation(estate, backup, seed, shape.choice(profile.replicas), shape.choice([2, 2, 3]))
         self.random, self.clock, self.network = sim.random, sim.clock, sim.network
         sim.thorough, sim.comparing = profile.thorough, 0.2 if profile.thorough else 0.03
@@ -61,29 +35,34 @@ class Chaos:
         self.limits = [
             (history, "KEPT_ROWS", shape.choice([2, 10, 100_000])),
             (history, "_STEP", 2),
-            (lots, "LOT_BYTES", shape.choice([1, 500, lots.LOT_BYTES, lots.LOT_BYTES])),
+            (history, "_SLICE", 8),
+            (removals, "BULK_BYTES", 400),
+            (compaction, "_SLICE", 5),
+            (intake, "LOT_BYTES", shape.choice([1, 500, intake.LOT_BYTES, intake.LOT_BYTES])),
             (session, "SLOT_BYTES", shape.choice([300, wire.SLOT_BYTES])),
         ]
         everything = [getattr(self, name) for name in sorted(vars(Chaos)) if name.startswith("fault_")]
+        everything = [getattr(self, f"fault_{name}") for name in profile.only] or everything
         self.faults = shape.sample(everything, shape.randint(3, len(everything)))
-        self.limits.append((admission, "LOT_BYTES", shape.choice([1, 1000, admission.LOT_BYTES])))
-        self.limits.append((admission, "MOST_UNPACED_AGENTS", shape.choice([0, 0, admission.MOST_UNPACED_AGENTS])))
-        if profile.lobby_s:
-            self.limits += [(admission, "MOST_UNPACED_AGENTS", 0), (admission, "LOT_BYTES", 1)]
-            self.limits.append((admission.Admission, "plan", self._resting(admission.Admission.plan)))
+        self.limits.append((intake, "THREADED_BYTES", shape.choice([0, 1000, intake.THREADED_BYTES])))
+        self.limits.append((judging, "WORTH_A_BATCH", shape.choice([1, 3, judging.WORTH_A_BATCH])))
         self.calm, self._normal = False, {}
+        self._add_kinds(shape)
+        self.limits.append((gateway, "CROWD", shape.choice([1, gateway.CROWD])))
 
-    def _resting(self, plan):
-        rests_until = 0
-
-        def slowly(planner, world, now):
-            nonlocal rests_until
-            if self.clock.now < rests_until or not (planned := plan(planner, world, now)):
-                return []
-            rests_until = self.clock.now + self.profile.lobby_s * self.random.random() ** 2 * (not self.calm)
-            return planned
-
-        return slowly
+    def _add_kinds(self, shape):
+        sim, kinds = self.sim, self.kinds
+        sim.counts.update(f"with {kind}" for kind in kinds)
+        sim.plane.with_ids = shape.choice([0.5, 1, 1]) * ("ids" in kinds)
+        sim.plane.ways += [kind for kind in kinds if kind in ("vanishing", "round-trip")] * 2
+        doings = {"copies": ["copy", "uncopy"], "remade": ["remake"], "unbinding": ["unbind"]}
+        doings |= {"twins": ["twin"] * 3, "stopped": ["switch"] * 3, "doubled": ["uncopy"] * 3}
+        sim.plane.doings += [doing for kind in kinds for doing in doings.get(kind, ())]
+        sim.clients.subnets += ["former"] * 3 * ("former" in sim.truth.subnets) + ["part"] * 3 * (
+            "overlapping" in kinds
+        )
+        sim.clients.own_ids = ["vm0", "vm1", "vm2", "web-7"] * ("own-ids" in kinds)
+        sim.clients.misusing = "misused-ids" in kinds
 
     def run(self):
         with ExitStack() as stack:
@@ -94,6 +73,14 @@ class Chaos:
 
     def _run(self):
         sim, profile, random = self.sim, self.profile, self.random
+        if self.hard and random.random() < 0.7:
+            self._cut_off([self.hard], profile.seconds * random.uniform(0.5, 1) + 0.4)
+        if "mute-witness" in self.kinds:
+            silence = [random.choice(["st1", "st1", "sw1"])], profile.seconds * random.uniform(0.5, 1)
+            if random.random() < 0.5:
+                self._cut_off(*silence)
+            else:
+                self._sometime(lambda: self._cut_off(*silence))
         sim.start()
         if profile.thorough and random.random() < 0.2:
             sim.operator.observe()
@@ -101,9 +88,16 @@ class Chaos:
         self.clock.run(0.4)
         if random.random() < 0.4:  # Dark from the start, with whatever it holds that no record names.
             self.fault_cut_agents()
+        for _ in range(3 * ("early" in self.kinds)):
+            sim.plane.stir()
         sim.operator.rebuild(sim.backup)
-        if not sim.backup:
+        if not sim.backup or (not sim.is_accounted_for() and random.random() < 0.6):
             self._sometime(sim.operator.roster)
+        if "overlapping" in self.kinds:
+            network = random.choice(["wide", "flat"])
+            self.clock.after(self._outage(), sim.operator.add_subnet, "part", network, "10.0.0.0/29")
+        if "writing-off" in self.kinds:
+            self.clock.after(random.choice([0, self._outage()]), self._write_off)
         for count, action in (
             (profile.faults, self._fault),
             (profile.requests, sim.clients.contend),
@@ -111,7 +105,7 @@ class Chaos:
             (profile.changes, sim.plane.stir),
             (profile.decisions, self._decide),
             (profile.losses, self._doom),
-            (profile.decisions * profile.thorough, lambda: sim.clients.look(self._browse)),
+            (profile.decisions * profile.thorough, lambda: sim.clients.look(sim.promises.answers.browse)),
         ):
             for _ in range(count):
                 self._sometime(action)
@@ -136,13 +130,17 @@ class Chaos:
             if how != "cut":
                 agent.ends[0].other.owner.kill(silently=True)
         sim.wait(f"{agent.host} ({how}) to be missed", lambda: "unknown" in sim.read("host", agent.host), 10, step=0.5)
+        if "gateway" not in how:
+            sim.recovery.check_blocked_by(agent.box)
         sim.heal()
+        problems = []
 
         def is_back():
-            sim.abandon_the_untraceable(sim.world)
-            return not sim.ask(sim.promises.discrepancies)
+            sim.recovery.abandon_the_untraceable(sim.reader())
+            problems[:] = sim.ask(sim.recovery.discrepancies)
+            return not problems
 
-        sim.wait(f"{agent.host} to return", is_back, 10, step=0.5)
+        sim.wait(lambda: f"{agent.host} to return: {problems}", is_back, 10, step=0.5)
 
     def _sometime(self, action):
         self.clock.after(self.random.uniform(0, self.profile.seconds), action)
@@ -163,12 +161,6 @@ class Chaos:
         setattr(thing, name, value)
         self._afterwards(setattr, thing, name, normal)
 
-    def _browse(self, world):
-        """The heavy queries must not fail, in any state."""
-        queue.queue(world)
-        status.status(world, None, False, status.scope_counts(world))
-        diff.diff(world, "", 10)
-
     def _decide(self):
         sim, choice = self.sim, self.random.choice
         operator, subnet = sim.operator, choice(["", "wide", "near", "flat"])
@@ -182,9 +174,7 @@ class Chaos:
         elif what in ("advance", "renew"):
             operator.epoch(advance=what == "advance")
         elif what == "attest" and (host := self._idle_hypervisor()):
-            sim.agents[host].kill()
-            sim.off.add(host)
-            sim.plane.frozen.add(host)
+            sim.switch_off(host)
             self._afterwards(sim.attest, host, self.profile.thorough and self.random.random() < 0.4)
         elif what == "tidy":
             operator.plan(requests.Goal(goal="leftovers"))
@@ -194,22 +184,41 @@ class Chaos:
             goal = "resolve" if len(hosts) > 1 else choice(["stop", "delete"])
             operator.plan(requests.Goal(goal=goal, ref=requests.Ref(kind="vm", id=vm), keep=hosts[0]))
 
+    def _write_off(self):
+        """A host is off. The operator attests that, and then does all that the queue offers to free capacity."""
+        sim = self.sim
+        if not (host := self._idle_hypervisor()):
+            return
+        sim.switch_off(host)
+
+        def tidy(steps):
+            if steps and not self.calm:
+                steps.pop(0)()
+                self.clock.after(self.profile.seconds / 12, tidy, steps)
+
+        clean = [lambda: sim.operator.plan(requests.Goal(goal="leftovers")), sim.operator.release]
+        self.clock.after(self.profile.seconds / 8, tidy, [lambda: sim.attest(host), *clean, *clean])
+
     def _doom(self):
-        """A host falls silent while VMs still come and go. It is destroyed once it has no part in a move."""
+        """A host falls silent while VMs still come and go. It is destroyed once no move needs it."""
         sim = self.sim
         host = self.random.choice([host for host, box in sim.truth.boxes.items() if box.kind == "hypervisor"])
+        if "evacuated" in self.kinds:
+            host = sim.plane.evacuate(sim.cut) or host
         self.random.choice([sim.cut, lambda host: None])(host)
 
         def destroy():
-            if host not in self._busy() and sim.operator.ordered:
+            if host not in self._busy(but=sim.plane.flights) and sim.operator.ordered:
                 sim.destroy(host)
             else:
                 self.clock.after(0.1, lambda: self.calm or destroy())
 
         self._afterwards(destroy)
 
-    def _busy(self):
-        return {box.host for pair in self.sim.plane.moving.values() for box in pair} | self.sim.plane.frozen
+    def _busy(self, but=()):
+        """`but` the hosts that these VMs have left."""
+        plane = self.sim.plane
+        return {box.host for vm, pair in plane.moving.items() for box in pair[vm in but :]} | plane.frozen
 
     def _idle_hypervisor(self):
         sim, busy = self.sim, self._busy()
@@ -242,8 +251,12 @@ class Chaos:
     def fault_cut_agents(self):
         agent = self._agent()
         rack = [each.name for each in self.sim.agents.values() if each.box.rack == agent.box.rack]
-        hosts = self.random.choice([rack, [agent.name], [agent.name]])
-        self._cut({p for host in hosts for g in self.sim.gateways for p in ((host, g.name), (g.name, host))})
+        self._cut_off(self.random.choice([rack, [agent.name], [agent.name]]), self._outage())
+
+    def _cut_off(self, hosts, seconds):
+        pairs = {p for host in hosts for g in self.sim.gateways for p in ((host, g.name), (g.name, host))}
+        self.network.cut |= pairs
+        self.clock.after(seconds, lambda: self.calm or self.network.cut.difference_update(pairs))
 
     def fault_isolate(self):
         name = self.random.choice([self._replica(), self.random.choice(self.sim.gateways)]).name
@@ -253,7 +266,7 @@ class Chaos:
 
     def fault_reset(self):
         gateway = self.random.choice(self.sim.gateways)
-        if ends := list(filter(None, (gateway.uplink, *gateway.peers.values()))):
+        if ends := [*gateway.uplinks, *gateway.peers.values()]:
             self.random.choice(ends).reset()
 
     def fault_pause(self):
@@ -265,6 +278,12 @@ class Chaos:
         name = self.random.choice(["slow_s", "scan_s", "act_s", "disk_s"])
         self._meanwhile(agent, name, self._outage() / 2)
         self._meanwhile(self._replica(), "disk_seconds", self.random.choice([0.003, 0.05, self.profile.outage_s / 20]))
+
+    def fault_lag(self):
+        """Rules threads, or the path of batches, stop on one replica or on all, while renewals go on."""
+        name, until = self.random.choice(["store_stalled_until", "bulk_stalled_until"]), self.clock.now + self._outage()
+        for replica in self.random.choice([[self._replica()], self.sim.replicas]):
+            setattr(replica, name, until)
 
     def fault_clock_jump(self):
         process = self._replica().store if self.random.random() < 0.3 else self._agent()
@@ -336,9 +355,9 @@ class Chaos:
             return
         how = self.random.choice(["kept", "kept", "old", "empty", "corrupt"])
         if how == "corrupt":
-            data = bytearray(memory.encode(agent.disk or OLD_MEMORY))
+            data = bytearray(memory.encode(0, agent.disk or OLD_MEMORY)[: memory.PAGE_BYTES])
             data[self.random.randrange(len(data))] ^= 4
-            agent.swap_disk(memory.decode(bytes(data)))
+            agent.swap_disk((page := memory.decode(bytes(data))) and page.memory)
         elif how != "kept":
             agent.swap_disk(self.random.choice(agent.copies) if how == "old" else None)
         if self.random.random() < 0.3:
@@ -378,6 +397,7 @@ def command(agent, order):
     """Slip an order into the agent's real session."""
     if agent.core and (end := agent.ends.get(0)) and (held := agent.core.lines[0].session) and held.obeys:
         known = agent.core.fence.memory
+        agent.sim.promises.slipped_in.add(order.id)
         end.other.send(wire.Command(held.number, held.generation, known.term, known.position, order))
 
 
@@ -400,9 +420,9 @@ def roll_back(sim, folders, copied_at, index):
         replica.start()
 
 
-def run(seed, profile="short"):
+def run(seed, profile="short", without=()):
     try:
-        return Chaos(seed, PROFILES[profile]).run()
+        return Chaos(seed, PROFILES[profile], without).run()
     except Exception as error:
         error.add_note(f"replay: python -m tests.sim.mass {profile} {seed} 1")
         raise

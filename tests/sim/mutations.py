@@ -1,19 +1,44 @@
 """The design's rules, each with a patch that takes it out of the production code."""
 
 from contextlib import ExitStack, contextmanager
+from itertools import count
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from rollcall.core.agent import core as agent_core
-from rollcall.core.agent import fence, orders, session
-from rollcall.core.gateway import peer
-from rollcall.core.ledger import cover, jobs, proofs, reports, sessions, verdicts
-from rollcall.core.raft import history, member, quorum
-from rollcall.core.raft.messages import Standing
-from rollcall.core.store import leases, node
+from rollcall.agent.core import core as agent_core
+from rollcall.agent.core import fence, inventory, orders, passages, session
+from rollcall.gateway.core import lease, outbox, peer
 from rollcall.model.machine import Scan
 from rollcall.model.views import Problem
+from rollcall.replica.control import inbox, node
+from rollcall.replica.ledger import (
+    absences,
+    cables,
+    changes,
+    cover,
+    destinations,
+    flights,
+    jobs,
+    last_calls,
+    latecomers,
+    latest,
+    proofs,
+    ranges,
+    reports,
+    runs,
+    sessions,
+    spaces,
+    state,
+    stays,
+    terms,
+    traces,
+    verdicts,
+)
+from rollcall.replica.ledger import history as ledger_history
+from rollcall.replica.ledger.decisions import release
+from rollcall.replica.log.core import history, leader, leases, member, quorum
+from rollcall.replica.log.core.messages import Standing
 
 
 def _after(owner, name, then):
@@ -42,8 +67,8 @@ def _give_up(world, source):
         jobs._fail(world, world.state.jobs[task.vm], Problem(code="timeout", message="No answer."))
 
 
-def _without_binding(job, grant, original=jobs._orders):
-    return [(host, order) for host, order in original(job, grant) if order.action != "bind"]
+def _without_binding(*arguments, original=jobs._orders):
+    return [(host, order) for host, order in original(*arguments) if order.action != "bind"]
 
 
 def _on_any_base(world, connection, source, report, original=reports.save):
@@ -55,18 +80,34 @@ def _registrar_unchecked(world, subnet):
     return source if source and source.covered else None
 
 
+def _confirm_alone(self, asker, token, renewal=None):
+    if renewal:
+        self._answer(self._reads[-1], (self._nonce, self._reads[-1].since, False))
+
+
+def _whatever_the_feed(self, renewed, now, original=lease.Lease.on_renewed):
+    return original(self, replace(renewed, since=0), now)
+
+
 MUTATIONS = {
     "baseline-after-grant": [_after(session.Session, "__init__", _reuse_last_scan)],
     "difference-names-its-base": [(reports, "save", _on_any_base)],
     "only-a-whole-scan": [(agent_core.AgentCore, "scan_failed", _as_empty)],
-    "gateway-lease": [(leases.Leases, "check", lambda *_: [])],
+    "gateway-lease": [(leases.Leases, "tick", lambda _: None)],
+    "reads-honour-an-expiry": [_after(leases.Leases, "tick", lambda self: setattr(self, "awaited", 0))],
+    "reads-honour-a-warning": [_after(leases.Leases, "renew", lambda self, _: setattr(self, "awaited", 0))],
+    "warnings-pass-the-bulk": [(outbox.Outbox, "warn", lambda *_: None)],
+    "lease-needs-a-quorum": [_after(leader.Leader, "ask_read", _confirm_alone)],
+    "lease-waits-for-the-feed": [(lease.Lease, "on_renewed", _whatever_the_feed)],
+    "renewals-advance-the-position": [(leases, "LIST_EVERY_S", 10**6)],
+    "apply-only-what-is-released": [_after(inbox.Inbox, "put", lambda self, _: setattr(self, "released", 10**9))],
     "agent-lease": [(peer, "LEASE_SHARE", 100), (agent_core, "LEASE_S", 600)],
     "windows-overlap": [(cover.Windows, "answered", lambda self, after=0: self.round > after)],
     "everyone-reachable": [(cover.Windows, "covered", cover.Windows.answered)],
     "round-after-last-mention": [(verdicts, "last_mention", lambda rows: 0)],
-    "address-needs-proof": [(proofs, "address_proof", lambda *_: "roll-call")],
+    "address-needs-proof": [(proofs, "_own_proof", lambda *_: "roll-call")],
     "bind-first": [(jobs, "_orders", _without_binding)],
-    "witnesses-first": [(verdicts, "warming", lambda *_: ())],
+    "witnesses-first": [(verdicts, "yet_to_answer", lambda *_: ())],
     "registrar-is-checked": [(verdicts, "trusted_registrar", _registrar_unchecked)],
     "reach-is-checked": [(cover.Cover, "trusts_reach", lambda self, subnet: bool(subnet.racks))],
     "fsync-generation": [(fence.Fence, "generation_synced", True)],
@@ -83,6 +124,115 @@ MUTATIONS = {
 }
 
 
+def _any_narrow_reach(self, subnet, original=cover.Cover.trusts_reach):
+    return original(self, subnet) or bool(subnet.racks and subnet.source == "backup")
+
+
+# The seven rules of evidence, some in parts.
+RULES = {
+    "1-whole-list": [(cables.Cables, "gaps", lambda *_: [])],
+    "2-place": [(cables.Cables, "strangers", lambda *_: []), (cables.Cables, "lost", lambda *_: [])],
+    "2-reach": [(cover.Cover, "trusts_reach", _any_narrow_reach)],
+    "3-network": [(spaces.Spaces, "namers", lambda *_: [])],
+    "3-gateway": [(spaces.Spaces, "gateways", lambda *_: frozenset())],
+    "3-pools": [(ranges, "pools", lambda row: None)],
+    "4-trace": [(traces, "holder", lambda *_: "")],
+    "4-flight": [(flights, "open_flights", lambda *_: [])],
+    "4-round-trip": [(passages.Doorway, "follow", lambda *_: [])],
+    "5-attested": [(cover.Windows, "whole", cover.Windows.covered)],
+    "5-unbound": [(absences, "loose_ends", lambda *_: absences.Mention())],
+    "6-left-behind": [(latest, "overtaken", lambda *_: [])],
+    "6-remembered": [(absences, "remember", lambda *_: None)],
+    "7-first-terms": [(terms, "is_reused", lambda *_: False)],
+    "7-own-id": [(proofs, "_prove_vm_id", lambda *_: None)],
+}
+
+
+def _trusting_acknowledgements(self, link, welcome, admit, acknowledged, _, original=session.Session.__init__):
+    original(self, link, replace(welcome, heard=None), admit, acknowledged, welcome.digest)
+
+
+def _only_the_unacknowledged(self, version, original=inventory.Inventory.passages):
+    return original(self, self.version if version == self.oldest else version)
+
+
+def _unless_it_came_back(stays, holders, causes=("migrated",), original=flights.open_flights):
+    departures = [stay.host for stay in stays if stay.why == "migrated"]
+    return [] if len(set(departures)) < len(departures) else original(stays, holders, causes)
+
+
+def _on_the_registrars_word(world, key, rows, shown, backup, original=verdicts._unclaimed_address):
+    if rows and all(claim.ending for claim in rows):
+        return verdicts.Verdict("reserved", "", "its registrar has not bound it to a port", shown, backup)
+    return original(world, key, rows, shown, backup)
+
+
+def _all_that_ended(world, table, key, rows, before):
+    world.state.itineraries.get(table, {}).pop(key[0], None)
+    return [claim for claim in rows if claim.ending and claim.ending.log_index < before]
+
+
+def _all_news(boot, passage, numbers=count()):  # noqa: B008
+    return str(next(numbers))
+
+
+def _though_it_never_ran(stay, holders, original=flights._counts):
+    return original(replace(stay, ran=True), holders)
+
+
+def _but_no_switch(world, vm, original=traces.witnesses_of):
+    registrars = {subnet.registrar for subnet in map(world.topology.subnet, world.topology.subnet_names())}
+    return tuple(host for host in original(world, vm) if host in registrars or not host.startswith("sw"))
+
+
+def _if_it_says_so(world, host, original=traces.may_store):
+    return original(world, host) and world.topology.hosts[host].kind == "storage"
+
+
+def _unless_they_reported(world, original=traces.unheard_witnesses):
+    return {host for host in original(world) if not any(s.last_report for s in world.topology.sources.get(host, ()))}
+
+
+# Fixes to faults that random seeds found.
+FIXES = {
+    "each departure needs its own arrival": [(flights, "open_flights", _unless_it_came_back)],
+    "an end with no cause needs an arrival too": [(flights, "rival_flights", lambda stays: [])],
+    "a search for an order is long enough": [(flights, "_MOST_TRIES", 10)],
+    "proofs wait for no other kind of host": [(absences, "_has_answers", lambda entry: False)],
+    "an abandonment lasts as long as the stays": [(ledger_history, "_is_remembered", ledger_history._is_known)],
+    "an awaited attachment may be anywhere": [(verdicts, "may_be_awaited", lambda *_: False)],
+    "a latecomer explains no export": [(latecomers, "exports", lambda *_: [])],
+    "an arrival waits for its departure": [
+        (stays, "_is_all_told", lambda world, found: sum(not stay.left for stay in found) == 1)
+    ],
+    "a row shown again may be a return": [(latest._Returns, "hold_back", lambda *_: False)],
+    "absence needs a call after a retirement": [(state.State, "written_off", property(lambda _: 0, lambda *_: None))],
+    "a binding is a trace until the next call": [(traces, "searched_until", lambda world: world.state.index)],
+    "a repeat is no news": [(stays, "_mark", _all_news)],
+    "a rolled-back store is told again": [
+        (session.Session, "__init__", _trusting_acknowledgements),
+        (inventory.Inventory, "passages", _only_the_unacknowledged),
+    ],
+    "trimming waits for the witnesses": [
+        (ledger_history, "_may_be_traced", lambda *arguments: bool(traces.holder(*arguments, [])))
+    ],
+    "an unbound address may have moved": [(verdicts, "_unclaimed_address", _on_the_registrars_word)],
+    "any switch may be an undescribed subnet's registrar": [(traces, "witnesses_of", _but_no_switch)],
+    "an undescribed host may be a storage node": [(traces, "may_store", _if_it_says_so)],
+    "a report is no answer, in a census too": [(traces, "unheard_witnesses", _unless_they_reported)],
+    "a remembered departure has no date": [
+        (changes, "replace", lambda ending, after=None, **rest: replace(ending, **rest))
+    ],
+    "trimming spares what a verdict needs": [(ledger_history, "_expendable", _all_that_ended)],
+    "what never ran is no arrival": [(flights, "_counts", _though_it_never_ran)],
+    "an export shows the destination": [(destinations, "exports", lambda *_: [])],
+    "a retired host may have sent it": [(stays, "_add_losses", lambda *_: False)],
+    "an address waits for its VM's witnesses": [(traces, "has_vanished", lambda *_: False)],
+    "a release spares what is held": [(release, "_spare", lambda *_: None)],
+    "a plan calls the roll before it removes": [(last_calls, "begin", lambda world, run, _: runs.advance(world, run))],
+}
+
+
 def _looking(agent):
     return agent._busy and agent._hung_reason.startswith("the scan")
 
@@ -90,6 +240,6 @@ def _looking(agent):
 @contextmanager
 def without(rule):
     with ExitStack() as stack:
-        for target in MUTATIONS[rule]:
+        for target in (MUTATIONS | RULES | FIXES)[rule]:
             stack.enter_context(patch.object(*target))
         yield

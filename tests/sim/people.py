@@ -1,14 +1,19 @@
 """Clients and the operator. They ask as the API does, of any replica, and repeat a request until it is answered."""
 
-import msgspec
+from contextlib import suppress
+from uuid import UUID
 
-from rollcall.core.ledger import entries, jobs
-from rollcall.core.ledger.apply import part_id
-from rollcall.core.queries import plans, readings
+from msgspec.structs import replace
+
 from rollcall.model import blocks, requests
-from rollcall.model.errors import Refused
+from rollcall.model.errors import Refused, RollcallError
 from rollcall.model.signed import Approval, Generation, sign
+from rollcall.replica.ledger import entries
+from rollcall.replica.ledger.entries import part_id
 from tests.sim.agents import KEY
+from tests.sim.owed import Violation
+from tests.sim.reader import Reader, decision, has_in_hand, outcome
+from tests.sim.truth import rows
 from tests.sim.wires import TODAY
 
 HEDGE_S = 0.75
@@ -24,7 +29,7 @@ class Caller:
         return self.random.choice(awake) if awake else None
 
     def look(self, then, store=None):
-        """One linearizable read. `then` gets the ledger, or is never called."""
+        """One linearizable read. `then` gets a `Reader`, or is never called."""
         if not (store := store or self.store()):
             return
         promises = self.sim.promises
@@ -32,14 +37,14 @@ class Caller:
 
         def done(confirmed):
             if confirmed:
-                store.node.world.catch_up()
-                promises.answering(store.node.world, floor)
-                then(store.node.world)
+                reader = Reader(store.node.world)
+                promises.answering(reader.index, floor)
+                then(reader)
 
         store.node.read(done, store.steady)
         store.flush()
 
-    def write(self, id, entry, then, taken=lambda state: False):
+    def write(self, id, entry, then, taken=lambda world: False):
         self.waiting[id] = entry
         self._send(id, entry, then, taken)
 
@@ -54,49 +59,73 @@ class Caller:
         def done(finished):
             if finished:
                 self.waiting.pop(id, None)
-                self.sim.promises.answering(node.world, 0)
-                then(node.world.state)
+                self.sim.promises.answering(node.world.state.index, 0)
+                then(node.world)
 
-        node.write(id, entry, done, now=now, wall=store.wall, deadline=now + 15, taken=lambda: taken(node.world.state))
+        if isinstance(entry, entries.Ask):
+            entry = node.ask(entry.request, entry.who)
+        node.write(id, entry, done, now=now, wall=store.wall, deadline=now + 15, taken=lambda: taken(node.world))
         store.flush()
 
 
 class Clients(Caller):
     def __init__(self, sim):
         super().__init__(sim)
-        self.answers = {}  # By request id.
+        self.answers, self._answered = {}, []  # By request id, and those requests.
+        self.subnets = ["wide", "wide", "near", "flat", "flat"]
+        self.own_ids = []  # VM ids that callers choose now and then.
+        self.misusing = False  # Whether they send a request id again with other terms.
 
     def pending_vms(self):
-        return {entry.request.vm for entry in self.waiting.values()} | self.sim.promises.orphans
+        promises = self.sim.promises
+        orphans = {promises.made[name]["vms"][0][0] for name in promises.orphans & promises.made.keys()}
+        return {entry.request.vm for entry in self.waiting.values()} | orphans
 
     def provision(self, vm=None, **terms):
-        number = next(self.sim.ids)
+        id, vm = f"q{next(self.sim.ids)}", vm or str(UUID(int=self.random.getrandbits(128), version=4))
         terms = {"vcpus": 2, "ram_mb": 2048, "subnet": "flat"} | terms
-        return self.ask(requests.Provision(request=f"q{number}", vm=vm or f"new{number}", **terms))
+        return self.ask(requests.Provision(request=id, vm=vm, name=id, **terms))
 
     def ask(self, request):
-        def answered(state):
-            if answer := jobs.outcome(state, request):
+        def answered(world):
+            if answer := outcome(world, request):
                 self.sim.promises.provisioned(request, answer, self.answers.get(request.request))
                 self.answers[request.request] = answer
+                self._answered.append(request)
 
-        def taken(state):
-            return request.vm in state.jobs and request.request in state.jobs[request.vm].ids
-
-        self.sim.promises.asked(request)
-        self.write(request.request, entries.Ask(request), answered, taken)
+        if request.request not in self.answers:
+            self.sim.promises.asked(request)
+        self.write(request.request, entries.Ask(request), answered, lambda world: has_in_hand(world, request))
         return request
+
+    def misuse(self, request, **terms):
+        """Other terms under an id that has its answer, and then the first terms again."""
+        other = replace(request, name="other terms", **terms)
+
+        def answered(world):
+            with suppress(RollcallError):
+                if (answer := outcome(world, other)) and answer.outcome == "created":
+                    raise Violation("created", f"{other} has the id of another request, and is {answer}")
+            self.ask(request)
+
+        self.sim.counts["ids misused"] += 1
+        self.write(request.request, entries.Ask(other), answered)
 
     def contend(self):
         """A request for a hot address, volume or host; now and then a refused one again, under a new id."""
         choice, promises = self.random.choice, self.sim.promises
         if promises.refused and self.random.random() < 0.15:
-            request = choice(list(promises.refused.values()))
-            return self.ask(msgspec.structs.replace(request, request=f"q{next(self.sim.ids)}"))
+            return self.ask(replace(choice(list(promises.refused.values())), request=f"q{next(self.sim.ids)}"))
+        over = [
+            each for each in self._answered if each.request not in self.waiting and each.name not in promises.orphans
+        ]
+        if self.misusing and over and self.random.random() < 0.3:
+            self.misuse(choice(over), **choice([{"ram_mb": 1}, {"vm": "another", "subnet": "wide", "ip": ""}]))
         hosts = [box.host for box in self.sim.truth.boxes.values() if box.kind == "hypervisor"]
         return self.provision(
-            subnet=choice(["wide", "wide", "near", "flat", "flat"]),
-            ip=choice(["", "", "10.0.0.2", "10.0.0.3", "10.0.0.4"]),
+            choice(self.own_ids) if self.own_ids and self.random.random() < 0.4 else None,
+            subnet=choice(self.subnets),
+            ip=choice(["", "", "", "10.0.0.1", "10.0.0.2", "10.0.0.2", "10.0.0.3", "10.0.0.4"]),
             volume=choice(["", "", "", "v1", "v2", "shared"]),
             host=choice(["", choice(hosts)]),
         )
@@ -104,7 +133,7 @@ class Clients(Caller):
     def read(self):
         if names := list(self.sim.truth.known):
             name = self.random.choice(names)
-            self.look(lambda world: self.sim.promises.read(name, readings.read(world, readings.ref_of(*name))))
+            self.look(lambda reader: self.sim.promises.answers.read(name, reader.read(name)))
 
 
 class Operator(Caller):
@@ -114,42 +143,41 @@ class Operator(Caller):
         self.ordered = False  # And the backup is saved.
         self.results = {}
 
-    def signed(self, state, advance):
+    def signed(self, status, advance):
         if advance:
-            self.generation = max(self.generation, state.highest_generation, 99) + 1
-        number = self.generation if advance else state.generation
-        return sign(Generation(number, state.store, TODAY + self.clock.now), KEY)
+            self.generation = max(self.generation, status.highest_generation, 99) + 1
+        number = self.generation if advance else status.generation
+        return sign(Generation(number, status.store, TODAY + self.clock.now), KEY)
 
     def observe(self):
         self.write("observe", entries.Begin("observe", "operator", requests.Rebuild(generation=None)), lambda _: None)
 
     def rebuild(self, backup, epoch=7):
-        stores = [each.store for each in self.sim.replicas if each.store and each.store.node.world.state.store]
-        if not stores:
+        if not (status := self.sim.reader().status()).store:
             return self.clock.after(0.1, self.rebuild, backup, epoch)
-        self.sim.promises.ordering(backup)
+        self.sim.promises.answers.ordering(backup)
         halves = [{table: listed[half::2] for table, listed in backup.items()} for half in (0, 1)]
         parts = [block for half in halves for block in blocks.encode(half)]
-        generation = self.signed(stores[0].node.world.state, advance=True)
+        generation = self.signed(status, advance=True)
         order = requests.Rebuild(generation=generation, backup="b" * bool(parts), parts=len(parts), backup_epoch=epoch)
 
-        def upload(state):
-            for number in sorted(state.unsaved_parts):
+        def upload(world):
+            for number in sorted(world.state.backup_missing):
                 if part_id("b", number) not in self.waiting:
-                    self.write(part_id("b", number), entries.WaitingPart("b", number, parts[number]), uploaded)
-            uploaded(state)
+                    self.write(part_id("b", number), entries.BackupPart("b", number, parts[number]), uploaded)
+            uploaded(world)
 
-        def uploaded(state):
-            self.ordered |= not state.unsaved_parts
+        def uploaded(world):
+            self.ordered |= not world.state.backup_missing
 
         self.write("order", entries.Begin("order", "operator", order), upload)
 
     def decide(self, what, then=lambda decided: None):
         id = f"d{next(self.sim.ids)}"
 
-        def answered(state):
+        def answered(world):
             if id not in self.results:
-                decided, problem = state.decided[id]
+                decided, problem = decision(world, id)
                 self.results[id] = decided or problem
                 self.sim.counts[f"{type(what).__name__.lower()}{'' if decided else ' refused'}"] += 1
                 then(decided)
@@ -158,40 +186,59 @@ class Operator(Caller):
         return id
 
     def roster(self):
-        boxes = self.sim.truth.boxes.values()
+        boxes = [agent.box for agent in self.sim.survivors()]
         return self.decide(requests.Roster(hosts=[{"host": b.host, "kind": b.kind, "rack": b.rack} for b in boxes]))
 
     def epoch(self, advance):
-        self.look(lambda world: self.decide(requests.Epoch(generation=self.signed(world.state, advance))))
+        self.look(lambda reader: self.decide(requests.Epoch(generation=self.signed(reader.status(), advance))))
 
     def release(self, subnet=""):
-        self.sim.promises.releasing(subnet)
-        return self.decide(requests.Release(subnet=subnet), lambda _: self.sim.promises.released(subnet))
+        reserved = self.sim.promises.answers.reserved
+        reserved.releasing(subnet)
+        return self.decide(requests.Release(subnet=subnet), lambda _: reserved.released(subnet))
+
+    def add_subnet(self, subnet, network, cidr):
+        fields = {"subnet": subnet, "network": network, "cidr": cidr}
+        self.sim.truth.subnets[subnet] = rows(subnets=[fields])["subnets"][0]
+        self.sim.promises.owed.added_subnets.add(subnet)
+        return self.decide(requests.AddSubnet(**fields))
 
     def plan(self, goal):
-        def draft(world):
+        def draft(reader):
             try:
-                plan = plans.leftovers(world, goal) if goal.goal == "leftovers" else plans.draft(world, goal)
+                plan = reader.draft(goal)
             except Refused:
                 return
-            if steps := [step for step in plan.steps if goal.goal != "leftovers" or self._is_unused(step)]:
-                self.decide(requests.Apply(approvals=self.approve(steps, plan.generation)))
+            if goal.goal == "leftovers":
+                for step in plan.steps:
+                    self.sim.promises.answers.offered(reader, step)
+                self.tidy([step for step in plan.steps if not self._is_awaited(step)], plan.generation)
+            elif plan.steps:
+                self.decide(requests.Apply(approvals=self.approve(plan.steps, plan.generation)))
 
         self.look(draft)
 
+    def tidy(self, steps, generation):
+        """Approves these steps of `plan leftovers`."""
+        signed = self.approve(steps, generation)
+        self.sim.promises.tidying |= dict.fromkeys(signed, self.clock.now)
+        return signed and self.decide(requests.Apply(approvals=signed))
+
     def approve(self, steps, generation, lasts_s=600):
-        plan, expires_at = f"plan{next(self.sim.ids)}", TODAY + self.clock.now + lasts_s
+        plan, terms = f"plan{next(self.sim.ids)}", (generation, TODAY + self.clock.now + lasts_s)
         approvals = [
-            Approval(plan, number, step.host, step.boot, step.action, step.resource, step.rows, generation, expires_at)
+            Approval(plan, number, step.host, step.boot, step.action, step.resource, step.rows, *terms, kept=step.kept)
             for number, step in enumerate(steps)
         ]
         signed = [sign(approval, KEY) for approval in approvals]
         self.sim.promises.approved |= dict(zip(signed, approvals, strict=True))
         return signed
 
-    def _is_unused(self, step):
-        """The operator answers for what a plan does, and so approves no step that would hurt."""
-        truth = self.sim.truth
+    def _is_awaited(self, step):
+        """To approve is to say that no VM is still to come for it. Those that have come are the store's to notice."""
+        truth, flights = self.sim.truth, self.sim.plane.flights
         if step.action == "unexport":
-            return not truth.attached(step.resource) and step.resource not in truth.multiattach
-        return not any(("ips", row[:2]) in truth.lives for row in step.rows["ips"])
+            travelling = any(name[1][1] in self.sim.plane.moving for name in truth.attached(step.resource))
+            return travelling or (step.resource in truth.multiattach and bool(flights))
+        ports = [truth.lives.get(("ports", (row[2],))) for row in step.rows["ips"]]
+        return any(port and port.first[2] in flights for port in ports)

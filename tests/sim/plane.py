@@ -1,112 +1,247 @@
-"""What happens in the data plane without asking anyone: VMs move, stop, start, are deleted and are born."""
+"""What happens in the data plane without asking anyone: VMs move, stop, start, are copied, deleted and born."""
+
+from dataclasses import dataclass
+from math import inf
 
 from rollcall.model.machine import Change
 from tests.sim.estates import guest
-from tests.sim.truth import placed, rows
+from tests.sim.truth import Box, placed, rows
+
+WAYS = ("live", "live", "cold", "cold", "instant", "unexplained")
+
+
+@dataclass
+class Flight:
+    """A VM that has left one host and is on no other yet."""
+
+    rows: dict
+    source: Box
+    left_at: float
+    in_journal: bool  # Its machine knows that it was a migration.
+    migration: str
+    awaited_by: set  # Its volumes' exports to hosts that had reported, and did not use them when it left.
+    saved: bool = False  # The store knew that before the machine forgot.
 
 
 class Plane:
     def __init__(self, sim):
         self.sim, self.truth, self.clock, self.random = sim, sim.truth, sim.clock, sim.random
         self.moving = {}  # VM: both machines.
+        self.flights = {}  # By VM.
         self.pinned = set()  # The operator has plans for these.
         self.frozen = set()  # Hosts that nothing moves to or from.
-        self.gapped = set()  # VMs that have been on no host for a while.
         self.forgotten = set()  # VMs of which a machine has lost an event.
+        self.causeless = {}  # By VM: each time that a machine could not say why it left, where it came to and when.
+        self.unbound = set()  # Addresses whose binding was removed while they were in use.
         self.forgetful = []  # Machines that lost events while their agent was down.
         self.pace_s = 0.3
         self.gap_s = 0  # How much longer a cold migration may take.
+        self.with_ids = 0.0  # The share of migrations that have an id.
+        self.ways, self.doings = [*WAYS], ["move"] * 7 + ["delete", "switch", "bear"]
 
     def settled_vms(self):
-        """Each with its machine."""
-        found = ((name[1][0], life.holders) for name, life in self.truth.lives.items() if name[0] == "vms")
-        single = [(vm, next(iter(holders))[0]) for vm, holders in found if len(holders) == 1 and vm not in self.moving]
-        return [(vm, box) for vm, box in single if box.host not in self.frozen]
+        """Each with its machine. Of a VM with a stopped copy, the one that runs."""
+        found = []
+        for (table, (vm, *_)), life in self.truth.lives.items():
+            if table == "vms" and vm not in self.moving:
+                boxes = [box for box, row in life.holders if len(life.holders) == 1 or row[6] == "running"]
+                found += [(vm, box) for box in boxes[:1] if not any(b.host in self.frozen for b, _ in life.holders)]
+        return found
 
     def stir(self):
         random = self.random
-        what = random.choice(["move"] * 7 + ["delete", "switch", "bear"])
+        what = random.choice(self.doings)
+        if what == "twin":
+            return self.twin()
         if what == "bear" or not (vms := self.settled_vms()):
             return self.bear()
         vm, box = random.choice(vms)
-        if what != "move":
-            return self.delete(vm, box) if what == "delete" else self.switch(vm, box)
-        subnets = [row[0] for row in box.vm(vm).get("ips", ())]
-        targets = [each for each in self._hypervisors(subnets) if each is not box]
-        if targets and vm not in self.pinned:
-            self.move(
-                vm,
-                box,
-                random.choice(targets),
-                random.choice(["live", "live", "cold", "cold", "instant", "unexplained"]),
-            )
+        if what in ("delete", "switch", "unbind"):
+            return getattr(self, what)(vm, box)
+        if what == "uncopy":
+            return self.uncopy()
+        targets = self._targets(vm, box)
+        if vm in self.pinned or not targets:
+            return None
+        if what == "move":
+            return self.move(vm, box, random.choice(targets), random.choice(self.ways))
+        return getattr(self, what)(vm, box, random.choice(targets))
+
+    def evacuate(self, first):
+        """A VM leaves its host at once after `first` has been done to that host, whose name this returns."""
+        if not (vms := [(vm, box) for vm, box in self.settled_vms() if vm not in self.pinned]):
+            return ""
+        vm, box = self.random.choice(vms)
+        first(box.host)
+        if targets := self._targets(vm, box):
+            self.move(vm, box, self.random.choice(targets), "instant")
+        return box.host
+
+    def _targets(self, vm, box):
+        return [each for each in self._hypervisors([row[0] for row in box.vm(vm).get("ips", ())]) if not each.vm(vm)]
 
     def move(self, vm, source, target, how):
-        self.sim.counts["moves"] += 1
+        self.sim.counts[f"{how} moves"] += 1
         self.moving[vm] = (source, target)
-        self._play(self._move(vm, source, target, how))
+        self._play(self._journey(vm, source, target, how))
+
+    def _journey(self, vm, source, target, how):
+        yield from self._move(vm, source, target, how)
+        if how == "round-trip":
+            yield from self._move(vm, target, source, how)
+        del self.moving[vm]
 
     def _move(self, vm, source, target, how):
         truth, here = self.truth, source.vm(vm)
         there = placed(here, target.host)
+        id = f"m{next(self.sim.ids)}" if self.random.random() < self.with_ids else ""
+        cause = {"why": "migrated", "migration": id, "destination": id and target.host}
+        if how in ("unexplained", "vanishing"):  # The old host cannot tell this from a deletion.
+            id, cause = "", {}
         self._export(here, target)
         if how == "live":
             arriving, leaving = placed(here, target.host, "migrating-in"), placed(here, source.host, "migrating-out")
             truth.change(source, Change({"vms": here["vms"]}, {"vms": leaving["vms"]}), vm)
             yield
-            truth.change(target, Change(added=arriving), vm)
+            truth.change(target, Change(added=arriving, migration=id), vm)
             yield
             truth.change(target, Change({"vms": arriving["vms"]}, {"vms": there["vms"]}), vm)
             yield
-            truth.change(source, Change(removed=leaving, why="migrated"), vm)
-        elif how == "unexplained":  # The old host cannot tell this from a deletion.
-            self.forgotten.add(vm)
+            truth.change(source, Change(removed=source.vm(vm), **cause), vm)
+        elif how == "unexplained":
+            self.causeless.setdefault(vm, []).append((target.host, self.clock.now))
             truth.change(target, Change(added=there), vm)
             truth.change(source, Change(removed=here), vm)
         else:
-            truth.change(source, Change(removed=here, why="migrated"), vm, arriving=True)
-            if how == "cold":
-                self.gapped.add(vm)
+            self.leave(vm, source, **cause)
+            if how in ("cold", "vanishing"):
                 yield self.gap_s
-                self._export(here, target)
-            truth.change(target, Change(added=there), vm)
-        del self.moving[vm]
+            self.land(vm, target, id)
         self._unexport(here, source)
+
+    def leave(self, vm, source, **cause):
+        held, awaited = source.vm(vm), self._awaiting(source)
+        self.flights[vm] = Flight(held, source, self.clock.now, bool(cause), cause.get("migration", ""), awaited)
+        if not cause:
+            self.causeless.setdefault(vm, []).append(("", inf))
+        self.truth.change(source, Change(removed=source.vm(vm), **cause), vm, leaving=True)
+
+    def _awaiting(self, source):
+        reported, boxes = self.sim.promises.owed.scanned_at, self.truth.boxes
+        used = {(row[0], host) for host, box in boxes.items() for row in box.table("attachments")}
+        exports = {(row[0], row[2]) for row in boxes["st1"].table("exports") if row[2] in reported}
+        return exports - used if source.host in reported else set()
+
+    def land(self, vm, target, migration=""):
+        self._export(self.flights[vm].rows, target)
+        if ("", inf) in self.causeless.get(vm, ()):
+            self.causeless[vm][-1] = target.host, self.clock.now
+        there = placed(self.flights.pop(vm).rows, target.host)
+        self.truth.change(target, Change(added=there, migration=migration), vm, landing=True)
 
     def delete(self, vm, box):
         held = box.vm(vm)
         self.truth.change(box, Change(removed=held, why="deleted"), vm)
         if self.random.random() < 0.7:  # Otherwise they are left over.
             self._unexport(held, box)
-            for row in held.get("ips", ()):
-                if registrar := self.truth.registrar(row[0]):
-                    self.truth.change(registrar, Change(removed={"ips": [(*row[:3], registrar.host, *row[4:])]}), vm)
+            self._unbind(held)
+
+    def unbind(self, vm, box):
+        """The registrar loses a binding that is in use."""
+        self._unbind(box.vm(vm))
+
+    def _unbind(self, held):
+        for row in held.get("ips", ()):
+            for binding in self.truth.bindings(*row[:2]):
+                if binding[2] == row[2]:
+                    self.unbound.update(self.truth.users(*row[:2]))
+                    self.truth.change(self.truth.boxes[binding[3]], Change(removed={"ips": [binding]}))
 
     def switch(self, vm, box):
         held = box.vm(vm)
         power = "running" if held["vms"][0][6] == "stopped" else "stopped"
         self.truth.change(box, Change({"vms": held["vms"]}, {"vms": placed(held, box.host, power)["vms"]}), vm)
 
+    def copy(self, vm, box, target):
+        """Such as a failed evacuation leaves behind."""
+        if len(self.truth.holders("vms", vm)) == 1 and box.vm(vm)["vms"][0][6] == "running":
+            self.sim.counts["copies"] += 1
+            self._export(box.vm(vm), target)
+            self.truth.change(target, Change(added=placed(box.vm(vm), target.host, "stopped")), vm)
+
+    def twin(self):
+        """A second VM with the id of one that is at rest or in flight is defined, perhaps started, and soon deleted."""
+        originals = [(vm, box.vm(vm)) for vm, box in self.settled_vms()]
+        if not (originals := originals + [(vm, flight.rows) for vm, flight in self.flights.items()] * 2):
+            return
+        vm, held = self.random.choice(originals)
+        boxes = self._hypervisors([row[0] for row in held.get("ips", ())])
+        boxes = [box for box in boxes if not box.vm(vm) and box not in self.moving.get(vm, ())]
+        if boxes and vm not in self.pinned:
+            self.sim.counts["twins"] += 1
+            self._play(self._twin(vm, held, self.random.choice(boxes)))
+
+    def _twin(self, vm, held, box):
+        self._export(held, box)
+        power = self.random.choice(["running", "stopped"])
+        self.truth.change(box, Change(added=placed(held, box.host, power)), vm)
+        yield self.random.choice([0, 1])
+        life = self.truth.lives.get(("vms", (vm,)))
+        if box.vm(vm) and len(life.holders) + life.flights > 1 and self._is_at_rest(vm, box):
+            self.delete(vm, box)
+
+    def _is_at_rest(self, vm, box):
+        return box not in self.moving.get(vm, ()) and box.host not in self.frozen
+
+    def uncopy(self):
+        """A copy is deleted, perhaps while the VM itself is in flight."""
+        for (table, (vm, *_)), life in self.truth.lives.items():
+            if table == "vms" and len(life.holders) + life.flights > 1:
+                for box, _ in life.holders:
+                    if self._is_at_rest(vm, box):
+                        return self.delete(vm, box)
+        return None
+
+    def remake(self, vm, box, target):
+        """It is deleted, and made again under its id. Only a binding or an export can keep its things meanwhile."""
+        held = box.vm(vm)
+        if len(self.truth.holders("vms", vm)) == 1 and all(self.truth.bindings(*r[:2]) for r in held.get("ips", ())):
+            self.sim.counts["remade"] += 1
+            target = self.random.choice([box, target])
+            self._export(held, target)
+            self.truth.change(box, Change(removed=held, why="deleted"), vm)
+            self.truth.change(target, Change(added=placed(held, target.host)), vm)
+            self._unexport(held, box)
+
     def bear(self):
         """Where the store allocates too, only the registrar keeps the two apart."""
         subnet, ip = self.random.choice(["wide", "loose"]), f"10.0.0.{self.random.randint(2, 8)}"
-        switch = self.truth.boxes["sw1"]
-        bound = any(row[:2] == (subnet, ip) for row in switch.table("ips"))
-        if not bound and ("ips", (subnet, ip)) not in self.truth.known and (boxes := self._hypervisors([])):
+        used = any(("ips", (row[0], ip)) in self.truth.known for row in self.truth.overlapping(subnet, ip))
+        if not used and (boxes := self._hypervisors([])):
             self.create(guest(f"born{next(self.sim.ids)}", self.random.choice(boxes).host, subnet, ip))
 
     def create(self, tables):
         vm, host = tables["vms"][0][:2]
         own = {table: [row for row in listed if host in row] for table, listed in tables.items() if table != "exports"}
         if bindings := [row for row in tables.get("ips", ()) if host not in row]:
-            self.truth.change(self.truth.boxes["sw1"], Change(added={"ips": bindings}), vm)
+            self.truth.change(self.truth.boxes["sw1"], Change(added={"ips": bindings}))
         self._export(tables, self.truth.boxes[host])
         self.truth.change(self.truth.boxes[host], Change(added=own), vm)
 
-    def may_forget(self, vm):
-        """The limits of the promises: nothing can know of a VM that is on no host, or that was created and moved
-        away in silence, once the machine that it left has lost the event."""
-        return vm not in self.moving and vm not in self.sim.clients.pending_vms()
+    def forget(self, box, start):
+        """A machine loses its events from this one on. It keeps those of a VM that is being provisioned."""
+        lost = {vm for vm, _ in box.journal[start:]} - self.sim.clients.pending_vms()
+        self.forgotten |= lost
+        box.journal[start:] = [(vm, change) for vm, change in box.journal[start:] if vm not in lost]
+        self.silence(box, lost)
+
+    def silence(self, box, vms):
+        """The machine can no longer tell of these VMs' flights."""
+        owed = self.sim.promises.owed
+        for vm, flight in self.flights.items():
+            if vm in vms and flight.source is box and flight.in_journal:
+                flight.in_journal, flight.saved = False, owed.scanned_at.get(box.host, -1) > flight.left_at
+        owed.review_flights()
 
     def may_be_untold(self, vm):
         """An agent that restarts with a gap in its journal may find the store's digest at a later point, where the

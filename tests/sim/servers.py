@@ -1,13 +1,18 @@
-"""The production log, store and gateway, driven as their processes drive them."""
+"""The production log, store, front and gateway, driven as their processes drive them."""
 
 import io
+from collections import deque
 
-from rollcall.core.gateway import effects
-from rollcall.core.gateway.core import GatewayCore
-from rollcall.core.ledger import snapshot
-from rollcall.core.store.node import Node
-from rollcall.protocol import log
-from rollcall.protocol.agent import Welcome
+from rollcall.gateway.core import effects
+from rollcall.gateway.core.core import GatewayCore
+from rollcall.model.protocol import log
+from rollcall.model.protocol.agent import Welcome
+from rollcall.model.protocol.gateway import Renew
+from rollcall.replica.control.inbox import Inbox
+from rollcall.replica.control.node import Node
+from rollcall.replica.front.core import Front
+from rollcall.replica.ledger import snapshot
+from rollcall.replica.ledger.compaction import Compaction
 from tests.log.fakes import LogMachine
 from tests.sim.wires import Process, answers, join
 
@@ -21,6 +26,7 @@ class Replica(LogMachine):
         self.spoiled = ""  # How its disk was, until it has rejoined.
         self.copies = []
         self._last_store = None
+        self.store_stalled_until = self.bulk_stalled_until = 0.0  # The rules thread alone, or the path of batches.
 
     def kill(self, power_loss=False, reset=True):
         self.store.stop(silently=not reset)
@@ -29,6 +35,9 @@ class Replica(LogMachine):
     def restart_store(self):
         self.node.store_lost()
         self.store = self._new_store(self)
+
+    def to_client(self, client, message):
+        self.store.from_lane(client, message)
 
     def _new_store(self, _):
         if self._last_store:
@@ -45,17 +54,22 @@ class Replica(LogMachine):
 
 
 class Store(Process):
+    """With its front, which hangs up on its gateways whenever the store ends."""
+
     def __init__(self, replica):
         self.replica = replica
         paused_until = replica.paused_until
         super().__init__(replica.sim, replica.number)
         self.paused_until = paused_until
-        self.node = Node(replica.number, len(self.sim.replicas), self.random)
+        self.node = Node(replica.number, self.random)
         self.life, self.era = object(), self.sim.promises.era
         self._ends = {}
         self._due = False
         self._snapshot_at = self.random.randint(1, self.sim.snapshot_every)
-        replica.from_store(log.Subscribe(0))
+        self._inbox, self._bulk = Inbox(), deque()
+        self.front, self._lane = Front(), next(self.sim.ids)
+        replica.from_store(log.Subscribe(0, early=True))
+        replica._later(0, replica.node.from_client, self._lane, log.Join())
 
     @property
     def paused_until(self):
@@ -78,33 +92,53 @@ class Store(Process):
         if message is None:
             del self._ends[end.tag]
             self.node.on_gateway_closed(end.tag)
+            self.front.on_gateway_closed(end.tag)
         else:
-            self.node.on_gateway(end.tag, message, self.wall)
+            self.front.on_gateway(end.tag, message, self.wall)
+
+    def from_lane(self, client, message):
+        if client == self._lane:
+            self.front.on_log(message, self.wall)
+            self.flush()
 
     def receive(self, message):
         """From its log."""
+        if isinstance(message, log.IndexIs | log.LogStatus):
+            self.node.on_log(message)
+        else:
+            self._inbox.put(message)
+        self.flush()
+
+    def _take_in(self, message):
         if isinstance(message, log.Restore):
             self.sim.counts["restores"] += 1
-            self.node.restore(snapshot.read(io.BytesIO(self.replica.folder.read(message.path, 0, 1 << 30))))
-            self.sim.promises.compare(self.node.world, always=True)
+            padded = self.replica.folder.read(message.path, 0, 1 << 30)
+            self.node.restore(snapshot.read(io.BytesIO(padded[: padded.rindex(b"scratch-")])))
+            self.sim.promises.answers.compare(self.node.world, always=True)
         else:
             self.node.on_log(message)
-            if isinstance(message, log.Committed):
-                self.sim.promises.applied(self.node.world, message.entries)
-        self.flush()
+            self.sim.promises.applied(self.node.world, message.entries)
 
     def flush(self):
         if not self._due:
             self._due = True
             self.replica._later(0, self._advance)
 
+    @property
+    def _stalled(self):
+        return self.clock.now < self.replica.store_stalled_until
+
     def tick(self):
+        if self._stalled:
+            return self._advance()
         world = self.node.world
-        if self.random.random() < 0.03:
-            world.catch_up()
-            if world.claims.notes.forgotten:
-                self.sim.counts["compactions"] += 1
-                world.claims.compact()
+        if 0.03 <= (draw := self.random.random()) < 0.1:
+            world.judge(3)
+        if draw < 0.03:
+            world.judge()
+            self.node.compacting = self.node.compacting or (world.claims.notes.forgotten and Compaction(world.claims))
+        if self.node.compacting and not all(self.node.compact() for _ in range(8)):
+            self.sim.counts["compactions"] += 1
         if world.state.index >= self._snapshot_at and not self.replica.folder.full:
             self._take_snapshot(world)
         self._advance()
@@ -115,20 +149,44 @@ class Store(Process):
         file, path = io.BytesIO(), f"scratch-{next(self.sim.ids)}.part"
         snapshot.write(world, file)
         # Sets of text come out in the order of the process's hashes, so pad: the size must depend on the seed alone.
-        self.replica.folder.put(path, file.getvalue().ljust(self.sim.snapshot_bytes, b"\0"))
+        self.replica.folder.put(path, (file.getvalue() + path.encode()).ljust(self.sim.snapshot_bytes, b"\0"))
         self.replica.from_store(log.Compact(world.state.index, path))
 
     def _advance(self):
         self._due, node = False, self.node
         if not self.life:
             return
-        node.advance(self.steady, self.wall)
-        to_log, to_gateways, node.to_log, node.to_gateways = node.to_log, node.to_gateways, [], []
-        for message in to_log:
-            self.replica.node.from_store(message)
-        for link, message in to_gateways:
+        if not self._stalled:
+            self._run_rules()
+        front = self.front
+        self._bulk += _taken(front.to_log)
+        proposals = _taken(self._bulk) if self.clock.now >= self.replica.bulk_stalled_until else []
+        for message in _taken(front.to_leader) + proposals:
+            self.replica.node.from_client(self._lane, message)
+        for link, message in _taken(front.to_gateways) + _taken(node.to_gateways):
             if end := self._ends.get(link):
                 end.send(message)
+
+    def _run_rules(self):
+        """A turn takes only some of what waits, so reads and feeds see the ledger between any two entries."""
+        node = self.node
+        for link, message in _taken(self.front.to_store):
+            if link in self._ends:
+                node.on_gateway(link, message)
+        room = self.random.choice([1, 3, 1000])
+        while self._inbox.due and (room := room - 1) >= 0:
+            self._take_in(self._inbox.take())
+        node.advance(self.steady, self.wall)
+        for message in _taken(node.to_log):
+            self.replica.node.from_store(message)
+        if self._inbox.due:
+            self.flush()
+
+
+def _taken(items):
+    taken = list(items)
+    items.clear()
+    return taken
 
 
 class Gateway(Process):
@@ -136,7 +194,7 @@ class Gateway(Process):
         super().__init__(sim, f"g{number}")
         size = len(sim.replicas)
         self.stores = [str((number + n) % size) for n in range(size)]
-        self.core, self.uplink, self.peers = None, None, {}
+        self.core, self.uplinks, self.peers = None, [], {}  # Uplinks: for batches, and for renewals.
 
     def start(self):
         self.life, self.paused_until, self._dial, self._working = object(), 0.0, None, False
@@ -144,9 +202,9 @@ class Gateway(Process):
         self.later(0, self._tick)
 
     def kill(self, silently=False):
-        for end in filter(None, (self.uplink, *self.peers.values())):
+        for end in (*self.uplinks, *self.peers.values()):
             end.close(silently)
-        self.life, self.core, self.uplink, self.peers, self.paused_until = None, None, None, {}, 0.0
+        self.life, self.core, self.uplinks, self.peers, self.paused_until = None, None, [], {}, 0.0
 
     def accept(self, end, host):
         end.tag = next(self.sim.ids)
@@ -155,10 +213,10 @@ class Gateway(Process):
         self.flush()
 
     def hear(self, end, message):
-        if end is self.uplink and message is None:
-            self.uplink = None
+        if end in self.uplinks and message is None:
+            self._leave()
             self.core.store_lost(self.steady)
-        elif end is self.uplink:
+        elif end in self.uplinks:
             self._era = end.other.owner.era
             self.core.from_store(message, self.steady)
         elif message is None:
@@ -190,19 +248,22 @@ class Gateway(Process):
                         self.peers[peer].other.gateway_id = self.core.uplink.id
                         self.peers[peer].other.era = self._era
                     self.peers[peer].send(message)
-                case effects.Submit(message) if self.uplink:
-                    self.uplink.send(message)
+                case effects.Submit(message) if self.uplinks:
+                    self.uplinks[isinstance(message, Renew)].send(message)
                 case effects.Drop(peer) if peer in self.peers:
                     self.peers.pop(peer).close()
                 case effects.DialStore(address):
-                    if self.uplink:
-                        self.uplink.close()
-                    self.uplink, self._dial = None, effect
+                    self._leave()
+                    self._dial = effect
                     self.later(0.003, self._connect, effect, self.sim.replicas[int(address)])
                 case effects.ProbeStore(address):
                     self.later(0.003, self._probe, self.sim.replicas[int(address)])
                 case effects.Knock(address):
                     self.later(0.003, self._knock, address)
+
+    def _leave(self):
+        for end in _taken(self.uplinks):
+            end.close()
 
     def _connect(self, dial, replica):
         if dial is not self._dial:
@@ -212,12 +273,15 @@ class Gateway(Process):
         elif not replica.store:
             self.core.store_lost(self.steady)
         else:
-            self.uplink, far = join(self, replica.store)
-            replica.store.accept(far)
+            for near, far in (join(self, replica.store) for _ in range(2)):
+                self.uplinks.append(near)
+                replica.store.accept(far)
             self.core.store_connected(self.steady)
 
     def _probe(self, replica):
-        if replica.store and answers(self, replica):
+        leader = self.sim.leader()
+        sound = replica.store and leader and replica.number not in leader.node.raft.leading.pace.slow
+        if sound and replica.node.status().serving and answers(self, replica):
             self.core.probed(self.steady)
 
     def _knock(self, address):

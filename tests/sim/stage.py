@@ -6,10 +6,12 @@ from tests.sim.simulation import Simulation
 from tests.sim.truth import merged, placed
 
 
-def cloud(live=(), backup=(), dark=(), hypervisors=3, **shape):
-    """Running and connected, but not yet ordered to rebuild. A `backup` of None is no backup at all."""
-    base = bare(hypervisors)
-    sim = Simulation(merged(base, *live), {} if backup is None else backup_of(base, *backup), **shape)
+def cloud(live=(), backup=(), dark=(), hypervisors=3, base=None, listed=None, **shape):
+    """Running and connected, but not yet ordered to rebuild. A `backup` of None is no backup at all.
+
+    `base` holds the hosts, cables, subnets and volumes, and `listed` those of the backup if they differ."""
+    base = base or bare(hypervisors)
+    sim = Simulation(merged(base, *live), {} if backup is None else backup_of(listed or base, *backup), **shape)
     sim.cut(*dark)
     sim.start().clock.run(1)
     return sim
@@ -19,12 +21,12 @@ def rebuilt(*arguments, **named):
     return cloud(*arguments, **named).rebuild()
 
 
-def shift(sim, vm, source, target, why):
+def shift(sim, vm, source, target, why, migration=""):
     """Move a VM in one instant."""
     source, target = sim.truth.boxes[source], sim.truth.boxes[target]
     held = source.vm(vm)
-    sim.truth.change(target, Change(added=placed(held, target.host)), vm)
-    sim.truth.change(source, Change(removed=held, why=why), vm)
+    sim.truth.change(target, Change(added=placed(held, target.host), migration=migration), vm)
+    sim.truth.change(source, Change(removed=held, why=why, migration=migration), vm)
 
 
 def acts(sim):
@@ -35,3 +37,28 @@ def acts(sim):
 def refusal(sim, vm=None, **terms):
     answer = sim.provision(vm, **terms)
     return answer.problem.code if answer.outcome == "refused" else answer.outcome
+
+
+def depart(sim, vm, source, why="migrated", **cause):
+    """It is on no host until `land`."""
+    sim.plane.leave(vm, sim.truth.boxes[source], **({"why": why, **cause} if why else {}))
+
+
+def land(sim, vm, target, migration=""):
+    sim.plane.land(vm, sim.truth.boxes[target], migration)
+
+
+def delete(sim, vm, host):
+    """Its binding and export are left over."""
+    box = sim.truth.boxes[host]
+    sim.truth.change(box, Change(removed=box.vm(vm), why="deleted"), vm)
+
+
+def restart(sim, host):
+    sim.agents[host].kill()
+    sim.agents[host].start()
+
+
+def copy_of_store(sim):
+    """For `chaos.roll_back`."""
+    return [replica.folder.copy() for replica in sim.replicas], sim.clock.now, sim.reader().index

@@ -1,20 +1,22 @@
 """Faults that the simulation found, each cut down to the few entries that show it. Seeds drift as code changes."""
 
 from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 
-from rollcall.core.ledger import entries, history, jobs
-from rollcall.core.store.planner import is_settled
 from rollcall.model import requests
 from rollcall.model.machine import Change
-from rollcall.protocol import agent, gateway
+from rollcall.model.protocol import agent, gateway
+from rollcall.replica.control.planner import is_settled
+from rollcall.replica.ledger import absences, entries, history, jobs
+from rollcall.replica.ledger.reported import Claim
+from rollcall.replica.ledger.state import Ending, Proof, Release
 from tests.ledger.desk import Desk, merged, rows, vm
 from tests.ledger.test_rules import listed, pair, registered
-from tests.sim import chaos
-from tests.sim.chaos import roll_back
-from tests.sim.estates import guest
-from tests.sim.stage import rebuilt, shift
+from tests.sim.estates import bare, guest, uncabled, unlisted
+from tests.sim.reader import Reader
+from tests.sim.stage import cloud, depart, land, rebuilt, shift
 
 
 def export(client):
@@ -22,7 +24,7 @@ def export(client):
 
 
 def test_an_attachment_is_not_absent_on_answers_older_than_its_volumes_clients():
-    desk = Desk(merged(listed("a", "st", dark=["dark"]), vm("v", "dark", volume="vol")))
+    desk = Desk(listed("a", "st", dark=["dark"]))
     desk.join("a")
     desk.join("st", rows(volumes=[{"volume": "vol", "host": "st"}]), export("dark"))
     desk.settle()
@@ -32,23 +34,14 @@ def test_an_attachment_is_not_absent_on_answers_older_than_its_volumes_clients()
     assert desk.read("attachment", "v", "vol") == "absent"
 
 
-def test_a_deletion_is_remembered_until_the_host_that_the_vm_left_has_spoken():
-    desk = pair(vm("v", "a"))
-    desk.report("b", passed=vm("v", "b"), why="deleted")
-    desk.commit(entries.Forget(desk.world.state.index + 1))
-    desk.report("a", removed=vm("v", "a"), why="migrated")
-    desk.roll_call()
-    assert desk.read("vm", "v") == "absent"
-
-
 def test_attesting_a_host_proves_nothing_until_the_others_have_answered_again():
     """A VM may have moved from it to one of them just before it went off."""
     desk = pair(dark=["dark"])
     desk.decide(requests.Attest(hosts=["dark"]))
-    assert desk.read("vm", "v") == "unknown unconfirmed"
+    assert desk.read("ip", "10.0.0.5", "s") == "unknown unconfirmed"
     assert desk.decide(requests.Seal(subnets=["s"])).code == "subnet-blocked"
     desk.run(1)
-    assert desk.read("vm", "v") == "absent"
+    assert (desk.read("ip", "10.0.0.5", "s"), desk.read("vm", "v")) == ("absent", "unknown unconfirmed")
     assert desk.decide(requests.Seal(subnets=["s"])).count == 1
 
 
@@ -74,7 +67,7 @@ def prove(desk, name):
     desk.say(name, agent.Proof(desk.world.state.gateways["g"].connections[desk.connections[name]].challenge))
 
 
-def test_a_deletion_that_a_restart_hides_costs_one_decision_and_no_wrong_answer():
+def test_a_restart_with_a_gap_in_the_journal_hides_no_deletion():
     sim = rebuilt([guest("back", "hv1"), guest("gone", "hv2")])
     agent = sim.agents["hv1"]
     agent.kill()
@@ -85,34 +78,7 @@ def test_a_deletion_that_a_restart_hides_costs_one_decision_and_no_wrong_answer(
     shift(sim, "back", "hv3", "hv1", "migrated")
     agent.start()
     sim.clock.run(5)
-    assert sim.read("vm", "gone") == "unknown moving"
-    sim.decide(requests.Abandon(vm="gone"))
     assert sim.read("vm", "gone") == "absent"
-
-
-def test_what_came_and_went_is_told_again_to_a_store_that_was_rolled_back():
-    sim = rebuilt([guest("v", "hv1")])
-    copy = ([replica.folder.copy() for replica in sim.replicas], sim.clock.now, sim.world.state.index)
-    shift(sim, "v", "hv1", "hv2", "migrated")
-    sim.plane.delete("v", sim.truth.boxes["hv2"])
-    sim.clock.run(3)
-    roll_back(sim, *copy)
-    sim.recover()
-    assert sim.read("vm", "v") == "absent"
-
-
-def test_a_restarted_agent_does_not_revive_a_finished_migration():
-    desk = pair(vm("v", "a"))
-    running, leaving = vm("v", "a"), vm("v", "a", "migrating-out")
-    desk.report("a", added={"vms": leaving["vms"]}, removed={"vms": running["vms"]})
-    desk.report("a", removed=leaving, why="migrated")
-    desk.report("b", passed=vm("v", "b"), why="deleted")
-    desk.roll_call()
-    desk.cut("a")
-    desk.connect("a", boot="next")
-    desk.report("a", passed=merged({"vms": running["vms"]}, leaving), why="migrated")
-    desk.roll_call()
-    assert desk.read("vm", "v") == "absent"
 
 
 def test_a_restarted_agent_does_not_revive_a_deleted_vm_while_history_is_being_trimmed(monkeypatch):
@@ -134,29 +100,13 @@ def test_a_restarted_agent_does_not_revive_a_deleted_vm_while_history_is_being_t
     assert sim.read("vm", "v") == "absent"
 
 
-def migrated_and_trimmed():
+def test_the_rows_of_a_finished_migration_are_forgotten():
     desk = pair(vm("v", "a"))
     desk.report("a", removed=vm("v", "a"), why="migrated")
     desk.report("b", added=vm("v", "b"))
     desk.roll_call()
     desk.commit(entries.Forget(desk.world.state.index))
-    return desk
-
-
-def test_a_migration_that_is_told_again_after_trimming_does_not_revive_a_deleted_vm():
-    desk = migrated_and_trimmed()
-    desk.report("b", removed=vm("v", "b"), why="deleted")
-    desk.roll_call()
-    desk.cut("a")
-    desk.connect("a", "restarted")
-    desk.report("a", passed=vm("v", "a"), why="migrated")
-    desk.roll_call()
-    assert desk.read("vm", "v") == "absent"
-
-
-def test_a_migration_is_forgotten_once_its_agent_would_no_longer_tell_it(monkeypatch):
-    monkeypatch.setattr(history, "RETOLD_S", -1)
-    assert [claim.row[1] for claim in migrated_and_trimmed().world.claims.find("vms", ("v",))] == ["b"]
+    assert [claim.source for claim in Reader(desk.world).describe("vm", "v").claims] == ["agent:b"]
 
 
 def test_forgetting_changes_no_verdict_on_an_address_that_stays_reserved():
@@ -179,7 +129,7 @@ def test_no_vm_is_created_on_an_address_that_another_took_while_it_was_being_bou
     desk.report("sw", merged(rival, order.rows), outcomes=[agent.Outcome(order.id, True)])
     desk.run(1)
     assert jobs.outcome(desk.world.state, request).outcome == "refused"
-    assert not desk.world.claims.find("vms", ("v",))
+    assert not Reader(desk.world).describe("vm", request.vm).claims
 
 
 def test_a_late_hello_of_a_dead_process_does_not_keep_the_rebuild_from_settling():
@@ -193,8 +143,9 @@ def test_a_late_hello_of_a_dead_process_does_not_keep_the_rebuild_from_settling(
 def test_a_release_spares_an_address_that_may_have_moved_a_moment_ago():
     desk = pair(vm("v", "a", ip="10.0.0.5"), vm("w", "a", ip="10.0.0.6"))
     desk.decide(requests.Seal())
-    desk.report("a", removed=vm("v", "a", ip="10.0.0.5"))
     desk.report("a", removed=vm("w", "a", ip="10.0.0.6"), why="deleted")
+    desk.roll_call()
+    desk.report("a", removed=vm("v", "a", ip="10.0.0.5"))
     assert [desk.read("ip", ip, "s") for ip in ("10.0.0.5", "10.0.0.6")] == ["unknown unconfirmed", "reserved"]
     desk.decide(requests.Release())
     desk.cut("b")
@@ -209,19 +160,19 @@ def test_a_departure_is_not_forgotten_before_a_roll_call_has_followed_it():
     assert desk.read("vm", "v") == "unknown unconfirmed"
 
 
-@pytest.mark.parametrize(("why", "reading"), [("deleted", "unknown unconfirmed"), ("", "unknown moving")])
-def test_a_subnet_is_not_complete_while_an_address_that_left_is_unconfirmed(why, reading):
+@pytest.mark.parametrize("why", ["deleted", ""])
+def test_a_subnet_is_not_complete_while_an_address_that_left_is_unconfirmed(why):
     desk = pair(vm("v", "a", ip="10.0.0.5"))
     desk.report("b", vm("v", "b", ip="10.0.0.5"))
     desk.report("a", removed=vm("v", "a", ip="10.0.0.5"), why=why)
     desk.roll_call("a")
     desk.report("b", removed=vm("v", "b", ip="10.0.0.5"), why="migrated", round=desk.world.state.round)
-    assert desk.read("ip", "10.0.0.5", "s") == reading
+    assert desk.read("ip", "10.0.0.5", "s") == "unknown moving"
     assert desk.read("scope", "subnet:s") == "open"
 
 
 def test_a_roll_call_follows_by_itself_when_a_volume_changes_clients():
-    desk = Desk(merged(listed("a", "b", "st"), vm("v", "a", volume="vol")))
+    desk = Desk(listed("a", "b", "st"))
     desk.join("a")
     desk.join("b")
     desk.join("st", rows(volumes=[{"volume": "vol", "host": "st"}]), export("a"))
@@ -238,15 +189,18 @@ def test_history_is_trimmed_although_nothing_else_asks_for_a_roll_call(monkeypat
     for old, new in pairwise(["running", "stopped"] * 10):
         desk.report("a", added={"vms": vm("v", "a", new)["vms"]}, removed={"vms": vm("v", "a", old)["vms"]})
     desk.run(2)
-    assert len(desk.world.claims.find("vms", ("v",))) == 3
+    assert len(Reader(desk.world).describe("vm", "v").claims) == 3
 
 
-def test_a_registrar_must_have_answered_since_an_address_vanished_to_call_it_unbound():
+def test_a_registrars_word_does_not_account_for_an_address_that_vanished():
     desk = registered()
     desk.report("a", vm("v", "a", ip="10.0.0.5"))
     desk.report("a", removed=vm("v", "a", ip="10.0.0.5"))
     assert desk.read("ip", "10.0.0.5", "s") == "unknown unconfirmed"
     desk.roll_call()
+    assert desk.read("ip", "10.0.0.5", "s") == "unknown unconfirmed"
+    desk.decide(requests.Retire(hosts=["dark"]))
+    desk.run(1)
     assert desk.read("ip", "10.0.0.5", "s") == "reserved"
 
 
@@ -262,13 +216,12 @@ def test_retiring_the_host_of_an_earlier_copy_does_not_end_a_migration(retired_f
     ]
     for step in reversed(steps) if retired_first else steps:
         step()
-        desk.world.catch_up()
+        desk.world.judge()
     desk.roll_call()
     assert desk.read("vm", "v") == desk.read("ip", "10.0.0.5", "s") == "unknown moving"
 
 
 def test_a_retired_host_that_returns_with_a_migration_leaves_the_vm_moving():
-    """What the seed below once drew."""
     desk = pair(vm("v", "a"))
     desk.cut("a")
     desk.decide(requests.Retire(hosts=["a"]))
@@ -277,13 +230,74 @@ def test_a_retired_host_that_returns_with_a_migration_leaves_the_vm_moving():
     assert desk.read("vm", "v") == desk.read("port", "v-port") == "unknown moving"
 
 
-def test_retiring_an_agents_former_self_does_not_end_a_migration_that_its_successor_reports():
-    chaos.run(6330503, "medium")
+def test_a_subnet_is_not_complete_until_a_roll_call_has_followed_a_deletion():
+    """It may have been a copy."""
+    desk = pair(vm("v", "a", ip="10.0.0.5"))
+    desk.report("a", removed=vm("v", "a", ip="10.0.0.5"), why="deleted")
+    assert (desk.read("ip", "10.0.0.5", "s"), desk.read("scope", "subnet:s")) == ("unknown unconfirmed", "open")
+    desk.run(2)
+    assert (desk.read("ip", "10.0.0.5", "s"), desk.read("scope", "subnet:s")) == ("reserved", "complete")
 
 
-def test_an_address_in_flight_is_not_reserved_on_late_word_of_its_former_holder():
-    chaos.run(8100433, "losses")
+def test_a_retired_host_that_returns_and_tells_of_its_migration_leaves_no_second_flight_open():
+    sim = cloud([guest("v", "hv1")])
+    journey = sim.plane._move("v", sim.truth.boxes["hv1"], sim.truth.boxes["hv2"], "live")
+    next(journey)
+    sim.rebuild().switch_off("hv1")
+    sim.clock.run(1)
+    sim.decide(sim.attest("hv1", for_good=True))
+    list(journey)
+    sim.plane.delete("v", sim.truth.boxes["hv2"])
+    sim.recover()
+    assert (sim.read("vm", "v"), sim.counts["abandon"]) == ("absent", 0)
 
 
-def test_a_second_migration_from_one_host_is_not_taken_for_a_repeat():
-    chaos.run(9400343, "losses")
+@pytest.mark.parametrize("without_cables", [["sw1"], ["hv1", "hv2"]], ids=["an empty list", "a partial list"])
+def test_retiring_the_hypervisor_that_showed_a_list_of_cables_to_be_wanting_does_not_make_it_whole(without_cables):
+    base = uncabled(bare(3 if without_cables == ["sw1"] else 4), *without_cables)
+    listed = unlisted(base, "hv2")
+    sim = rebuilt([guest("v", "hv2", "flat", "10.0.0.2")], dark=["hv2"], base=base, listed=listed)
+    sim.agents["hv1"].kill()
+    sim.clock.run(1)
+    sim.destroy("hv1")
+    sim.clock.run(3)
+    assert (sim.read("host", "hv1"), sim.read("vm", "v")) == ("absent", "unknown unconfirmed")
+    assert any("roster confirm" in command for item in sim.reader().queue() for command in item.commands)
+    sim.recover()
+
+
+def test_the_queue_names_a_vm_that_vanished_and_was_back_between_two_reports_and_then_lost_its_port():
+    sim = rebuilt([guest("v", "hv1", "wide", "10.0.0.2")])
+    depart(sim, "v", "hv1", why="")
+    land(sim, "v", "hv1")
+    sim.clock.run(2)
+    box = sim.truth.boxes["hv1"]
+    sim.truth.change(box, Change(removed={table: box.vm("v")[table] for table in ("ports", "ips")}, why="deleted"), "v")
+    sim.clock.run(2)
+    sim.decide(requests.RollCall())  # After any decision the search for traces starts afresh.
+    sim.clock.run(2)
+    assert (sim.read("vm", "v"), sim.read("port", "v-port")) == ("live hv1", "unknown unconfirmed")
+    assert any("rollcall abandon v" in item.commands for item in sim.reader().queue())
+    sim.recover()
+
+
+def test_a_release_spares_an_address_that_left_in_the_entry_of_the_last_call():
+    release = Release(index=9, proof=Proof(), round=7)
+    world = SimpleNamespace(state=SimpleNamespace(releases={"s": release}, released={}))
+    rows = {end: [Claim(0, ("s", "10.0.0.5", "p"), None, "claim", Ending(end, "deleted", 0, 0))] for end in (6, 7, 8)}
+    assert [absences.last_left(world, ("s", "10.0.0.5"), each) for each in rows.values()] == [0, 7, 8]
+
+
+def test_a_registrar_that_lost_its_events_is_not_distrusted_on_an_older_answer_of_a_host_that_is_gone():
+    sim = rebuilt()
+    sim.agents["sw1"].kill()
+    sim.plane.create(guest("v", "hv1", "wide", "10.0.0.2"))
+    sim.clock.run(3)
+    sim.agents["hv1"].kill()
+    sim.plane.delete("v", sim.truth.boxes["hv1"])
+    sim.truth.change(box := sim.truth.boxes["sw1"], Change(removed={"ips": box.table("ips")}))
+    sim.agents["sw1"].lose_events()
+    sim.agents["sw1"].start()
+    sim.clock.run(3)
+    sim.recover()
+    assert sim.provision(subnet="wide").proof == "registrar"

@@ -3,15 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
-from rollcall.core.raft.waiting import OVERRIDE
 from rollcall.model import requests
-from rollcall.protocol import agent as wire
+from rollcall.model.protocol import agent as wire
+from rollcall.replica.ledger.entries import CallRound
+from rollcall.replica.log.core.waiting import OVERRIDE
 from tests.log.fakes import FakeFolder
 from tests.sim.agents import Zombie
 from tests.sim.chaos import command, roll_back
 from tests.sim.estates import guest
 from tests.sim.mutations import MUTATIONS, without
-from tests.sim.promises import Violation
+from tests.sim.owed import Violation
 from tests.sim.stage import acts, cloud, rebuilt, refusal, shift
 from tests.sim.truth import rows, vm_rows
 
@@ -58,7 +59,7 @@ def an_agent_is_told_that_the_store_holds_a_report_that_was_lost():
     assert misled and sim.read("vm", "v") == "live hv1"
 
 
-@incident("only-a-whole-scan", "complete")
+@incident("only-a-whole-scan", "regression")
 def a_probe_fails():
     sim = rebuilt([guest("v", "hv1")])
     sim.agents["hv1"].probe = "fails"
@@ -85,6 +86,116 @@ def a_paused_agent_wakes_to_a_command_from_an_expired_gateway():
         gateway.paused_until = sim.clock.now + 12
     sim.clock.run(11)
     assert [each.reason for each in agent.judged] == ["no-lease"]
+
+
+@incident("reads-honour-an-expiry", "freshness")
+def every_disk_hangs_and_the_gateways_die():
+    sim = rebuilt([guest("v", "hv1")])
+    for replica in sim.replicas:
+        replica.disk_seconds = 10**6
+    sim.clock.run(4)
+    assert sim.read("vm", "v") == "live hv1"
+    for gateway in sim.gateways:
+        gateway.kill(silently=True)
+    sim.clock.run(7)
+    no_read_says_live(sim, 10)
+
+
+@incident("reads-honour-a-warning", "freshness")
+def every_disk_hangs_and_a_vm_is_deleted():
+    sim = rebuilt([guest("v", "hv1")])
+    for replica in sim.replicas:
+        replica.disk_seconds = 10**6
+    sim.plane.delete("v", sim.agents["hv1"].box)
+    sim.clock.run(7)
+    no_read_says_live(sim, 10)
+
+
+@incident("warnings-pass-the-bulk", "freshness")
+def no_batch_gets_through_while_renewals_do():
+    sim = rebuilt([guest("v", "hv1"), guest("w", "hv2")])
+    sessions = {host: agent.core.lines[0].session for host, agent in sim.agents.items()}
+    for replica in sim.replicas:
+        replica.bulk_stalled_until = sim.clock.now + 20
+    sim.plane.delete("v", sim.agents["hv1"].box)
+    sim.clock.run(7)
+    no_read_says_live(sim, 10)
+    assert (sim.read("vm", "v"), sim.read("vm", "w")) == ("unknown unreachable", "live hv2")
+    sim.clock.run(8)
+    assert sim.read("vm", "v") == "absent"
+    assert all(agent.core.lines[0].session is sessions[host] for host, agent in sim.agents.items())
+
+
+def no_read_says_live(sim, seconds):
+    """The simulator's own check of freshness excuses a log that commits nothing."""
+    readings = []
+    for _ in range(seconds * 2):
+        sim.clients.look(lambda reader: readings.append(reader.get(requests.Ref(kind="vm", id="v"))))
+        sim.clock.run(0.5)
+    if any(reading.state == "live" for reading in readings):
+        raise Violation("freshness", "a read vouches for a host whose news cannot be logged")
+
+
+@incident("lease-needs-a-quorum", "lease")
+def a_gateway_can_reach_only_a_leader_that_has_been_replaced():
+    sim = rebuilt()
+    old, gateway = sim.leader(), sim.gateways[0]
+    others = [replica.name for replica in sim.replicas if replica is not old]
+    sim.network.isolate(gateway.name, others)
+    sim.wait("it to use the leader", lambda: gateway.uplinks and gateway.uplinks[0].other.owner is old.store)
+    sim.clock.run(1.5)
+    old.node.raft.leading.has_quorum = lambda: True  # Its clock is slow, say.
+    sim.network.isolate(old.name, others)
+    outlasts_its_expiry(sim, gateway)
+
+
+@incident("lease-waits-for-the-feed", "lease")
+def a_gateway_renews_after_its_expiry_while_no_store_can_tell_it():
+    sim = rebuilt()
+    gateway = sim.gateways[0]
+    sim.clock.run(7)
+    for replica in sim.replicas:
+        replica.store_stalled_until = sim.clock.now + 10**6
+    for replica in sim.replicas:  # As if the leader's clock had jumped, and it had ended every lease early.
+        if leading := replica.node.raft.leading:
+            for lease in leading.leases._held.values():
+                lease.until = 0
+    sim.clock.run(7)
+    if gateway.core.uplink.lease_until > gateway.steady:
+        raise Violation("lease", "a gateway holds a lease that the log has ended")
+
+
+def outlasts_its_expiry(sim, gateway):
+    name = gateway.core.uplink.id
+    sim.wait("its expiry", lambda: name in sim.promises.answers.expired_gateways())
+    if gateway.core.uplink.id == name and gateway.core.uplink.lease_until > gateway.steady:
+        raise Violation("lease", "a gateway holds a lease that the log has ended")
+
+
+@incident("renewals-advance-the-position", "continuity")
+def an_idle_store_is_restored_from_a_copy_of_some_seconds_ago():
+    sim = rebuilt()
+    sim.clock.run(10)
+    copy = ([replica.folder.copy() for replica in sim.replicas], sim.clock.now, sim.world.state.index)
+    sim.clock.run(4)
+    roll_back(sim, *copy)
+    if sim.provision(host="hv1").outcome == "created":
+        raise Violation("continuity", "an agent obeys a copy that is older than its last renewal")
+
+
+@incident("apply-only-what-is-released", "linearizable")
+def the_leader_holds_entries_back_for_two_stores_while_the_third_is_idle():
+    sim = rebuilt()
+    idle, *busy = sim.replicas
+    for replica in busy:
+        replica.store_stalled_until = sim.clock.now + 2
+    for _ in range(18):
+        idle.store.node.propose(CallRound(["hv1"]), idle.store.wall)
+        sim.clock.run(0.1)
+        sim.clients.look(lambda reader: None, idle.store)
+    if sim.promises.acknowledged > sim.leader().node.member.released:
+        raise Violation("linearizable", "a read has shown more than the next read's index would cover")
+    sim.recover()
 
 
 @incident("windows-overlap", "absence")
@@ -148,8 +259,10 @@ def two_hosts_bypass_the_registrar_and_one_is_dark():
 @incident("reach-is-checked", "absence")
 def two_hosts_use_a_subnet_from_outside_its_reach_and_one_is_dark():
     sim = cloud([guest("v", "hv1", "near", "10.0.0.2"), guest("w", "hv2", "near", "10.0.0.3")], dark=["hv2"])
-    sim.promises.excused.add(hidden := ("ips", ("near", "10.0.0.3")))  # A reach is believed until v contradicts it.
-    sim.rebuild().promises.excused.remove(hidden)
+    sim.promises.owed.excused.add(
+        hidden := ("ips", ("near", "10.0.0.3"))
+    )  # A reach is believed until v contradicts it.
+    sim.rebuild().promises.owed.excused.remove(hidden)
     assert refusal(sim, subnet="near", ip="10.0.0.3") == "subnet-blocked"
 
 

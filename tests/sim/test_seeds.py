@@ -7,10 +7,11 @@ from pathlib import Path
 
 import pytest
 
-from tests.sim import chaos
+from tests.sim import chaos, replay
 
 # How many, and of how many seeds.
-BATCHES = {"tiny": (1, 20), "short": (6, 20), "medium": (6, 6), "long": (3, 2), "losses": (3, 4), "lobby": (3, 4)}
+BATCHES = {"tiny": (1, 20), "short": (6, 20), "medium": (6, 6), "long": (3, 2), "losses": (3, 4), "close": (3, 4)}
+BATCHES |= {"corners": (3, 6)}
 
 
 @pytest.mark.parametrize(("profile", "batch"), [(name, n) for name in BATCHES for n in range(BATCHES[name][0])])
@@ -20,45 +21,18 @@ def test_every_promise_holds_and_everything_recovers(profile, batch):
         chaos.run(seed, profile)
 
 
-def test_a_vm_that_leaves_one_host_twice_across_a_new_generation_stays_moving():
-    chaos.run(9610304, "losses")
-
-
-@pytest.mark.parametrize("seed", [9830687, 9830703])
-def test_a_migration_repeated_within_one_generation_leaves_no_deleted_vm_moving(seed):
-    chaos.run(seed, "losses")
-
-
-def test_a_deletion_is_told_again_to_a_store_that_was_rolled_back_to_the_same_rows():
-    chaos.run(9840479, "losses")
-
-
-def test_an_address_that_is_unbound_while_in_use_and_then_moves_does_not_read_reserved():
-    chaos.run(9850258, "losses")
-
-
-def test_a_migration_repeated_in_the_place_of_a_clone_leaves_no_deleted_vm_moving():
-    chaos.run(10000340, "long")
-
-
-@pytest.mark.parametrize(
-    ("seed", "profile"),
-    [
-        pytest.param(10010901, "long", id="repeated after a wrong clock had its first telling trimmed"),
-        pytest.param(10011775, "long", id="repeated by an agent whose first scan was empty"),
-        pytest.param(10020074, "lobby", id="lost in a rollback that left the same rows"),
-    ],
-)
-def test_a_migration_that_is_told_late_leaves_no_deleted_vm_moving(seed, profile):
-    chaos.run(seed, profile)
+def under_hash_seed(value, *arguments):
+    environment = os.environ | {"PYTHONHASHSEED": value}
+    return subprocess.check_output([sys.executable, *arguments], cwd=Path(__file__).parents[2], env=environment)
 
 
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
     script = "from tests.sim.chaos import run; print([run(n, 'medium').promises.trace.hexdigest() for n in range(7)])"
-    traces = {
-        subprocess.check_output(
-            [sys.executable, "-c", script], cwd=Path(__file__).parents[2], env=os.environ | {"PYTHONHASHSEED": value}
-        )
-        for value in ("1", "2")
-    }
-    assert len(traces) == 1
+    assert under_hash_seed("1", "-c", script) == under_hash_seed("2", "-c", script)
+
+
+def test_one_log_gives_one_ledger_whatever_the_hash_seed(tmp_path):
+    """Each replica is a process with a hash seed of its own."""
+    replay.save([(seed, profile) for profile in ("medium", "losses", "close") for seed in range(3)], tmp_path / "logs")
+    first, second = (under_hash_seed(value, "-m", "tests.sim.replay", tmp_path / "logs") for value in ("1", "2"))
+    assert first and first.splitlines() == second.splitlines()

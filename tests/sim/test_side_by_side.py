@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from rollcall.core.ledger import runs
 from rollcall.model import requests
+from rollcall.replica.ledger import runs
 from tests.sim import chaos, estates, people
 from tests.sim.stage import acts
 from tests.sim.truth import merged, rows
@@ -31,7 +31,7 @@ class Tidying(chaos.Chaos):
 
 def check_plans(sim):
     def plans():
-        return [run.progress for run in sim.world.state.runs.values()]
+        return sim.reader().plans()
 
     sim.wait("every plan to end", lambda: all(plan.state != "running" for plan in plans()))
     assert sum(plan.done for plan in plans()) <= sum(acts(sim).values())
@@ -42,8 +42,8 @@ def test_every_promise_holds_and_every_plan_ends(monkeypatch, batch):
     busy, advance, drawn = [0], runs.advance, estates.drawn
 
     def with_leftovers(*shape):
-        live, backup = drawn(*shape)
-        return merged(live, LEFTOVERS), backup
+        live, *rest = drawn(*shape)
+        return merged(live, LEFTOVERS), *rest
 
     overlapping = vars(requests) | {"Apply": partial(requests.Apply, side_by_side=True)}
     monkeypatch.setattr(people, "requests", SimpleNamespace(**overlapping))

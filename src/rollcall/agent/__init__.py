@@ -1,1 +1,1 @@
-"""The agent process: sockets, disk and clocks around `rollcall.core.agent`."""
+"""The agent process: sockets, disk and clocks around `rollcall.agent.core`."""

@@ -5,17 +5,19 @@ import errno
 import os
 import socket
 import ssl
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import AsyncIterator, Callable
+from contextlib import ExitStack, asynccontextmanager
 from functools import partial
 from typing import Any, Protocol
 
-from rollcall.config import split_address
-from rollcall.net import tls
-from rollcall.net.link import Link
-from rollcall.protocol.agent import MAX_REPORT_BYTES, FromAgent, ToAgent
+from rollcall.common.config import split_address
+from rollcall.common.net import tcp, tls
+from rollcall.common.net.link import Link
+from rollcall.common.net.revocations import Revocations
+from rollcall.model.protocol.agent import MAX_REPORT_BYTES, FromAgent, Revoking, ToAgent, ToAgentLink
 
 CONNECT_TIMEOUT_S = 1.5  # For TCP alone. Trying again sooner than the kernel would finds a healed network quickly.
+ANSWERED_TIMEOUT_S = 10.0  # More for a handshake that the gateway has begun.
 MAX_FRAME_BYTES = MAX_REPORT_BYTES + (1 << 20)
 MAX_UNSENT_BYTES = 2 * MAX_FRAME_BYTES
 
@@ -36,19 +38,12 @@ class Route:
 
 
 class Listener(Protocol):
+    revocations: Revocations
+
     def on_open(self, connection: "Connection") -> None: ...
     def on_message(self, connection: "Connection", message: ToAgent) -> None: ...
     def on_part(self, connection: "Connection") -> None: ...
     def on_close(self, connection: "Connection", reason: str, stalled: bool) -> None: ...
-
-
-class _Link(Link[ToAgent]):
-    on_part: Callable[[], None]
-
-    def data_received(self, data: bytes) -> None:
-        super().data_received(data)
-        if self._buffer:
-            self.on_part()
 
 
 class Connection:
@@ -61,7 +56,7 @@ class Connection:
         self.peer = tls.Identity("", "")
         self._route, self._listener = route, listener
         self._closed = False
-        self._wire = _Link(ToAgent, MAX_FRAME_BYTES, self._on_message, self._on_open, self._on_close)
+        self._wire = Link[ToAgentLink](ToAgentLink, MAX_FRAME_BYTES, self._on_message, self._on_open, self._on_close)
         self._wire.on_part = partial(route.inbound, self._deliver_part)
         self._dialling = asyncio.get_running_loop().create_task(self._dial(context, timeout_s))
 
@@ -81,9 +76,8 @@ class Connection:
         loop = asyncio.get_running_loop()
         plain = None
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                plain = await _connect(self.address)
-            async with asyncio.timeout(timeout_s):
+            plain = await _connect(self.address)
+            async with _patience(plain, timeout_s):
                 await loop.create_connection(lambda: self._wire, sock=plain, ssl=context, server_hostname="")
         except OSError as error:
             self._wire.close()
@@ -94,23 +88,31 @@ class Connection:
         if self._wire.open and self._wire.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self._wire.close("the gateway does not read")
 
-    def _on_open(self, wire: Link[ToAgent]) -> None:
+    def _on_open(self, wire: Link[ToAgentLink]) -> None:
         self.peer = tls.peer(wire.transport)
         if self._closed:  # The handshake ended in the same turn of the loop that cancelled it.
             wire.close()
-        elif self.peer.role in ("gateway", "replica"):
-            self._listener.on_open(self)
-        else:
+        elif self.peer.role not in ("gateway", "replica"):
             wire.close(f"its certificate is that of {self.peer.uri}, not of a gateway")
+        elif not self._hangs_up_if_revoked():
+            self._listener.on_open(self)
 
-    def _on_message(self, _: Link[ToAgent], message: ToAgent) -> None:
+    def _hangs_up_if_revoked(self) -> bool:
+        if is_revoked := self.peer.serial in self._listener.revocations.serials:
+            self._wire.close(f"its certificate {self.peer.serial} is revoked")
+        return is_revoked
+
+    def _on_message(self, _: Link[ToAgentLink], message: ToAgentLink) -> None:
         self._route.inbound(partial(self._deliver, message))
 
-    def _on_close(self, wire: Link[ToAgent]) -> None:
-        self._route.inbound(partial(self._fail, wire.error or "closed by the gateway"))
+    def _on_close(self, wire: Link[ToAgentLink]) -> None:
+        self._route.inbound(partial(self._fail, wire.error or wire.failure or "closed by the gateway"))
 
-    def _deliver(self, message: ToAgent) -> None:
-        if not self._closed:
+    def _deliver(self, message: ToAgentLink) -> None:
+        if isinstance(message, Revoking):
+            self._listener.revocations.learn(message.documents)
+            self._hangs_up_if_revoked()
+        elif not (self._closed or self._hangs_up_if_revoked()):
             self._listener.on_message(self, message)
 
     def _deliver_part(self) -> None:
@@ -123,6 +125,22 @@ class Connection:
             self._listener.on_close(self, reason, stalled)
 
 
+@asynccontextmanager
+async def _patience(plain: socket.socket, timeout_s: float) -> AsyncIterator[None]:
+    """The kernel knows whether the gateway has answered, even if this process has had no time to read that."""
+    loop = asyncio.get_running_loop()
+    async with asyncio.timeout(None) as deadline:
+
+        def look() -> None:
+            deadline.reschedule(loop.time() + (ANSWERED_TIMEOUT_S if tcp.has_received(plain) else 0))
+
+        looking = loop.call_later(timeout_s, look)
+        try:
+            yield
+        finally:
+            looking.cancel()
+
+
 async def _connect(address: str) -> socket.socket:
     """Plain TCP, apart from the handshake: a dead path and a busy gateway deserve different patience."""
     loop = asyncio.get_running_loop()
@@ -130,7 +148,7 @@ async def _connect(address: str) -> socket.socket:
     try:  # A literal address needs no resolver thread.
         found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
     except socket.gaierror:
-        found = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        found = await asyncio.wait_for(loop.getaddrinfo(host, port, type=socket.SOCK_STREAM), CONNECT_TIMEOUT_S)
     failure = OSError(f"{host} has no address")
     for family, kind, _, _, target in found:
         with ExitStack() as on_failure:
@@ -154,10 +172,12 @@ async def _connect_resolved(plain: socket.socket, target: tuple[Any, ...]) -> No
     if code == errno.EINPROGRESS:
         writable = asyncio.Event()
         loop.add_writer(plain.fileno(), writable.set)
+        giving_up = loop.call_later(CONNECT_TIMEOUT_S, writable.set)
         try:
             await writable.wait()
         finally:
+            giving_up.cancel()
             loop.remove_writer(plain.fileno())
-        code = plain.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        code = plain.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) or errno.ETIMEDOUT * tcp.is_connecting(plain)
     if code:
         raise OSError(code, os.strerror(code))

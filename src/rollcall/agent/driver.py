@@ -14,23 +14,28 @@ from typing import TypeVar
 import structlog
 
 from rollcall.agent.connection import Connection, Route
-from rollcall.agent.memory import read_memory, write_memory
+from rollcall.agent.core.core import REST_S, TICK_S, AgentCore
+from rollcall.agent.core.effects import Act, Dial, Effect, HangUp, Judged, Look, Now, Save, Send, StopDialling
+from rollcall.agent.core.fence import rehearse
+from rollcall.agent.core.memory import Memory
+from rollcall.agent.core.rows import count
+from rollcall.agent.memory import StateFile
 from rollcall.agent.threads import Savers, Threads, attempt
-from rollcall.config import AgentConfig, split_address
-from rollcall.core.agent.core import TICK_S, AgentCore
-from rollcall.core.agent.effects import Act, Dial, Effect, HangUp, Judged, Look, Now, Save, Send
-from rollcall.core.agent.fence import rehearse
-from rollcall.core.agent.memory import Memory
+from rollcall.common.config import AgentConfig, split_address
+from rollcall.common.net import tls
+from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import ActionFailed, Actuator, Blind, Collector, Scan
-from rollcall.net import tls
-from rollcall.protocol.agent import Declined, FromAgent, Order, Ping, Reset, ToAgent
+from rollcall.model.machine import UNCERTAIN, ActionFailed, Actuator, Blind, Collector, Scan
+from rollcall.model.protocol.agent import Declined, FromAgent, Order, Ping, Pong, Reset, ToAgent
 
 __all__ = ["Agent", "Observer", "Route", "Savers"]
 
 log = structlog.get_logger()
 
 T = TypeVar("T")
+
+HEAVY_ROWS = 100_000  # The state machine takes about half a second to load this many.
+_TIMER_SLACK_S = 0.002  # The loop counts in milliseconds, and a tick that came early would find nothing due.
 
 
 class Observer:
@@ -44,6 +49,9 @@ class Observer:
 
     def received(self, link: int, message: ToAgent) -> None:
         """After the route has delivered it."""
+
+    def lost(self, link: int, reason: str) -> None:
+        """The link's connection has ended."""
 
 
 def _now() -> Now:
@@ -71,25 +79,28 @@ class Agent:
         self._probes = self._threads if collector.blocking else None
         self._context = tls.context(config.credentials, server=False)
         self._operator = tls.operator_public_key(config.credentials)
+        self.revocations = Revocations(config.credentials)
         self._routes: dict[int, Route] = {}
         self._connections: dict[int, Connection] = {}
+        self._dials: dict[int, Connection] = {}
         self._peers: dict[int, tls.Identity] = {}
         self._troubles: dict[object, str] = {}
         self._effects: deque[Effect] = deque()
         self._performing = False
+        self._deferred: list[Callable[[], None]] | None = None  # Inputs, while another thread has the state machine.
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = inf
         self._polled_at = -inf
+        self._state = StateFile(config.state)
         self._disk = threading.Lock()
         self._killed = asyncio.Event()
 
     def start(self) -> None:
         config = self._config
         self._loop = asyncio.get_running_loop()
-        memory = read_memory(config.state)
+        memory = self._state.read()
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
-        # A collector whose whole scans are known to be slow, such as that of a large storage pool, may say so.
-        self._core.scan_deadline_s = max(self._core.scan_deadline_s, getattr(self._collector, "deadline_s", 0.0))
+        self._set_deadline()
         if self._threads in (self._savers, self._probes):
             self._threads.keep_spare()
         rehearse()
@@ -114,9 +125,9 @@ class Agent:
         self._threads.drop_spare()
         if self._timer:
             self._timer.cancel()
-        for connection in self._connections.values():
-            connection.close()
-        self._connections.clear()
+        for connections in (self._connections, self._dials):
+            while connections:
+                connections.popitem()[1].close()
 
     async def wait(self) -> None:
         await self._killed.wait()
@@ -126,43 +137,92 @@ class Agent:
         return 0 in self._connections and self._core.lines[0].spoke
 
     def on_open(self, connection: Connection) -> None:
+        if self._defers(partial(self.on_open, connection), connection):
+            return
+        self._hang_up(connection.link, "the gateway is silent")
+        self._connections[connection.link] = self._dials.pop(connection.link)
         self._peers[connection.link] = connection.peer
         self._core.connected(connection.link, connection.peer.uri, _now())
         self._perform()
 
     def on_message(self, connection: Connection, message: ToAgent) -> None:
+        if self._deferred is not None:
+            self._defers(partial(self.on_message, connection, message), connection)
+            if isinstance(message, Ping):
+                self._observer.sent(connection.link, pong := Pong(_now().steady))
+                connection.send(pong)
+            return
         self._observer.received(connection.link, message)
-        if self._troubles.pop(connection.link, ""):
+        if self._troubles and self._troubles.pop(connection.link, ""):
             log.info("connected", host=self._config.host, gateway=connection.address)
+        if isinstance(message, Ping) and self._rests(connection, message):
+            return
         if isinstance(message, Reset) and message.error:
             log.error("the gateway turned this agent away", host=self._config.host, reason=message.error)
         if self._connections.get(connection.link) is connection:
             self._core.received(connection.link, message, _now())
-            if isinstance(message, Ping):
-                self._tick()  # It is awake anyway, and waking up is most of what an idle agent does.
+            # It is awake anyway, and waking up is most of what an idle agent does. Another link's ping will not do: a
+            # starved agent would call its own gateway silent without having looked at that socket.
+            if isinstance(message, Ping) and connection.link == 0:
+                self._tick()
             else:
                 self._perform()
 
+    def _rests(self, connection: Connection, ping: Ping) -> bool:
+        """All that an idle agent does. It wakes to cold caches, so each line that it runs is slow."""
+        now = _now()
+        if self._connections.get(connection.link) is not connection or not self._core.rest(connection.link, ping, now):
+            return False
+        self._observer.sent(connection.link, pong := Pong(now.steady))
+        connection.send(pong)
+        if self._timer:
+            self._timer.cancel()
+        self._timer_at, self._timer = now.steady + REST_S, self._loop.call_later(REST_S + _TIMER_SLACK_S, self._tick)
+        if self._poll(now):
+            self._perform()
+        return True
+
     def on_part(self, connection: Connection) -> None:
-        self._core.receiving(connection.link, _now())
+        if self._deferred is None:
+            self._core.receiving(connection.link, _now())
+            self._perform()
 
     def on_close(self, connection: Connection, reason: str, stalled: bool) -> None:
-        del self._connections[connection.link]
-        self._log_outage(connection, reason)
-        self._core.disconnected(connection.link, _now(), stalled=stalled)
+        if self._defers(partial(self.on_close, connection, reason, stalled), connection):
+            return
+        if self._dials.get(connection.link) is connection:
+            del self._dials[connection.link]
+            if connection.link not in self._connections:
+                self._log_outage(connection, reason)
+            self._core.dial_failed(connection.link, _now(), stalled=stalled)
+        else:
+            self._hang_up(connection.link, reason)
+            self._core.disconnected(connection.link, _now())
         self._perform()
 
+    def _defers(self, call: Callable[[], None], connection: Connection | None = None) -> bool:
+        def if_still_open() -> None:
+            if not connection or connection in (*self._connections.values(), *self._dials.values()):
+                call()
+
+        if self._deferred is not None:
+            self._deferred.append(if_still_open)
+        return self._deferred is not None
+
     def _tick(self) -> None:
+        if self._defers(self._tick):
+            return
         if self._timer:
             self._timer.cancel()
         self._timer, self._timer_at = None, inf
         now = _now()
         self._core.tick(now)
-        if now.steady - self._polled_at >= TICK_S / 4:
-            self._poll(now)
+        self._poll(now)
         self._perform()
 
-    def _poll(self, now: Now) -> None:
+    def _poll(self, now: Now) -> bool:
+        if now.steady - self._polled_at < TICK_S / 4:
+            return False
         self._polled_at = now.steady
         try:
             stale = self._collector.stale()
@@ -170,9 +230,12 @@ class Agent:
             stale = True
         if stale:
             self._core.machine_changed(now)
+        return stale
 
     def _perform(self) -> None:
         """An effect may feed the state machine at once, so effects queue here to keep their order."""
+        if self._deferred is not None:
+            return
         self._effects += self._core.take_effects()
         if self._performing:
             return
@@ -189,7 +252,7 @@ class Agent:
             if self._timer:
                 self._timer.cancel()
             self._timer_at = wake_at
-            self._timer = self._loop.call_later(max(wake_at - _now().steady, 0) + 0.002, self._tick)
+            self._timer = self._loop.call_later(max(wake_at - _now().steady, 0) + _TIMER_SLACK_S, self._tick)
 
     def _perform_one(self, effect: Effect) -> None:
         match effect:
@@ -204,11 +267,17 @@ class Agent:
             case Judged(link, order, accepted, reason):
                 self._judged(link, order, accepted, reason)
             case Dial(link, address, timeout_s):
-                self._connections[link] = Connection(link, address, timeout_s, self._context, self._routes[link], self)
+                self._dials[link] = Connection(link, address, timeout_s, self._context, self._routes[link], self)
+            case StopDialling(link):
+                self._dials.pop(link).close()
             case HangUp(link, reason):
-                if connection := self._connections.pop(link, None):
-                    self._log_outage(connection, reason)
-                    connection.close()
+                self._hang_up(link, reason)
+
+    def _hang_up(self, link: int, reason: str) -> None:
+        if connection := self._connections.pop(link, None):
+            self._log_outage(connection, reason)
+            self._observer.lost(link, reason)
+            connection.close()
 
     def _send(self, link: int, message: FromAgent) -> None:
         if connection := self._connections.get(link):
@@ -231,7 +300,7 @@ class Agent:
 
     def _run(self, work: Callable[[], T], then: Callable[[T | Exception], None], on: Threads | Savers | None) -> None:
         def finish(result: T | Exception) -> None:
-            if not self._killed.is_set():
+            if not (self._killed.is_set() or self._defers(partial(finish, result))):
                 then(result)
                 self._perform()
 
@@ -240,23 +309,53 @@ class Agent:
         else:
             finish(attempt(work))
 
+    def _set_deadline(self) -> None:
+        """A collector whose scans are known to be slow, such as that of a large storage pool, may say so."""
+        self._core.scan_deadline_s = max(self._core.scan_deadline_s, getattr(self._collector, "deadline_s", 0.0))
+
     def _scanned(self, result: Scan | Exception) -> None:
+        self._set_deadline()
         if isinstance(result, Exception):
-            self._core.scan_failed(str(result) if isinstance(result, Blind) else repr(result), _now())
+            self._scan_failed(result)
+        elif self._probes and count(result.whole or {}) >= HEAVY_ROWS:
+            # On the loop this would take seconds, and a host that is merely busy would read as silent.
+            self._deferred = []
+            self._probes.run(self._loop, partial(self._core.scanned, result, _now()), self._loaded)
+            return
         else:
             self._core.scanned(result, _now())
+        self._log_sight()
+
+    def _loaded(self, failure: Exception | None) -> None:
+        deferred, self._deferred = self._deferred or [], None
+        if self._killed.is_set():
+            return
+        if failure:
+            self._scan_failed(failure)
+        self._log_sight()
+        self._perform()
+        for call in deferred:
+            call()
+
+    def _scan_failed(self, error: Exception) -> None:
+        # Its next scan must be whole, and it may not know of the failure, as when no thread could be started.
+        getattr(self._collector, "start_over", lambda: None)()
+        self._core.scan_failed(str(error) if isinstance(error, Blind) else repr(error), _now())
+
+    def _log_sight(self) -> None:
         if self._core.blind != self._troubles.get("scan", ""):
             self._troubles["scan"] = self._core.blind
             log.warning("blind" if self._core.blind else "sees again", host=self._config.host, reason=self._core.blind)
 
     def _acted(self, result: Exception | None) -> None:
         certain = result is None or isinstance(result, ActionFailed)
-        self._core.acted(_now(), "" if result is None else str(result) or repr(result), certain=certain)
+        error = "" if result is None else str(result) or repr(result)
+        self._core.acted(_now(), UNCERTAIN * isinstance(result, TimeoutError) + error, certain=certain)
 
     def _write(self, memory: Memory) -> None:
         with self._disk:
             if not self._killed.is_set():
-                write_memory(self._config.state, memory)
+                self._state.write(memory)
 
     def _saved(self, result: Exception | None) -> None:
         if result is not None:

@@ -7,61 +7,70 @@ from pathlib import Path
 
 import structlog
 
-from rollcall import disk
-from rollcall.core.agent.memory import PAGE_BYTES, Memory, decode, encode, is_doubled
+from rollcall.agent.core.memory import SLOT_BYTES, Memory, decode, encode, is_whole, offset
+from rollcall.common import disk
 
 MEMORY_FILE = "memory"
 
 log = structlog.get_logger()
 
 
+class StateFile:
+    """A crash at any point leaves either the old memory or the new one."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / MEMORY_FILE
+        self._name = str(self._path)
+        self._synced: int | None = None  # The save that is known to be whole on the disk.
+
+    def read(self) -> Memory | None:
+        try:
+            page = decode(data := self._path.read_bytes())
+        except FileNotFoundError:
+            return None
+        except OSError as error:
+            log.warning("cannot read the state file, so starting with no memory", path=self._name, error=str(error))
+            return None
+        if page is None:
+            log.warning("the state file is damaged, so starting with no memory", path=self._name)
+            return None
+        # The last process may have died between writing and syncing, and this one is about to rely on what it read. If
+        # the disk is failing, the memory still beats none, and no command will run until a save works.
+        with suppress(OSError):
+            disk.sync(self._path)
+            disk.sync(self._path.parent)
+            self._synced = page.save if is_whole(data, page) else None
+        return page.memory
+
+    def write(self, memory: Memory) -> None:
+        synced, self._synced = self._synced, None  # After a failure, nobody knows what the disk holds.
+        if synced is not None and self._overwrite(synced + 1, memory):
+            self._synced = synced + 1
+        else:
+            write_memory(self._path.parent, memory)
+            self._synced = 1
+
+    def _overwrite(self, save: int, memory: Memory) -> bool:
+        try:
+            file = os.open(self._name, os.O_WRONLY)
+        except FileNotFoundError:
+            return False
+        try:
+            if os.pwrite(file, encode(save, memory), offset(save)) < SLOT_BYTES:
+                raise OSError(errno.ENOSPC, "only part of the slot was written", self._name)
+            os.fdatasync(file)
+            return True
+        finally:
+            os.close(file)
+
+
 def read_memory(directory: Path) -> Memory | None:
-    path = directory / MEMORY_FILE
-    try:
-        memory = decode(path.read_bytes())
-    except FileNotFoundError:
-        return None
-    except OSError as error:
-        log.warning("cannot read the state file, so starting with no memory", path=str(path), error=str(error))
-        return None
-    if memory is None:
-        log.warning("the state file is damaged, so starting with no memory", path=str(path))
-    # The last process may have died between writing and syncing, and this one is about to rely on what it read. If
-    # the disk is failing, the memory still beats none, and no command will run until a save works.
-    with suppress(OSError):
-        disk.sync(path)
-        disk.sync(directory)
-    return memory
+    return StateFile(directory).read()
 
 
 def write_memory(directory: Path, memory: Memory, *, sync: bool = True) -> None:
-    """A crash at any point leaves either the old memory or the new one."""
-    page = encode(memory)
-    if not _overwrite(f"{directory}/{MEMORY_FILE}", page, sync):
-        _create(directory / MEMORY_FILE, 2 * page, sync)
-
-
-def _overwrite(path: str, page: bytes, sync: bool) -> bool:
-    """Only if each copy can stand in for the other."""
-    try:
-        file = os.open(path, os.O_RDWR)
-    except FileNotFoundError:
-        return False
-    try:
-        if not is_doubled(os.read(file, 2 * PAGE_BYTES)):
-            return False
-        for offset in (0, PAGE_BYTES):
-            if os.pwrite(file, page, offset) < PAGE_BYTES:
-                raise OSError(errno.ENOSPC, "only part of the page was written", path)
-            if sync:
-                os.fdatasync(file)
-        return True
-    finally:
-        os.close(file)
-
-
-def _create(path: Path, data: bytes, sync: bool) -> None:
-    """Slower, but it needs no sound copy to fall back on."""
+    """Replace the file. That is slower, but needs no sound slot to fall back on."""
+    path, data = directory / MEMORY_FILE, encode(0, memory) + encode(1, memory)
     path.parent.mkdir(parents=True, exist_ok=True)
     fresh = path.with_suffix(".new")
     fresh.write_bytes(data)

@@ -1,17 +1,19 @@
 """`rollcall agent`: one agent on its own machine."""
 
 import asyncio
+import gc
 import signal
 
 import uvloop
 
 from rollcall.agent.driver import Agent
-from rollcall.config import AgentConfig
-from rollcall.machines import open_machine
+from rollcall.agent.machines import open_machine
+from rollcall.common.config import AgentConfig
 
 
 def run(config: AgentConfig) -> None:
     """Returns on SIGTERM or SIGINT. There is nothing to flush: an agent may be killed at any moment."""
+    gc.set_threshold(20_000, 10, 100)  # Rows make no cycles, and each full collection walks all of them.
     uvloop.run(_serve(Agent(config, *open_machine(config))))
 
 

@@ -1,5 +1,5 @@
 """Reading backups and rosters: tables as people save them in, canonical rows and blocks out."""
 
-from rollcall.backup.read import Backup, read_backup, read_rows, read_table
+from rollcall.backup.read import Backup, Head, read_backup, read_rows, read_table
 
-__all__ = ["Backup", "read_backup", "read_rows", "read_table"]
+__all__ = ["Backup", "Head", "read_backup", "read_rows", "read_table"]

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rollcall.backup.sheet import COUNTS, ORIGIN, Sheet
+from rollcall.backup.sheet import COUNTS, ORIGIN, Piece
 from rollcall.backup.text import EMPTY, join, number, text_bytes
 from rollcall.model import blocks
 from rollcall.model.address_shapes import GROUP, GROUPS, IPV4
@@ -29,31 +29,44 @@ from rollcall.model.tables import (
 )
 
 TARGET_BLOCK_BYTES = 16 << 20  # Uncompressed. Rows with long attributes go into smaller blocks.
+_MOST_ROWS = {"hosts": 4096, "subnets": 4096}  # The store takes a block of these in one step, row by row.
 
 _ADDRESS = rf"\A(?:{IPV4}|{GROUPS}(?:::(?:{GROUPS})?|:(?:0:)?{GROUP}))\z"
+_IDS = {
+    "host",
+    "rack",
+    "subnet",
+    "registrar",
+    "vm",
+    "port",
+    "volume",
+}  # A stray space is more often a slip than a name.
 _RESERVED = np.frombuffer(RESERVED_CHARACTERS.encode(), np.uint8)
 
 
-def canonical_columns(sheet: Sheet, part: pa.Table) -> list[pa.DictionaryArray]:
-    """The fields of the canonical rows of `part`, which is a slice of the sheet's cells."""
-    known = COLUMNS[sheet.table]
-    columns = [_column(sheet, part, name) for name in known]
-    for name, column in zip(known[: KEY_WIDTH[sheet.table]], columns, strict=False):
+def canonical_columns(piece: Piece, part: pa.Table) -> list[pa.DictionaryArray]:
+    """The fields of the canonical rows of `part`, which is some of the piece's cells."""
+    known = COLUMNS[piece.sheet.table]
+    columns = [_column(piece, part, name) for name in known]
+    for name, column in zip(known[: KEY_WIDTH[piece.sheet.table]], columns, strict=False):
         if pc.any(pc.equal(column.dictionary, EMPTY)).as_py():
-            raise _error(sheet, part, name, "", "it is empty, but every row needs one")
-    return [*columns, _attributes(sheet, part, sorted(set(sheet.names) - set(known)))]
+            raise _error(piece, part, name, "", "it is empty, but every row needs one")
+    return [*columns, _attributes(piece, part, sorted(set(part.column_names) - {*known, ORIGIN}))]
 
 
-def encode_part(sheet: Sheet, part: pa.Table) -> list[bytes]:
-    columns = canonical_columns(sheet, part)
+def encode_part(piece: Piece, part: pa.Table) -> list[bytes]:
+    if len(part) > (most := _MOST_ROWS.get(piece.sheet.table, len(part))):
+        return [block for first in range(0, len(part), most) for block in encode_part(piece, part.slice(first, most))]
+    remarks = piece.remarks.copy()
+    columns = canonical_columns(piece, part)
     values = pa.concat_arrays([column.dictionary for column in columns])
     pool = text_bytes(join(values, "\0"))
     size = len(pool) + 4 * len(columns) * len(part)
     if size > TARGET_BLOCK_BYTES and len(part) > 1:
-        half = len(part) // 2
-        return encode_part(sheet, part.slice(0, half)) + encode_part(sheet, part.slice(half))
+        half, piece.remarks = len(part) // 2, remarks
+        return encode_part(piece, part.slice(0, half)) + encode_part(piece, part.slice(half))
     if size > TARGET_BLOCK_BYTES:
-        raise sheet.error(part[ORIGIN][0].as_py(), f"the row is over {TARGET_BLOCK_BYTES} bytes")
+        raise piece.sheet.error(part[ORIGIN][0].as_py(), f"the row is over {TARGET_BLOCK_BYTES} bytes")
     firsts = np.cumsum([0, *(len(column.dictionary) for column in columns[:-1])], dtype="<u4")
     codes = np.empty((len(part), len(columns)), "<u4")
     for place, column in enumerate(columns):
@@ -62,7 +75,7 @@ def encode_part(sheet: Sheet, part: pa.Table) -> list[bytes]:
             np.frombuffer(indices.buffers()[1], "<u4", len(part), 4 * indices.offset), firsts[place], codes[:, place]
         )
     # As views, since copying megabytes would hold the interpreter lock.
-    return [blocks.pack(blocks.Block(cast(bytes, pool.data), {sheet.table: cast(bytes, codes.data)}))]
+    return [blocks.pack(blocks.Block(cast(bytes, pool.data), {piece.sheet.table: cast(bytes, codes.data)}))]
 
 
 def _empty(rows: int) -> pa.DictionaryArray:
@@ -70,9 +83,12 @@ def _empty(rows: int) -> pa.DictionaryArray:
     return pa.DictionaryArray.from_arrays(codes, pa.array([""], pa.string()), safe=False)
 
 
-def _column(sheet: Sheet, part: pa.Table, name: str) -> pa.DictionaryArray:
-    column = pc.dictionary_encode(part[name].combine_chunks()) if name in sheet.names else _empty(len(part))
-    rule = CANONICAL.get(name) if name in COLUMNS[sheet.table] else None
+def _column(piece: Piece, part: pa.Table, name: str) -> pa.DictionaryArray:
+    column = pc.dictionary_encode(part[name].combine_chunks()) if name in part.column_names else _empty(len(part))
+    rule = CANONICAL.get(name) if name in COLUMNS[piece.sheet.table] else None
+    if name in _IDS and name in COLUMNS[piece.sheet.table] and (text_bytes(column.dictionary) == ord(" ")).any():
+        padded = pc.or_(pc.starts_with(part[name], " "), pc.ends_with(part[name], " "))
+        piece.remark(f"{name} starts or ends with a space in", padded, "rows; ids stay exact")
     if (doubtful := _doubtful(column.dictionary, name if rule else "")) is None:
         return column
     written = (column.dictionary if doubtful is True else column.dictionary.filter(doubtful)).to_pylist()
@@ -81,7 +97,7 @@ def _column(sheet: Sheet, part: pa.Table, name: str) -> pa.DictionaryArray:
         try:
             spelled.append(check_text(rule(_without_point(value) if name in COUNTS else value) if rule else value))
         except BadInput as error:
-            raise _error(sheet, part, name, value, error.message) from None
+            raise _error(piece, part, name, value, error.message) from None
     if spelled == written:
         return column
     values = pa.array(spelled, pa.string())
@@ -95,10 +111,10 @@ def _without_point(count: str) -> str:
     return match[1] if (match := re.fullmatch(r"\s*(\d+)\.00?\s*", count)) else count
 
 
-def _error(sheet: Sheet, part: pa.Table, name: str, value: str, cause: str) -> BadInput:
-    if name not in sheet.names:
-        return sheet.error(part[ORIGIN][0].as_py(), f"the row needs a {name}, but the header has no such column")
-    return sheet.error(part[ORIGIN][pc.index(part[name], value).as_py()].as_py(), f"{name}: {cause[:200]}")
+def _error(piece: Piece, part: pa.Table, name: str, value: str, cause: str) -> BadInput:
+    if name not in part.column_names:
+        return piece.sheet.error(part[ORIGIN][0].as_py(), f"the row needs a {name}, but the header has no such column")
+    return piece.sheet.error(part[ORIGIN][pc.index(part[name], value).as_py()].as_py(), f"{name}: {cause[:200]}")
 
 
 def _doubtful(values: pa.StringArray, typed: str) -> pa.BooleanArray | Literal[True] | None:
@@ -120,12 +136,12 @@ def is_canonical_address(values: pa.StringArray) -> pa.BooleanArray:
     return pc.and_(shaped, whole)
 
 
-def _attributes(sheet: Sheet, part: pa.Table, names: list[str]) -> pa.DictionaryArray:
+def _attributes(piece: Piece, part: pa.Table, names: list[str]) -> pa.DictionaryArray:
     if not names:
         return _empty(len(part))
     pairs = []
     for name in names:
-        column = _column(sheet, part, name)
+        column = _column(piece, part, name)
         pair = join(ATTRIBUTE_SEPARATOR + name + VALUE_SEPARATOR, column.dictionary)
         pairs.append(pc.if_else(pc.equal(column.dictionary, EMPTY), EMPTY, pair).take(column.indices))
     packed = pc.dictionary_encode(join(*pairs))

@@ -32,7 +32,7 @@ class Contents:
             elif _is_dump(path):
                 self.dumps.append(path)
             elif not self._add_file(path):
-                raise BadInput(f"{path} is not a folder, a SQL dump (.sql, .sql.gz) or one of {_EXPECTED}")
+                raise BadInput(f"{path} is not a folder, a SQL dump (plain or gzipped) or one of {_EXPECTED}")
         except OSError as error:
             raise BadInput(f"cannot read {error.filename or path}: {error.strerror}") from error
 
@@ -66,7 +66,16 @@ def table_of(path: Path) -> str:
 
 
 def _is_dump(path: Path) -> bool:
-    return path.name.lower().endswith(DUMP_SUFFIXES)
+    """A dump may have any name. One called .sql is left to the reader of dumps, which says what is wrong with it."""
+    if path.name.lower().endswith(DUMP_SUFFIXES):
+        return True
+    if table_of(path) or not path.is_file():
+        return False
+    from rollcall.backup.openstack.dump import (
+        begins_as_dump,  # Most backups have no dump, and start-up is on the clock.
+    )
+
+    return begins_as_dump(path)
 
 
 def _check_tables(files: list[Path]) -> None:

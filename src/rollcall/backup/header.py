@@ -25,6 +25,11 @@ class Header:
     padded: bool  # Every delimiter is followed by a space, which is then no part of the value.
     end: int  # The offset of the first byte after it.
 
+    @property
+    def named(self) -> int:
+        """How many fields a row needs: those after the last name may be missing."""
+        return max(place for place, name in enumerate(self.names, 1) if name)
+
 
 def malformed(path: Path, line: int, cause: str) -> BadInput:
     return BadInput(f"{path}, line {line}: {cause}", next_step="Correct the file and run the command again.")

@@ -5,7 +5,8 @@ import re
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rollcall.backup.sheet import COUNTS, Sheet
+from rollcall.backup.sheet import COUNTS, Piece
+from rollcall.backup.text import EMPTY, text
 from rollcall.model.tables import COLUMNS
 
 VERDICT = ("state", "reason", "source")
@@ -26,46 +27,44 @@ _UNDER_WAY = (
 _NO_WORK = pa.array(["", "0", "false", "f", "no", "n", "none"], pa.string())
 
 
-def strip_verdicts(sheet: Sheet) -> None:
+def strip_verdicts(piece: Piece) -> None:
     """Turn a table of an export into one of a backup. Other tables stay as they are."""
-    if not set(VERDICT) <= set(sheet.names):
+    if not set(VERDICT) <= set(piece.names):
         return
-    present = sheet.cells.filter(pc.not_equal(sheet.cells["state"], "absent"))
-    sheet.cells = present.drop_columns([name for name in PROVENANCE if name in sheet.names])
-    if sheet.table == "ips" and "host" in sheet.names:  # Who saw an address is provenance too.
-        sheet.replace("host", pc.not_equal(sheet.cells["host"], ""), "")
+    present = piece.cells.filter(pc.not_equal(piece.cells["state"], text("absent")))
+    piece.cells = present.drop_columns([name for name in PROVENANCE if name in piece.names])
+    if piece.sheet.table == "ips" and "host" in piece.names:  # Who saw an address is provenance too.
+        piece.replace("host", pc.not_equal(piece.cells["host"], EMPTY), "")
 
 
-def strip_total(sheet: Sheet) -> None:
+def strip_total(piece: Piece) -> None:
     """Drop a sheet's last row if it is called Total and holds only sums. A machine of that name has more to it."""
-    if not len(sheet.cells):
+    sheet, above = piece.sheet, piece.cells.slice(0, max(len(piece.cells) - 1, 0))
+    if not len(piece.cells) or piece.number != sheet.pieces[-1]:
         return
-    above = sheet.cells.slice(0, len(sheet.cells) - 1)
-    last = {name: value for name in sheet.names if (value := sheet.cells[name][-1].as_py().strip())}
+    last = {name: value for name in piece.names if (value := piece.cells[name][-1].as_py().strip())}
     sums = {name: last.pop(name) for name in COUNTS if name in last}
     if sums and [word.lower().rstrip(":") for word in last.values()] in (["total"], ["totals"], ["sum"]):
+        rows = pa.concat_tables([*(sheet.parse(number).cells for number in sheet.pieces[:-1]), above])
         found = {
-            name: str(sum(int(n) for n in above[name].to_pylist() if re.fullmatch(r"\d{1,12}", n))) for name in sums
+            name: str(sum(int(n) for n in rows[name].to_pylist() if re.fullmatch(r"\d{1,12}", n))) for name in sums
         }
         if found == sums:
-            sheet.cells = above
+            piece.cells = above
 
 
-def drop_unfinished(sheet: Sheet) -> list[str]:
+def drop_unfinished(piece: Piece) -> None:
     """Remove the lost controller's intentions, so that nothing downstream can replay them. The rows stay."""
-    notes = []
-    for name in sheet.names:
+    for name in piece.names:
         words = re.sub(r"[\W_]+", "_", re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name).lower())
-        if name in COLUMNS[sheet.table] or _KEPT.search(words) or _SETTING.search(words):
+        if name in COLUMNS[piece.sheet.table] or _KEPT.search(words) or _SETTING.search(words):
             continue
         if _WORK.search(words):
-            work = pc.invert(pc.is_in(pc.utf8_lower(sheet.cells[name]), _NO_WORK))
-            sheet.cells = sheet.cells.drop_columns([name])
+            work = pc.invert(pc.is_in(pc.utf8_lower(piece.cells[name]), _NO_WORK))
+            piece.cells = piece.cells.drop_columns([name])
         elif _STATUS.search(words):
-            work = pc.match_substring_regex(sheet.cells[name], _UNDER_WAY, ignore_case=True)
-            sheet.replace(name, work, "")
+            work = pc.match_substring_regex(piece.cells[name], _UNDER_WAY, ignore_case=True)
+            piece.replace(name, work, "")
         else:
             continue
-        if count := pc.sum(work).as_py():
-            notes.append(f"{sheet.path.name}: dropped unfinished work ({name}) from {count} rows; it is never replayed")
-    return notes
+        piece.remark(f"dropped unfinished work ({name}) from", work, "rows; it is never replayed")

@@ -4,13 +4,12 @@ A key is always an id. A number, flag or address is never one. A reference is an
 that id. Free text follows the habit of the files around it.
 """
 
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
 from enum import Enum, auto
 
 import pyarrow.compute as pc
 
-from rollcall.backup.sheet import Sheet
+from rollcall.backup.sheet import Piece, Sheet
+from rollcall.backup.text import EMPTY, text
 from rollcall.model.tables import CANONICAL, COLUMNS, KEY_WIDTH
 
 ESCAPED_NULL = "\\N"
@@ -20,6 +19,7 @@ DEFINED_IN = dict.fromkeys(("host", "registrar", "client", "peer"), ("hosts", "h
     "port": ("ports", "port"),
     "racks": ("hosts", "rack"),
 }
+Words = dict[str, dict[str, set[str]]]  # By table and column.
 
 
 class Meaning(Enum):
@@ -29,46 +29,34 @@ class Meaning(Enum):
     UNSURE = auto()
 
 
-@dataclass(frozen=True, slots=True)
-class Use:
-    sheet: Sheet
-    column: str
-    word: str
-    meaning: Meaning
+def resolve_nulls(pieces: list[Piece], sheets: list[Sheet], around: list[Piece]) -> None:
+    """Empty the cells of `pieces` that mean nothing. `around` has every piece of `sheets` with such a word."""
+    words: Words = {sheet.table: {} for sheet in sheets}
+    for piece in around:
+        for column, used in piece.null_words.items():
+            words[piece.sheet.table].setdefault(column, set()).update(used)
+    meanings = {
+        (table, column, word): _meaning(table, column, word, words)
+        for table, columns in words.items()
+        for column, used in columns.items()
+        for word in used
+    }
+    proven = {word for (_, _, word), meaning in meanings.items() if meaning is Meaning.NOTHING}
+    unsure = "NULL" not in proven and Meaning.UNSURE in meanings.values()
+    habit = proven | {"NULL"} if unsure and not any(map(_has_empty_cell, sheets)) else proven
+    for piece in pieces:
+        for column, word in sorted((column, word) for column, used in piece.null_words.items() for word in used):
+            meaning, where = meanings[piece.sheet.table, column, word], pc.equal(piece.cells[column], text(word))
+            if meaning is Meaning.REFERENCE and word in proven:
+                cause = f"{column} is {word}, which these files use both as an id and for an empty value"
+                raise piece.sheet.error(piece.first(where), f"{cause}; save empty values as empty fields or as \\N")
+            if empty := meaning is Meaning.NOTHING or (meaning is Meaning.UNSURE and word in habit):
+                piece.replace(column, where, "")
+            if meaning is Meaning.UNSURE:
+                piece.remark(f"read {word} in", where, f"rows of {column} as {'empty' if empty else 'text'}")
 
 
-def resolve_nulls(sheets: list[Sheet], context: Callable[[], list[Sheet]]) -> list[str]:
-    """Empty the cells of `sheets` that mean nothing, and return notes. `context` gives every table of the set."""
-    if not any(sheet.null_words for sheet in sheets):
-        return []
-    around = context()
-    uses = [use for sheet in around for use in _uses(sheet, around)]
-    proven = {use.word for use in uses if use.meaning is Meaning.NOTHING}
-    habit = proven if any(map(_has_empty_cell, around)) else proven | {"NULL"}
-    notes = []
-    for use in uses:
-        if not any(use.sheet is sheet for sheet in sheets):
-            continue
-        where = pc.equal(use.sheet.cells[use.column], use.word)
-        if use.meaning is Meaning.REFERENCE and use.word in proven:
-            cause = f"{use.column} is {use.word}, which these files use both as an id and for an empty value"
-            raise use.sheet.error(use.sheet.first(where), f"{cause}; save empty values as empty fields or as \\N")
-        empty = use.meaning is Meaning.NOTHING or (use.meaning is Meaning.UNSURE and use.word in habit)
-        if empty:
-            use.sheet.replace(use.column, where, "")
-        if use.meaning is Meaning.UNSURE:
-            reading = "empty" if empty else "text"
-            notes.append(f"{use.sheet.path.name}: read {use.word} in {pc.sum(where)} rows of {use.column} as {reading}")
-    return notes
-
-
-def _uses(sheet: Sheet, around: list[Sheet]) -> Iterator[Use]:
-    for column, words in sorted(sheet.null_words.items()):
-        for word in sorted(words):
-            yield Use(sheet, column, word, _meaning(sheet.table, column, word, around))
-
-
-def _meaning(table: str, column: str, word: str, around: list[Sheet]) -> Meaning:
+def _meaning(table: str, column: str, word: str, words: Words) -> Meaning:
     if word == ESCAPED_NULL:
         return Meaning.NOTHING
     if column not in COLUMNS[table]:
@@ -78,12 +66,12 @@ def _meaning(table: str, column: str, word: str, around: list[Sheet]) -> Meaning
     if column not in DEFINED_IN:
         return Meaning.NOTHING if column in CANONICAL else Meaning.UNSURE
     home, name = DEFINED_IN[column]
-    homes = [sheet for sheet in around if sheet.table == home]
-    if any(word in sheet.null_words.get(name, ()) for sheet in homes):
+    if word in words.get(home, {}).get(name, ()):
         # A rack has no table of its own, so it and the references to it are read alike.
         return Meaning.UNSURE if column == "racks" else Meaning.REFERENCE
-    return Meaning.NOTHING if homes or word == "NULL" else Meaning.UNSURE
+    return Meaning.NOTHING if home in words or word == "NULL" else Meaning.UNSURE
 
 
 def _has_empty_cell(sheet: Sheet) -> bool:
-    return any(pc.any(pc.equal(sheet.cells[name], "")).as_py() for name in sheet.names)
+    pieces = map(sheet.parse, sheet.pieces)
+    return any(pc.any(pc.equal(piece.cells[name], EMPTY)).as_py() for piece in pieces for name in piece.names)

@@ -2,24 +2,30 @@
 
 import hashlib
 import os
+import resource
 import tempfile
+from collections import Counter
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from typing import NamedTuple, TypeVar
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from rollcall.backup.columns import canonical_columns, encode_part
 from rollcall.backup.folder import MANIFEST, TABLES, Contents, table_of
 from rollcall.backup.leftovers import drop_unfinished, strip_total, strip_verdicts
-from rollcall.backup.nulls import DEFINED_IN, resolve_nulls
-from rollcall.backup.sheet import Sheet, read_sheet
-from rollcall.model.blocks import BLOCK_ROWS
+from rollcall.backup.nulls import resolve_nulls
+from rollcall.backup.sheet import Piece, Sheet, open_sheet
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS, Row
 
-PART_ROWS = 4 * BLOCK_ROWS
+T = TypeVar("T")
+
+SMALL_BYTES = 8 << 20  # Reading this much takes less time than an order does.
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,37 +37,124 @@ class Backup:
     notes: list[str]
 
 
-def read_backup(paths: list[Path]) -> Backup:
-    """Each path is a folder of tables, one table, or a SQL dump of OpenStack's databases."""
+class Head(NamedTuple):
+    """What an order needs of a backup."""
+
+    epoch: int
+    hosts: list[str]
+    rows: dict[str, int]  # By table, roughly.
+
+
+class _Encoded(NamedTuple):
+    table: str
+    rows: int
+    blocks: list[bytes]
+    digests: bytes
+    remarks: Counter[tuple[str, str]]
+
+
+def read_backup(
+    paths: list[Path],
+    meanwhile: Callable[[Head], None] = lambda head: None,
+    on_block: Callable[[bytes], None] = lambda block: None,
+) -> Backup:
+    """Each path is a folder of tables, one table, or a SQL dump of OpenStack's databases.
+
+    `meanwhile` is called while a large backup is being read, once each file's header, quotes and end prove sound.
+    After that, `on_block` gets the blocks in order, as they are made. A later one may yet show that a file is unsound.
+    """
     contents = Contents()
     for path in paths:
         contents.add(path)
-    with tempfile.TemporaryDirectory(prefix="rollcall-backup-") as converted, _threads() as pool:
+    with ExitStack() as stack, _threads() as pool:
+        converted = None
         if contents.dumps:
-            from rollcall.openstack import convert  # Most backups have no dump, and start-up is on the clock.
+            from rollcall.backup.openstack import convert  # Most backups have no dump, and start-up is on the clock.
 
-            contents.notes += convert(contents.dumps, Path(converted)).notes
-            contents.add(Path(converted))
-        sheets, notes = _read_sheets(contents.tables, pool), contents.notes
+            converted = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="rollcall-backup-")))
+            contents.notes += convert(contents.dumps, converted).notes
+            contents.add(converted)
+        sheets, notes, epoch = _open(contents.tables, pool), contents.notes, max(contents.epochs, default=0)
         if paths and not sheets and not contents.epochs:
             raise BadInput(f"every table in {', '.join(map(str, paths))} is blank, without even a header")
         read = {sheet.path for sheet in sheets}
         notes += [f"{path.name} is blank: read as an empty table" for _, path in contents.tables if path not in read]
-        saved = [sheet for sheet in sheets if not _is_exact(sheet.path) and sheet.path.parent != Path(converted)]
-        notes += resolve_nulls(saved, lambda: saved)
-        rows = dict.fromkeys(TABLES, 0)
-        for sheet in sheets:
-            strip_total(sheet)
-            strip_verdicts(sheet)
-            notes += drop_unfinished(sheet) + _missing_columns(sheet)
-            rows[sheet.table] += len(sheet.cells)
-        padded = pool.map(_padded_ids, sheets)
-        encoded = [pool.submit(encode_part, sheet, part) for sheet in sheets for part in _parts(sheet)]
-        notes += [note for found in padded for note in found]
-        blocks = [block for part in encoded for block in part.result()]
-        epoch = max(contents.epochs, default=0)
-        digests = b"".join(pool.map(lambda block: hashlib.sha256(block).digest(), blocks))
-    return Backup(hashlib.sha256(b"%d:%s" % (epoch, digests)).hexdigest()[:32], epoch, blocks, rows, notes)
+        notes += [note for sheet in sheets for note in _missing_columns(sheet)]
+        saved = [sheet for sheet in sheets if not _is_exact(sheet.path) and sheet.path.parent != converted]
+
+        def begun() -> None:
+            if sum(len(sheet.data) for sheet in sheets) > SMALL_BYTES:
+                pieces = (sheet.parse(number) for sheet in sheets if sheet.table == "hosts" for number in sheet.pieces)
+                hosts = [host for piece in pieces for host in piece.cells["host"].to_pylist()]
+                meanwhile(Head(epoch, hosts, _guess_rows(sheets)))
+
+        encoded = []
+        for each in _each_piece(sheets, saved, list, _encode, pool, begun):
+            encoded.append(each)
+            for block in each.blocks:
+                on_block(block)
+    rows, remarks = dict.fromkeys(TABLES, 0), Counter[tuple[str, str]]()
+    for each in encoded:
+        rows[each.table] += each.rows
+        remarks.update(each.remarks)
+    notes += [f"{before} {count} {after}" for (before, after), count in remarks.items()]
+    name = hashlib.sha256(b"%d:%s" % (epoch, b"".join(each.digests for each in encoded))).hexdigest()[:32]
+    return Backup(name, epoch, [block for each in encoded for block in each.blocks], rows, notes)
+
+
+def _guess_rows(sheets: list[Sheet]) -> dict[str, int]:
+    """By the lines at sixteen places in each file."""
+    rows = Counter[str]()
+    for sheet in sheets:
+        step = len(sheet.data) // 16 + 1
+        sample = b"".join(sheet.data[at : at + min(step, 4096)] for at in range(0, len(sheet.data), step))
+        rows[sheet.table] += len(sheet.data) * sample.count(b"\n") // len(sample)
+    return dict(rows)
+
+
+def _encode(piece: Piece) -> _Encoded:
+    drop_unfinished(piece)
+    blocks = encode_part(piece, piece.cells) if len(piece.cells) else []
+    digests = b"".join(hashlib.sha256(block).digest() for block in blocks)
+    return _Encoded(piece.sheet.table, len(piece.cells), blocks, digests, piece.remarks)
+
+
+def _each_piece(
+    sheets: list[Sheet],
+    saved: list[Sheet],
+    siblings: Callable[[], list[Sheet]],
+    finish: Callable[[Piece], T],
+    pool: Executor,
+    begun: Callable[[], None] = lambda: None,
+) -> Iterator[T]:
+    """One thread takes a piece from its bytes to its result, so that the next piece can use the same memory. Only a
+    piece with a word for null waits, if it is of a `saved` sheet: the word's meaning depends on the other tables."""
+
+    def tidy_and_finish(piece: Piece) -> T:
+        strip_total(piece)
+        strip_verdicts(piece)
+        return finish(piece)
+
+    def take(sheet: Sheet, number: int) -> Piece | T:
+        piece = ends.pop(id(sheet)) if number == sheet.pieces[-1] else sheet.parse(number)
+        return piece if piece.null_words and any(sheet is each for each in saved) else tidy_and_finish(piece)
+
+    # The ends come first, since that is where a file that is cut off is wrong.
+    ends = dict(zip(map(id, sheets), pool.map(lambda sheet: sheet.parse(sheet.pieces[-1]), sheets), strict=True))
+    begun()  # Before the threads are busy, since the whole fleet waits for it.
+    taking = pool.map(take, *zip(*((sheet, n) for sheet in sheets for n in sheet.pieces), strict=True))
+    taken: list[Piece | T] = []  # From the first that waits.
+    for each in taking:
+        if taken or isinstance(each, Piece):
+            taken.append(each)
+        else:
+            yield each
+    if waiting := [each for each in taken if isinstance(each, Piece)]:
+        others = siblings()
+        around = [piece for sheet in others for piece in pool.map(sheet.parse, sheet.pieces) if piece.null_words]
+        resolve_nulls(waiting, saved + others, waiting + around)
+    finished = pool.map(tidy_and_finish, waiting)
+    yield from (next(finished) if isinstance(each, Piece) else each for each in taken)
 
 
 def read_table(path: Path, table: str) -> pa.Table:
@@ -82,29 +175,34 @@ def read_rows(path: Path, table: str) -> list[Row]:
 
 def _columns(path: Path, table: str) -> list[list[pa.DictionaryArray]]:
     with _threads() as pool:
-        if (sheet := read_sheet(path, table, pool)) is None:
-            return []
-        if not _is_exact(path):
-            resolve_nulls([sheet], lambda: [sheet, *_siblings(sheet, pool)])
-        strip_total(sheet)
-        strip_verdicts(sheet)
-        return list(pool.map(lambda part: canonical_columns(sheet, part), _parts(sheet)))
+        sheets = _open([(table, path)], pool)
+        saved, siblings = [] if _is_exact(path) else sheets, partial(_siblings, path, table, pool)
+        parts = _each_piece(sheets, saved, siblings, lambda piece: canonical_columns(piece, piece.cells), pool)
+        return [part for part in parts if len(part[0])]
 
 
-def _threads() -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(min(os.cpu_count() or 1, 16), thread_name_prefix="backup")
+@contextmanager
+def _threads() -> Iterator[Executor]:
+    """Each thread reserves room that it may never use, but that `ulimit -v` counts."""
+    cap = resource.getrlimit(resource.RLIMIT_AS)[0]
+    most = 16 if cap == resource.RLIM_INFINITY else min(16, max(1, cap >> 30))
+    pool = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), most), thread_name_prefix="backup")
+    try:
+        yield pool
+    finally:
+        pool.shutdown(cancel_futures=True)
 
 
-def _read_sheets(files: list[tuple[str, Path]], pool: Executor) -> list[Sheet]:
+def _open(files: list[tuple[str, Path]], pool: Executor) -> list[Sheet]:
     files = sorted(files, key=lambda file: list(COLUMNS).index(file[0]))
     with ThreadPoolExecutor(len(COLUMNS)) as readers:  # These wait on `pool`, so they cannot run in it.
-        return [sheet for sheet in readers.map(lambda file: read_sheet(file[1], file[0], pool), files) if sheet]
+        return [sheet for sheet in readers.map(lambda file: open_sheet(file[1], file[0], pool), files) if sheet]
 
 
-def _siblings(sheet: Sheet, pool: Executor) -> list[Sheet]:
+def _siblings(path: Path, table: str, pool: Executor) -> list[Sheet]:
     """The other tables in its folder, if it is named as one of a set."""
-    files = [(table_of(path), path) for path in sheet.path.parent.iterdir()] if table_of(sheet.path) else []
-    return _read_sheets([(table, path) for table, path in files if table not in ("", sheet.table)], pool)
+    files = [(table_of(other), other) for other in path.parent.iterdir()] if table_of(path) else []
+    return _open([file for file in files if file[0] not in ("", table)], pool)
 
 
 def _is_exact(path: Path) -> bool:
@@ -112,23 +210,8 @@ def _is_exact(path: Path) -> bool:
     return path.with_name(MANIFEST).exists() and path.with_name("scopes.csv").exists()
 
 
-def _parts(sheet: Sheet) -> list[pa.Table]:
-    return [sheet.cells.slice(start, PART_ROWS) for start in range(0, len(sheet.cells), PART_ROWS)]
-
-
 def _missing_columns(sheet: Sheet) -> list[str]:
     missing = [
         name for name in COLUMNS[sheet.table] if name not in sheet.names and (sheet.table, name) != ("ips", "host")
     ]
     return [f"{sheet.path.name} has no column {', '.join(missing)}: read as empty"] if missing else []
-
-
-def _padded_ids(sheet: Sheet) -> list[str]:
-    """Ids stay exact, but a stray space is more often a slip than a name."""
-    notes = []
-    for name in sheet.names:
-        if name in COLUMNS[sheet.table] and name in {COLUMNS[sheet.table][0], "rack", *DEFINED_IN} - {"racks"}:
-            column = sheet.cells[name]
-            if count := pc.sum(pc.or_(pc.starts_with(column, " "), pc.ends_with(column, " "))).as_py():
-                notes.append(f"{sheet.path.name}: {name} starts or ends with a space in {count} rows; ids stay exact")
-    return notes

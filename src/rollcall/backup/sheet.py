@@ -1,15 +1,16 @@
 """Parsing one CSV file into columns of text, with a way back from each row to its line.
 
-The file is cut at line ends into pieces that Arrow parses in parallel. Arrow forgives broken quoting and knows no
-line numbers, so it only gets pieces that are plainly regular; the rest go through the strict `csv` module.
+The file is cut between records into pieces, which any thread may parse. Every value comes from Arrow. It forgives
+broken quoting and knows no line numbers, so a pattern checks the quotes first, and the `csv` module finds the place.
 """
 
 import csv
-import io
 import mmap
 import re
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import reduce
 from itertools import islice, pairwise
@@ -25,10 +26,15 @@ from rollcall.backup.text import text
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS
 
-PIECE_BYTES = 12 << 20
+PIECE_BYTES = 8 << 20  # Smaller ones cost more waits for the interpreter's lock than they save in memory.
+MAX_LINE_BYTES = 16 << 20
 ORIGIN = "\0origin"  # A further column: the piece's number, times 2**32, plus the record's number in it.
 COUNTS = ("vcpus", "ram_mb", "size_gb")
 NULL_WORDS = ("\\N", "NULL", "null", "Null")
+_LINE = re.compile(rb"(?!\Z)[^\r\n]{0,%d}(?:\r\n?|\n)?" % (MAX_LINE_BYTES + 1))
+_TOO_LONG = f"the line is over {MAX_LINE_BYTES} bytes, so a field is huge or this is no table"
+
+Handler = Callable[[pyarrow.csv.InvalidRow], str]
 
 
 @dataclass(slots=True)
@@ -38,8 +44,65 @@ class Sheet:
     header: Header
     data: mmap.mmap | bytes
     bounds: list[int]  # Piece n is data[bounds[n] : bounds[n + 1]].
-    cells: pa.Table = None
-    null_words: dict[str, set[str]] = field(default_factory=dict)  # Those that occur, by column.
+
+    @property
+    def names(self) -> list[str]:
+        return [name for name in self.header.names if name]
+
+    @property
+    def pieces(self) -> range:
+        return range(len(self.bounds) - 1)
+
+    def parse(self, number: int) -> "Piece":
+        """Nothing is kept, so a large file never lies in memory as columns."""
+        columns, plain = _parse(self, self.bounds[number], self.bounds[number + 1])
+        cells = _tidy(self, number, columns, plain)
+        return Piece(self, number, cells, {} if plain else _null_words(cells))
+
+    def error(self, origin: int, cause: str) -> BadInput:
+        piece, record = divmod(origin, 1 << 32)
+        line, _, _ = next(islice(self.records(self.bounds[piece]), record, None))
+        return malformed(self.path, line, cause)
+
+    def line_at(self, offset: int) -> int:
+        parts = (self.data[start : min(start + PIECE_BYTES + 1, offset)] for start in range(0, offset, PIECE_BYTES))
+        # Each part overlaps the next by a byte, so that a CRLF is seen whole.
+        return 1 + sum(
+            p.count(b"\n", 0, PIECE_BYTES) + p.count(b"\r", 0, PIECE_BYTES) - p.count(b"\r\n") for p in parts
+        )
+
+    def records(self, start: int) -> Iterator[tuple[int, list[str], int]]:
+        """Each record but empty lines from that offset on, with the line on which it starts and the offset after it."""
+        line = first = self.line_at(start)
+        end = start
+
+        def lines() -> Iterator[str]:
+            nonlocal end
+            for number, found in enumerate(_LINE.finditer(self.data, start), first):
+                end = found.end()
+                if end - found.start() > MAX_LINE_BYTES:
+                    raise malformed(self.path, number, _TOO_LONG)
+                yield decode(self.path, found[0], number)
+
+        reader = csv.reader(lines(), delimiter=self.header.delimiter, skipinitialspace=self.header.padded, strict=True)
+        try:
+            for record in reader:
+                if record and not (self.header.padded and record == [""]):  # Without its spaces, that line is empty.
+                    yield line, record, end
+                line = first + reader.line_num
+        except csv.Error as error:
+            raise malformed(
+                self.path, line, f"a quote is misplaced or never closed, or a field is huge ({error})"
+            ) from None
+
+
+@dataclass(slots=True)
+class Piece:
+    sheet: Sheet
+    number: int
+    cells: pa.Table
+    null_words: dict[str, set[str]]  # Those that occur, by column.
+    remarks: Counter[tuple[str, str]] = field(default_factory=Counter)  # Rows, by the words before and after that.
 
     @property
     def names(self) -> list[str]:
@@ -49,39 +112,15 @@ class Sheet:
         column = pc.if_else(where, text(value), self.cells[name])
         self.cells = self.cells.set_column(self.cells.column_names.index(name), name, column)
 
-    def error(self, origin: int, cause: str) -> BadInput:
-        piece, record = divmod(origin, 1 << 32)
-        line, _ = next(islice(self.records(piece), record, None))
-        return malformed(self.path, line, cause)
-
     def first(self, where: pa.ChunkedArray) -> int:
         return int(self.cells[ORIGIN].filter(where)[0].as_py())
 
-    def records(self, piece: int) -> Iterator[tuple[int, list[str]]]:
-        """Each record but empty lines, with the line on which it starts."""
-        start, end = self.bounds[piece : piece + 2]
-        before = self.data[:start]
-        line = first = 1 + before.count(b"\n") + before.count(b"\r") - before.count(b"\r\n")
-        lines = io.StringIO(decode(self.path, self.data[start:end], first), newline="")
-        reader = csv.reader(lines, delimiter=self.header.delimiter, skipinitialspace=self.header.padded, strict=True)
-        try:
-            for record in reader:
-                if record:
-                    yield line, record
-                line = first + reader.line_num
-        except csv.Error as error:
-            raise malformed(
-                self.path, line, f"a quote is misplaced or never closed, or a field is huge ({error})"
-            ) from None
+    def remark(self, before: str, where: pa.ChunkedArray, after: str) -> None:
+        if count := pc.sum(where).as_py():
+            self.remarks[f"{self.sheet.path.name}: {before}", after] += count
 
 
-@dataclass(frozen=True, slots=True)
-class _Piece:
-    columns: list[pa.ChunkedArray]
-    plain: bool  # It has no blank row, repeated header or word for null.
-
-
-def read_sheet(path: Path, table: str, pool: Executor) -> Sheet | None:
+def open_sheet(path: Path, table: str, pool: Executor) -> Sheet | None:
     """None: the file is blank, without even a header."""
     try:
         with path.open("rb") as file:
@@ -91,86 +130,136 @@ def read_sheet(path: Path, table: str, pool: Executor) -> Sheet | None:
         raise BadInput(f"cannot read {path}: {error.strerror}") from error
     if (header := find_header(path, table, data[:SEARCH_BYTES], whole=len(data) <= SEARCH_BYTES)) is None:
         return None
-    sheet = Sheet(path, table, header, data, _bounds(data, header.end))
-    parsed = list(pool.map(lambda span: _parse_regular(sheet, *span), pairwise(sheet.bounds)))
-    if len(pieces := list(filter(None, parsed))) < len(parsed):
-        sheet.bounds = [header.end, len(data)]
-        pieces = [_Piece(_parse_strictly(sheet), plain=False)]
-    tables = list(pool.map(lambda item: _tidy(sheet, *item), enumerate(pieces)))
-    sheet.cells = pa.concat_tables(tables)
-    for words in pool.map(_null_words, [table for table, piece in zip(tables, pieces, strict=True) if not piece.plain]):
-        for name, word in words:
-            sheet.null_words.setdefault(name, set()).add(word)
+    sheet = Sheet(path, table, header, data, [header.end])
+    _cut(sheet, pool)
     return sheet
 
 
-def _bounds(data: mmap.mmap | bytes, start: int) -> list[int]:
-    bounds = [start]
-    while 0 < (end := data.find(b"\n", bounds[-1] + PIECE_BYTES) + 1) < len(data):
-        bounds.append(end)
-    return [*bounds, len(data)]
+def _cut(sheet: Sheet, pool: Executor) -> None:
+    """Fill in the bounds. A piece's quotes must be regular, which also shows that it was cut between records."""
+    while True:
+        spans = list(pairwise(_line_ends(sheet, sheet.bounds[-1])))
+        for (start, end), is_regular in zip(
+            spans, pool.map(lambda span: _is_regular(sheet, *span), spans), strict=True
+        ):
+            if not is_regular:  # A quote is broken, which `records` refuses, or the cut is inside a field.
+                sheet.bounds.append(next(after for _, _, after in sheet.records(start) if after >= end))
+                break
+            sheet.bounds.append(end)
+        if sheet.bounds[-1] == len(sheet.data):
+            return
 
 
-def _parse_regular(sheet: Sheet, start: int, end: int) -> _Piece | None:
-    """Quotes must balance within the piece, which also shows that it was cut between records."""
-    header, piece = sheet.header, pa.py_buffer(sheet.data).slice(start, end - start)
-    quoted = bool((np.frombuffer(piece, np.uint8) == ord('"')).any())
-    if header.padded or end - start >= 1 << 30 or (quoted and not _well_quoted(piece, header.delimiter)):
-        return None
-    places = [str(place) for place in range(len(header.names))]
+def _line_ends(sheet: Sheet, start: int) -> list[int]:
+    """The last piece is short, since an order waits for it, but long enough to have the last row."""
+    ends, last = [start], len(sheet.data) - PIECE_BYTES * 3 // 8
+    while rest := _LINE.match(sheet.data, min(ends[-1] + PIECE_BYTES, max(last, ends[-1]))):
+        if rest.end() - rest.start() > MAX_LINE_BYTES:
+            raise malformed(sheet.path, sheet.line_at(rest.start()), _TOO_LONG)
+        if last - ends[-1] < PIECE_BYTES // 4 or len(sheet.data) - rest.end() <= PIECE_BYTES // 4:
+            break
+        ends.append(rest.end())
+    return [*ends, len(sheet.data)]
+
+
+def _patterns(header: Header) -> tuple[str, str]:
+    """A field, and what ends one."""
+    ends = re.escape(header.delimiter) + r"\r\n"
+    space, first = (" *", '" ') if header.padded else ("", '"')
+    return rf'{space}("(?:[^"]|"")*"|[^{first}{ends}][^{ends}]*|)', f"[{ends}]"
+
+
+def _bytes(sheet: Sheet, start: int, end: int) -> pa.BinaryArray:
+    """The piece as one value, without a copy."""
+    offsets = pa.py_buffer(np.array([0, end - start], np.int32))
+    return pa.Array.from_buffers(pa.binary(), 1, [None, offsets, pa.py_buffer(sheet.data).slice(start, end - start)])
+
+
+def _is_regular(sheet: Sheet, start: int, end: int) -> bool:
+    if not pc.match_substring_regex(_bytes(sheet, start, end), '"')[0].as_py():  # `find` would hold the lock.
+        return True
+    cell, ending = _patterns(sheet.header)
+    return bool(pc.match_substring_regex(_bytes(sheet, start, end), rf"\A{cell}(?:{ending}{cell})*\z")[0].as_py())
+
+
+def _parse(sheet: Sheet, start: int, end: int) -> tuple[list[pa.ChunkedArray], bool]:
+    """Also says whether it is plain: with no blank row, repeated header or word for null."""
+    header, piece = sheet.header, _bytes(sheet, start, end)
+    if header.padded:  # Arrow cannot skip the spaces, and would not see a quote after one.
+        cell, ending = _patterns(header)
+        piece = pc.replace_substring_regex(piece, rf"{cell}({ending}|\z)", r"\1\2")
     key = header.names.index(COLUMNS[sheet.table][0])
-
-    def parse(nulls: list[str]) -> list[pa.ChunkedArray]:
-        types = dict.fromkeys(places, pa.string())
-        table = pyarrow.csv.read_csv(
-            pa.BufferReader(piece),
-            pyarrow.csv.ReadOptions(column_names=places, use_threads=False, block_size=end - start + 1),
-            pyarrow.csv.ParseOptions(delimiter=header.delimiter, newlines_in_values=quoted),
-            pyarrow.csv.ConvertOptions(column_types=types, null_values=nulls, strings_can_be_null=bool(nulls)),
-        )
-        return list(table.columns)
-
+    data = piece[0].as_buffer() if header.padded else piece.buffers()[2]
     try:
         # Arrow spots these words at no cost while it parses, but forgets which was which.
-        columns = parse([*NULL_WORDS, header.cells[key]])
-        if any(column.null_count for column in columns):
-            return _Piece(parse([]), plain=False)
-    except pa.ArrowInvalid:
-        return None
-    return _Piece(columns, plain=(pc.min(columns[key]).as_py() or "")[:1] > " ")
+        with suppress(pa.ArrowInvalid):
+            columns = _read(header, data, nulls=[*NULL_WORDS, header.cells[key]]).columns
+            if not any(column.null_count for column in columns):
+                return columns, (pc.min(columns[key]).as_py() or "")[:1] > " "
+        return _read_ragged(header, data).columns, False
+    except (pa.ArrowInvalid, UnicodeDecodeError) as error:
+        raise _locate(sheet, start, end, str(error)) from None
 
 
-def _well_quoted(piece: pa.Buffer, delimiter: str) -> bool:
-    ends = re.escape(delimiter) + r"\r\n"
-    cell = rf'(?:"(?:[^"]|"")*"|[^"{ends}][^{ends}]*|)'
-    offsets = pa.py_buffer(np.array([0, piece.size], np.int32))
-    whole = pa.Array.from_buffers(pa.binary(), 1, [None, offsets, piece])
-    return bool(pc.match_substring_regex(whole, rf"\A{cell}(?:[{ends}]{cell})*\z")[0].as_py())
+def _read(header: Header, data: pa.Buffer, nulls: Sequence[str] = (), on_ragged: Handler | None = None) -> pa.Table:
+    places = [str(place) for place in range(len(header.names))]
+    types = dict.fromkeys(places, pa.string())
+    return pyarrow.csv.read_csv(
+        pa.BufferReader(data if data.size else b"\n"),
+        pyarrow.csv.ReadOptions(column_names=places, use_threads=False, block_size=data.size + 2),
+        pyarrow.csv.ParseOptions(delimiter=header.delimiter, newlines_in_values=True, invalid_row_handler=on_ragged),
+        pyarrow.csv.ConvertOptions(column_types=types, null_values=nulls, strings_can_be_null=bool(nulls)),
+    )
 
 
-def _parse_strictly(sheet: Sheet) -> list[pa.Array]:
+def _read_ragged(header: Header, data: pa.Buffer) -> pa.Table:
+    """Also takes rows that are blank, or that differ from the header only in their trailing delimiters."""
+    str(data, "utf-8")  # Arrow would print its failure to decode a ragged row, and not raise it.
+    width, evened = len(header.names), {}
+    spare = rf'(?:{re.escape(header.delimiter)}(?: *|""))'
+
+    def even(row: pyarrow.csv.InvalidRow) -> str:
+        if not row.text.strip(f' \t"{header.delimiter}'):
+            evened[row.number - 1] = '""' + header.delimiter * (width - 1)
+        elif header.named <= row.actual_columns < width:
+            evened[row.number - 1] = row.text + header.delimiter * (width - row.actual_columns)
+        elif row.actual_columns > width and (
+            extra := re.search(rf"{spare}{{{row.actual_columns - width}}}\Z", row.text)
+        ):
+            evened[row.number - 1] = row.text[: extra.start()]
+        else:
+            return "error"
+        return "skip"
+
+    table = _read(header, data, on_ragged=even)
+    if not evened:
+        return table
+    table = pa.concat_tables([table, _read(header, pa.py_buffer("\n".join(evened.values()).encode()))])
+    places = np.fromiter(evened, np.int64)
+    return table.take(np.argsort(np.concatenate([np.delete(np.arange(len(table)), places), places])))
+
+
+def _locate(sheet: Sheet, start: int, end: int, complaint: str) -> BadInput:
     width = len(sheet.header.names)
-    named = max(place for place, name in enumerate(sheet.header.names, 1) if name)
-    flat: list[str] = []
-    for line, record in sheet.records(0):
-        if len(record) != width:
-            blank = not "".join(record).strip()
-            if not blank and (len(record) < named or "".join(record[width:]).strip()):
-                raise malformed(sheet.path, line, f"the row has {len(record)} fields, but the header has {width}")
-            record = (record + [""] * width)[:width]
-        flat += record
-    return [pa.array(flat[place::width], pa.string()) for place in range(width)]
+    for line, record, after in sheet.records(start):
+        if "".join(record).strip() and (len(record) < sheet.header.named or "".join(record[width:]).strip()):
+            is_cut_off = after == len(sheet.data) and sheet.data[-1:] not in b"\r\n" and len(record) < width
+            cause = f"the row has {len(record)} fields, but the header has {width}"
+            return malformed(sheet.path, line, cause + "; the file seems to be cut off" * is_cut_off)
+        if after >= end:
+            break
+    return malformed(sheet.path, sheet.line_at(start), f"this or a later line cannot be read: {complaint[:200]}")
 
 
-def _tidy(sheet: Sheet, number: int, parsed: _Piece) -> pa.Table:
+def _tidy(sheet: Sheet, number: int, columns: list[pa.ChunkedArray], plain: bool) -> pa.Table:
     """Name the columns, and drop blank rows and repeats of the header."""
-    header, columns = sheet.header, parsed.columns
+    header = sheet.header
     numbers = np.arange(number << 32, (number << 32) + len(columns[0]), dtype=np.int64)
     origins = pa.Array.from_buffers(pa.int64(), len(numbers), [None, pa.py_buffer(numbers)])
     piece = pa.table([*columns, origins], names=[*header.names, ORIGIN])
     key = header.names.index(COLUMNS[sheet.table][0])
     for filler in ([""] * len(columns), header.cells) if len(columns) > 1 else ([""],):
-        if not parsed.plain and pc.any(_spelled(piece.column(key), filler[key])).as_py():
+        if not plain and pc.any(_spelled(piece.column(key), filler[key])).as_py():
             piece = piece.filter(pc.invert(reduce(pc.and_, map(_spelled, piece.columns, filler))))
     for place, name in enumerate(header.names):
         # An unnamed first column is the row number that data frames write.
@@ -183,10 +272,7 @@ def _spelled(column: pa.ChunkedArray, value: str) -> pa.ChunkedArray:
     return pc.equal(pc.ascii_trim_whitespace(column), text(value.strip()))
 
 
-def _null_words(piece: pa.Table) -> list[tuple[str, str]]:
-    words = pa.array(NULL_WORDS, pa.string())
-    return [
-        (name, word)
-        for name, column in zip(piece.column_names[:-1], piece.columns, strict=False)
-        for word in pc.unique(column.filter(pc.is_in(column, words))).to_pylist()
-    ]
+def _null_words(cells: pa.Table) -> dict[str, set[str]]:
+    words, columns = pa.array(NULL_WORDS, pa.string()), zip(cells.column_names[:-1], cells.columns, strict=False)
+    found = {name: set(pc.unique(column.filter(pc.is_in(column, words))).to_pylist()) for name, column in columns}
+    return {name: used for name, used in found.items() if used}

@@ -1,10 +1,8 @@
 """Approving a plan with the operator's key, and applying it."""
 
 import contextlib
-import shlex
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated
 
@@ -24,12 +22,13 @@ from rollcall.cli.common import (
 from rollcall.cli.resources import pairs
 from rollcall.client import Client
 from rollcall.client.plans import PlanFile
-from rollcall.config import ClientConfig, load
-from rollcall.display import clock
-from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
+from rollcall.common.config import ClientConfig, load
+from rollcall.common.display import clock
+from rollcall.model.commands import command
+from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.requests import Apply
 from rollcall.model.tables import row_fields
-from rollcall.model.views import MachineView, Plan, Progress
+from rollcall.model.views import Plan, Progress
 
 LARGE_PLAN_STEPS = 10
 POLL_S = 0.1
@@ -43,6 +42,20 @@ def _show(plan: Plan, *, stderr: bool) -> None:
         for table, rows in step.rows.items():
             for row in rows:
                 say(f"     {table}: {pairs(row_fields(table, row))}", stderr=stderr)
+        for table, rows in step.kept.items():
+            for row in rows:
+                say(f"     only while this stays, in {table}: {pairs(row_fields(table, row))}", stderr=stderr)
+    for line in totals(plan):
+        say(line, bold=True, stderr=stderr)
+
+
+def totals(plan: Plan) -> list[str]:
+    """For a plan too long to take in. Like `_show`, it goes only by what is signed."""
+    hosts: dict[str, list[str]] = {}
+    for step in plan.steps if len(plan.steps) > LARGE_PLAN_STEPS else ():
+        powers = [row_fields("vms", row)["power"] or "unknown" for row in step.rows.get("vms", ())]
+        hosts.setdefault(step.action + "".join(f" a {power} VM" for power in powers), []).append(step.host)
+    return [f"In all: {what}, {len(on):,} times; hosts: {len(set(on)):,}." for what, on in hosts.items()]
 
 
 def _confirm(steps: int, yes: bool, count: int | None) -> None:
@@ -81,7 +94,7 @@ def approve(
     if json:
         return print_json({"id": planned.id, "file": file, "steps": steps, "expires_at": expires_at})
     say(f"Approved plan {planned.id} until {clock(expires_at)}. A step lapses if its resource changes.")
-    say(f"Next: {shlex.join(['rollcall', 'apply', str(file)])}")
+    say(f"Next: {command('apply', str(file))}")
 
 
 def _follow(client: Client, plan: str, stall_s: float) -> Progress:
@@ -104,20 +117,6 @@ def _follow(client: Client, plan: str, stall_s: float) -> Progress:
     raise Unavailable(message, code="uncertain", evidence=failures, next_step=next_step)
 
 
-def _all_can_overlap(client: Client) -> bool:
-    """Halfway through an upgrade, an older replica could not read such an order. One that is silent, or that the
-    client's config does not name, may be older."""
-
-    def ask(server: str) -> MachineView | None:
-        with contextlib.suppress(RollcallError), client.only(server, timeout_s=2) as replica:
-            return replica.machine()
-        return None
-
-    with ThreadPoolExecutor() as pool:
-        able = [view for view in pool.map(ask, client.config.servers) if view and view.side_by_side]
-    return bool(able) and len({view.replica for view in able}) == able[0].replicas
-
-
 def apply(
     file: File,
     why: WhyOption = "",
@@ -132,7 +131,7 @@ def apply(
     progress = Progress(plan=planned.id, state="done", done=0, steps=0)
     if planned.approvals:
         client = connect(config)
-        side_by_side = not in_order and len(planned.approvals) > LARGE_PLAN_STEPS and _all_can_overlap(client)
+        side_by_side = not in_order and len(planned.approvals) > LARGE_PLAN_STEPS
         try:
             client.decide(Apply(approvals=planned.approvals, side_by_side=side_by_side), why)
         except Refused as error:

@@ -33,7 +33,7 @@ def convert(
     as_json: JsonOption = False,
 ) -> None:
     """Write a mysqldump of OpenStack's databases as CSV tables, for `rebuild --backup`."""
-    from rollcall import openstack
+    from rollcall.backup import openstack
 
     if out.exists() and any(out.iterdir()):
         raise BadInput(f"{out} is not empty", next_step="Choose a new folder, so that no older table is mixed in.")
@@ -45,6 +45,7 @@ def convert(
     for note in converted.notes:
         say(note, color="yellow")
     say(f"A rebuild waits for an agent on every host in {out / 'hosts.csv'}. Correct it with --rename and --skip.")
+    say("Add a row there for each host racked since the dump: a VM may have moved to it.", color="yellow")
 
 
 def _pair(text: str) -> tuple[str, str]:

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import msgspec
 import typer
 
-from rollcall.display import plain
+from rollcall.common.display import plain
 from rollcall.model.errors import BadInput, Forbidden, Refused, RollcallError, Unavailable
 
 if TYPE_CHECKING:

@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from rollcall.cli.common import ConfigOption, find_config, say
-from rollcall.config import ClientConfig, load
+from rollcall.common.config import ClientConfig, load
 
 
 def console(

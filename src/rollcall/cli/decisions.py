@@ -1,24 +1,34 @@
-"""The operator's decisions. None touches anything live, and none prompts."""
+"""The operator's decisions. None touches anything live, and only `retire` prompts."""
 
+import sys
 import textwrap
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
 from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, print_json, say
 from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
-from rollcall.model.errors import BadInput, Refused
-from rollcall.model.signed import Generation, sign
+from rollcall.model.errors import BadInput, Refused, Unavailable
+from rollcall.model.signed import Generation, Revocation, sign
+from rollcall.model.views import Losses
 
 if TYPE_CHECKING:
     from rollcall.client import Client
 
+SHOWN = 10  # Of the hosts and VMs that `retire` writes off.
 SUMMARY_CHARACTERS = 200  # The audit log and --json have the whole.
 
+_UNSIGNED = (
+    "This client has no signing key, so only the replicas will refuse these. If one is a replica's or a gateway's, "
+    "revoke it again from a client that has the key."
+)
+
+OnHosts = TypeVar("OnHosts", bound=requests.OnHosts)
 Racks = Annotated[list[str] | None, typer.Option("--rack", metavar="RACK", help="A rack. Repeatable.")]
 Hosts = Annotated[list[str] | None, typer.Option("--host", metavar="HOST", help="A host. Repeatable.")]
 
@@ -35,6 +45,12 @@ def _decide(client: "Client", what: requests.Act, why: str, json: bool) -> None:
         say(textwrap.shorten(decided.summary, SUMMARY_CHARACTERS, placeholder=f" ... ({decided.count:,} in all)"))
 
 
+def _named(act: type[OnHosts], racks: Racks, hosts: Hosts) -> OnHosts:
+    if not (racks or hosts):
+        raise BadInput("name at least one --rack or --host")
+    return act(hosts=hosts or [], racks=racks or [])
+
+
 def _on_hosts(act: type[requests.OnHosts]) -> Callable[..., None]:
     def command(
         racks: Racks = None,
@@ -43,9 +59,8 @@ def _on_hosts(act: type[requests.OnHosts]) -> Callable[..., None]:
         config: ConfigOption = None,
         json: JsonOption = False,
     ) -> None:
-        if not (racks or hosts):
-            raise BadInput("name at least one --rack or --host")
-        _decide(connect(config), act(hosts=hosts or [], racks=racks or []), why, json)
+        what = _named(act, racks, hosts)
+        _decide(connect(config), what, why, json)
 
     return command
 
@@ -54,8 +69,45 @@ attest = _on_hosts(requests.Attest)
 attest.__doc__ = "Vouch that the silent hosts among these are off, and stay isolated until you readmit them."
 readmit = _on_hosts(requests.Readmit)
 readmit.__doc__ = "Withdraw an attestation, so that these hosts count again."
-retire = _on_hosts(requests.Retire)
-retire.__doc__ = "Declare the silent hosts among these gone for good, with all that they held."
+
+
+def _show_losses(losses: Losses) -> None:
+    more = f" and {len(losses.hosts) - SHOWN:,} more" if len(losses.hosts) > SHOWN else ""
+    lines = [f"Hosts to retire: {', '.join(losses.hosts[:SHOWN]) or 'none'}{more}."]
+    counts = ", ".join(f"{kind}s {count:,}" for kind, count in losses.counts.items() if count)
+    lines.append(f"Written off with them: {counts or 'nothing on record'}.")
+    lines += [f"  {vm['vm']}  {vm['name']}  project {vm['project']}  on {vm['host']}" for vm in losses.vms[:SHOWN]]
+    if (rest := losses.counts.get("vm", 0) - SHOWN) > 0:
+        lines.append(f"  and {rest:,} more VMs: `rollcall list vm --host HOST` shows a host's.")
+    if losses.unheard:
+        lines.append(
+            f"Hosts that never reported: {losses.unheard:,}. What they gained since the backup goes too, unlisted."
+        )
+    lines.append("It will all read absent, and its addresses and volumes can then be freed for other VMs.")
+    for line in lines:
+        say(line, stderr=True)
+
+
+def retire(
+    racks: Racks = None,
+    hosts: Hosts = None,
+    yes: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask, even at a terminal.")] = False,
+    why: WhyOption = "",
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Declare the silent hosts among these gone for good, with all that they held. At a terminal it asks first."""
+    what = _named(requests.Retire, racks, hosts)
+    client = connect(config)
+    if yes or not (sys.stdin.isatty() and sys.stderr.isatty()):
+        with suppress(Unavailable):  # A busy store may shed the survey, and still take the decision.
+            _show_losses(client.write_off(what))
+    else:
+        _show_losses(losses := client.write_off(what))
+        if not typer.confirm("Retire them?", err=True):
+            raise Refused("Nothing was retired.", code="not-confirmed")
+        what = requests.Retire(hosts=losses.hosts, racks=losses.racks)  # Not those that have fallen silent meanwhile.
+    _decide(client, what, why, json)
 
 
 @roster.command()
@@ -118,12 +170,20 @@ def add(
     racks: Annotated[
         list[str] | None, typer.Option("--rack", metavar="RACK", help="A rack it reaches. Repeatable. Default: all.")
     ] = None,
+    gateways: Annotated[
+        list[str] | None, typer.Option("--gateway", metavar="IP", help="A gateway, never given out. Repeatable.")
+    ] = None,
+    pools: Annotated[
+        list[str] | None, typer.Option("--pool", metavar="FIRST-LAST", help="Give out only these. Repeatable.")
+    ] = None,
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Create a subnet, or add a range to a network. The store is its only allocator."""
-    what = requests.AddSubnet(subnet=subnet, network=network, cidr=cidr, racks=racks or [])
+    what = requests.AddSubnet(
+        subnet=subnet, network=network, cidr=cidr, racks=racks or [], gateways=gateways or [], pools=pools or []
+    )
     _decide(connect(config), what, why, json)
 
 
@@ -168,19 +228,27 @@ def revoke(
     json: JsonOption = False,
 ) -> None:
     """Refuse certificates from now on, on open connections too. It cannot be undone."""
-    from rollcall.net import pki
+    from rollcall.client.rebuild import operator_key
+    from rollcall.common.net import pki
 
-    named = [
-        *map(_serial, serials or ()),
-        *(pki.identity(pki.load_certificate(path)).serial for path in certificates or ()),
-    ]
+    bare = [*map(_serial, serials or ())]  # Any of these may be a server's.
+    holders = [pki.identity(pki.load_certificate(path)) for path in certificates or ()]
+    named = bare + [holder.serial for holder in holders]
+    servers = bare + [holder.serial for holder in holders if holder.role in ("replica", "gateway")]
     if not named:
         raise BadInput("name at least one serial or --cert")
     client = connect(config)
     if pki.identity(pki.load_certificate(client.config.credentials / "cert.pem")).serial in named:
         next_step = "Make another with `rollcall enroll client`, and revoke this one with that."
         raise Refused("that is this client's own certificate", code="own-certificate", next_step=next_step)
-    _decide(client, requests.Revoke(serials=named), why, json)
+    signed = None
+    if servers and client.config.operator_key:
+        signed = sign(Revocation(sorted(set(servers))), operator_key(client.config))
+    _decide(client, requests.Revoke(serials=named, signed=signed), why, json)
+    if signed:
+        client.revocations.learn([signed])
+    elif servers:
+        typer.echo(_UNSIGNED, err=True)
 
 
 def abandon(
@@ -189,5 +257,5 @@ def abandon(
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Declare that a VM, or a port with no VM, which left its host by migration is not going to arrive."""
+    """Declare that a VM, or a port with no VM, which left its host and was not seen deleted is gone."""
     _decide(connect(config), requests.Abandon(vm=vm), why, json)

@@ -17,10 +17,10 @@ from rollcall.cli.overview import counts, some
 from rollcall.cli.rebuild import BackupOption
 from rollcall.client import Client
 from rollcall.client.rebuild import operator_key
-from rollcall.display import clock
+from rollcall.common.display import clock
+from rollcall.common.net import pki
 from rollcall.model import blocks
 from rollcall.model.errors import RollcallError, Unavailable
-from rollcall.net import pki
 
 EXPIRY_WARNING_S = 30 * 86_400
 DISK_WARNING_BYTES, DISK_FAILURE_BYTES = 4 << 30, 256 << 20
@@ -146,10 +146,11 @@ def doctor(backup: BackupOption = None, config: ConfigOption = None, json: JsonO
     checks = [("signing-key", "operator", partial(_credentials, client))]
     checks += [("replica", server, partial(_replica, client, server)) for server in client.config.servers]
     checks.append(("quorum", "store", partial(_store, client)))
-    if backup:
-        checks.append(("backup", str(backup[0]), partial(_backup, client, backup)))
     with ThreadPoolExecutor(len(checks)) as pool:
-        findings = [finding for found in pool.map(lambda check: _run(*check), checks) for finding in found]
+        others = pool.map(lambda check: _run(*check), checks)
+        # It can take minutes, and a signal interrupts only this thread.
+        of_backup = _run("backup", str(backup[0]), partial(_backup, client, backup)) if backup else []
+        findings = [finding for found in (*others, of_backup) for finding in found]
     if json:
         print_json(findings)
     else:

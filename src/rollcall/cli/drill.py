@@ -8,7 +8,7 @@ from typing import Annotated, Any
 import typer
 
 from rollcall.cli.common import Exit, JsonOption, print_json, say
-from rollcall.compiled import kernel_library
+from rollcall.common.compiled import kernel_library
 from rollcall.model.errors import BadInput
 
 DEFAULT_OUT = Path("out/drill")
@@ -38,6 +38,7 @@ def drill(
     """Rehearse a rebuild with real replicas and agents over simulated machines, and check every promise."""
     from rollcall.drill import out as output
     from rollcall.drill import run
+    from rollcall.drill.waiting import DrillFailed
 
     def tell(text: str) -> None:
         say(text, stderr=json)
@@ -51,13 +52,23 @@ def drill(
     if chaos is not None:
         seed, script = chaos, f"chaos:replicas={replicas}" if script == "default" else script
     kernel_library()  # Before an earlier drill's results are removed.
+    kernel_library("common/screen")
     output.clear(out := out.absolute(), estate)
-    estate = estate or _generate(out / "estate", preset or "small", seed, scale, script, tell)
-    with run.drill(estate, out, run.Options(replicas, agents_per_process, gateways, keep), tell) as finished:
-        code = judge(estate, out, finished.timings, json)
-        if keep:
-            _keep(finished.client_config, finished.wait, tell)
+    recipe = "" if estate else _generate(out / "estate", preset or "small", choose_seed(seed), scale, script, tell)
+    estate = estate or out / "estate"
+    try:
+        with run.drill(estate, out, run.Options(replicas, agents_per_process, gateways, keep, recipe), tell) as done:
+            code = judge(estate, out, done.timings, json)
+            if keep:
+                _keep(done.client_config, done.wait, tell)
+    except DrillFailed as error:
+        error.evidence = [*error.evidence, _trail(recipe, output.keep_failure(out, [error.message]))]
+        raise
     raise typer.Exit(code)
+
+
+def _trail(recipe: str, kept: Path) -> str:
+    return f"The logs are kept in {kept}" + (f". The estate was {recipe}" if recipe else "")
 
 
 def choose_seed(seed: int | None) -> int:
@@ -66,27 +77,33 @@ def choose_seed(seed: int | None) -> int:
     return secrets.randbelow(10**6) if seed is None else seed
 
 
-def _generate(
-    folder: Path, preset: str, seed: int | None, scale: float, script: str, tell: Callable[[str], None]
-) -> Path:
+def _generate(folder: Path, preset: str, seed: int, scale: float, script: str, tell: Callable[[str], None]) -> str:
     from rollcall.drill import generate
 
-    seed = choose_seed(seed)
-    tell(f"Generating --preset {preset} --scale {scale:g} --seed {seed} --script {script}")
+    tell(f"Generating {(recipe := generate.options(preset, seed, scale, script))}")
     try:
         generate.write(folder, preset, seed, scale, script)
     except ValueError as error:
         raise BadInput(str(error)) from error
-    return folder
+    return recipe
 
 
 def judge(estate: Path, out: Path, timings: dict[str, Any], json: bool) -> Exit:
     """Print the timings, and the checker's verdict on each promise."""
-    from rollcall.drill.check import check
+    from rollcall.drill.check import PLAIN_BACKUP, check
+    from rollcall.drill.estate import backup_paths
+    from rollcall.drill.out import keep_failure
+    from rollcall.drill.results import write_backup
 
+    if not (estate / "planted.json").exists():  # A backup that we did not generate may be saved in any form.
+        write_backup(out / PLAIN_BACKUP, backup_paths(estate))
     verdicts = check(estate, out)
     ok = not timings["unfinished"] and all(verdict.ok for verdict in verdicts)
+    violations = [f"{verdict.promise}: {violation}" for verdict in verdicts for violation in verdict.violations]
+    trail = "" if ok else _trail(timings.get("recipe", ""), keep_failure(out, violations))
     if json:
+        if trail:
+            say(trail, stderr=True)
         fields = ("promise", "ok", "checked", "violations")
         listed = [{name: getattr(verdict, name) for name in fields} for verdict in verdicts]
         print_json({"ok": ok, "out": str(out), "timings": timings, "verdicts": listed})
@@ -102,9 +119,13 @@ def judge(estate: Path, out: Path, timings: dict[str, Any], json: bool) -> Exit:
             say(f"{'':<11}{violation}")
     for name, count in timings.get("tracebacks", {}).items():
         say(f"{out / 'logs' / name} holds {count} tracebacks.", color="yellow")
+    for reason, count in timings.get("agents_dropped", {}).items():
+        say(f"{count:,} of the agents' connections ended: {reason}")
     if timings["unfinished"]:
         say(f"The drill gave up waiting for {timings['unfinished']}.", color="red")
     say(f"{'Every promise was kept' if ok else 'The drill FAILED'}. The results are in {out}", bold=True)
+    if trail:
+        say(trail)
     return Exit.OK if ok else Exit.FAILED
 
 
@@ -149,7 +170,7 @@ def prepare(
 ) -> None:
     """Write the bundle: configs, throwaway credentials and the estate's recipe."""
     from rollcall.drill import fleet
-    from rollcall.server.layout import place
+    from rollcall.replica.server.layout import place
 
     if len(replica) not in (3, 5):
         raise BadInput("give --replica 3 or 5 times")
@@ -183,14 +204,21 @@ def replica(
 
 
 @fleet.command()
-def part(bundle: BundleArgument, number: int, start: Start, out: Out = DEFAULT_OUT, seconds: Seconds = None) -> None:
+def part(
+    bundle: BundleArgument,
+    number: int,
+    start: Start,
+    out: Out = DEFAULT_OUT,
+    seconds: Seconds = None,
+    agents_per_process: Annotated[int, typer.Option(min=1, help="More if this machine is short of memory.")] = 1,
+) -> None:
     """Run one part's agents and machines, numbered from 0. When stopped, it writes its result."""
     from rollcall.drill import fleet
 
     loaded = fleet.Bundle(bundle)
     if not 0 <= number < loaded.fleet.recipe.parts:
         raise BadInput(f"this bundle's parts are 0 to {loaded.fleet.recipe.parts - 1}")
-    fleet.run_part(loaded, number, start, seconds, out, say)
+    fleet.run_part(loaded, number, start, seconds, out, agents_per_process, say)
 
 
 @fleet.command()

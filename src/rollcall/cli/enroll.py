@@ -1,17 +1,17 @@
 """Issuing credentials. All but `join` run beside the site's authority/ folder, and need no network."""
 
+import shlex
 import socket
 import time
 from pathlib import Path
 from typing import Annotated, Literal
-from urllib.parse import quote
 
 import typer
 
 from rollcall.cli.common import DEFAULT_SITE, JsonOption, print_json, say
+from rollcall.common.net import pki
 from rollcall.model.errors import BadInput
-from rollcall.net import pki
-from rollcall.server.layout import Site, require_empty
+from rollcall.replica.server.layout import Site, require_empty
 
 app = typer.Typer(help="Give credentials to agents, clients, gateways and replacement replicas.")
 
@@ -21,6 +21,7 @@ SiteOption = Annotated[
 Out = Annotated[Path, typer.Option("--out", metavar="DIR", help="The folder to write.")]
 Hosts = Annotated[list[str] | None, typer.Option("--host", metavar="HOST", help="A host. Repeatable.")]
 Roster = Annotated[Path | None, typer.Option(metavar="FILE", help="A hosts.csv: every host in it.")]
+Hours = Annotated[float, typer.Option(min=0.01, max=24 * 30, help="How long it can enrol hosts.")]
 Gateways = Annotated[
     list[str] | None,
     typer.Option("--gateway", metavar="HOST:PORT", help="Where agents connect. Repeatable. Default: the replicas."),
@@ -34,6 +35,23 @@ def _hosts(named: list[str] | None, roster: Path | None) -> list[str]:
 
         hosts += [row["host"] for row in read_roster(roster).hosts]
     return list(dict.fromkeys(hosts))
+
+
+def _token(site: Path, hosts: list[str], hours: float, gateways: list[str] | None) -> str:
+    from rollcall.client.enrolment import Ticket, make_token
+
+    cluster = Site.load(site)
+    ticket = Ticket(
+        root=cluster.authority.root.pem.decode(),
+        operator=cluster.authority.operator_public,
+        servers=[replica.enroll for replica in cluster.replicas if replica.enroll],
+        gateways=cluster.agent_gateways(gateways or ()),
+        hosts=hosts,
+        expires_at=time.time() + hours * 3600,
+    )
+    if not ticket.servers:
+        raise BadInput("no replica of this site listens for enrolment", next_step="Use `rollcall enroll agents`.")
+    return make_token(ticket, cluster.authority.operator_key)
 
 
 def _describe(config: Path) -> dict[str, str]:
@@ -53,25 +71,49 @@ def _report(config: Path, json: bool) -> None:
 def token(
     hosts: Hosts = None,
     roster: Roster = None,
-    hours: Annotated[float, typer.Option(min=0.01, max=24 * 30, help="How long it works.")] = 1,
+    hours: Hours = 1,
     gateways: Gateways = None,
     site: SiteOption = DEFAULT_SITE,
 ) -> None:
     """Print a join token. Until it expires, its holder can enrol as any host, or as one of those named here."""
-    from rollcall.client.enrolment import Ticket, make_token
+    say(_token(site, _hosts(hosts, roster), hours, gateways))
 
-    cluster = Site.load(site)
-    ticket = Ticket(
-        root=cluster.authority.root.pem.decode(),
-        operator=cluster.authority.operator_public,
-        servers=[replica.enroll for replica in cluster.replicas if replica.enroll],
-        gateways=cluster.agent_gateways(gateways or ()),
-        hosts=_hosts(hosts, roster),
-        expires_at=time.time() + hours * 3600,
-    )
-    if not ticket.servers:
-        raise BadInput("no replica of this site listens for enrolment", next_step="Use `rollcall enroll agents`.")
-    say(make_token(ticket, cluster.authority.operator_key))
+
+@app.command()
+def bundle(
+    out: Annotated[Path, typer.Option("--out", metavar="FILE", help="The file to write.")],
+    roster: Roster = None,
+    add: Annotated[
+        tuple[str, str, str] | None, typer.Option(metavar="HOST KIND RACK", help="A host that the roster lacks.")
+    ] = None,
+    template: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="The sources of each kind. Default: libvirt, for hypervisors.")
+    ] = None,
+    hours: Hours = 4,
+    gateways: Gateways = None,
+    site: SiteOption = DEFAULT_SITE,
+) -> None:
+    """Write one file that installs, enrols and starts the agent of any host in the roster. It holds a join token."""
+    from rollcall.agent.bundle import build
+    from rollcall.agent.bundle.manifest import Manifest, Template
+    from rollcall.client.rebuild import read_roster
+
+    rows = read_roster(roster).hosts if roster else []
+    hosts = {row["host"]: (row.get("kind", ""), row.get("rack", "")) for row in rows}
+    if add:
+        hosts[add[0]] = add[1:]
+    if not hosts:
+        raise BadInput("name the hosts with --roster or --add", next_step="A backup's hosts.csv is a roster.")
+    options = [f"--gateway={address}" for address in gateways or ()]
+    options += [f"--template={template}"] if template else []
+    options += [f"--site={site}"] if site != DEFAULT_SITE else []
+    sources = Template.load(template) if template else Template()
+    if roster and (strangers := sources.hosts.keys() - hosts.keys()):
+        raise BadInput(f"{template} has a table for {min(strangers)!r}, which is not in the roster")
+    build.write(out, Manifest(_token(site, list(hosts), hours, gateways), hosts, sources, options))
+    say(f"Wrote {out} ({out.stat().st_size / 1e6:.0f} MB) for {len(hosts):,} hosts with Python {build.PYTHON}.")
+    say(f"Keep it secret: for {hours:g} hours it can enrol as any of them. On each host, as root:")
+    say(f"  {shlex.join(['sh', out.name])}")
 
 
 @app.command()
@@ -83,7 +125,7 @@ def join(
 ) -> None:
     """On an agent's machine: make a key, and get a certificate for a join token. An existing agent.toml is kept."""
     from rollcall.client import enrolment
-    from rollcall.config import AgentConfig, load
+    from rollcall.common.config import AgentConfig, load
 
     config = out / "agent.toml"
     known = load(config, AgentConfig).host if config.exists() else ""
@@ -104,11 +146,12 @@ def agents(
     json: JsonOption = False,
 ) -> None:
     """Write a folder for each of many agents, to hand out by other means."""
+    from rollcall.client.enrolment import folder_name
+
     cluster, names = Site.load(site), _hosts(hosts, roster)
     if not names:
         raise BadInput("name the hosts with --host or --roster")
-    # A host's name is opaque text: it must not be able to lead out of `out`.
-    folders = {host: out / quote(host, safe="").replace(".", "%2E", host.startswith(".")) for host in names}
+    folders = {host: out / folder_name(host) for host in names}
     for folder in folders.values():
         require_empty(folder)
     configs = [cluster.write_agent(folder, host, gateways or ()) for host, folder in folders.items()]

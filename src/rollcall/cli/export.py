@@ -34,6 +34,15 @@ def export(
         list[Path] | None,
         typer.Option("--dump", metavar="FILE", exists=True, help="openstack: a dump to repair. Repeat for each."),
     ] = None,
+    delete: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE",
+            exists=True,
+            dir_okay=False,
+            help="openstack: approve marking deleted what this gone.txt lists, if it still seems gone.",
+        ),
+    ] = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -42,6 +51,8 @@ def export(
     from rollcall.export.threads import read_ahead
 
     _check(form, out, url, dumps or [])
+    if delete and not dumps:
+        raise BadInput("--delete goes with --format openstack")
     chunks = read_ahead(connect(config).export())
     archive = Archive(chunks)
     repair: dict[str, int] = {}
@@ -49,7 +60,7 @@ def export(
         manifest = unpack(chunks, out)
     else:
         if dumps and out:
-            repair = _repair(archive, dumps, out)
+            repair = _repair(archive, dumps, out, delete)
         else:
             _convert(archive, form, out, url, schema)
         manifest = archive.manifest
@@ -74,12 +85,12 @@ def _check(form: Format, out: Path | None, url: str, dumps: list[Path]) -> None:
         raise BadInput("--format openstack needs --dump FILE for each dump to repair, and no other format takes one")
 
 
-def _repair(source: "Archive", dumps: list[Path], out: Path) -> dict[str, int]:
-    from rollcall.openstack import write_repair
+def _repair(source: "Archive", dumps: list[Path], out: Path, delete: Path | None) -> dict[str, int]:
+    from rollcall.backup.openstack import write_repair
 
     with tempfile.TemporaryDirectory(prefix="rollcall-export-") as scratch:
         source.extract(Path(scratch))
-        return write_repair(Path(scratch), dumps, out)
+        return write_repair(Path(scratch), dumps, out, delete)
 
 
 def _convert(source: "Archive", form: Format, out: Path | None, url: str, schema: str) -> None:

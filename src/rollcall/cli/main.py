@@ -1,6 +1,7 @@
 """The entry point. It imports only the module of the command being run, which keeps start-up quick."""
 
 import os
+import resource
 import sys
 from collections.abc import Iterable
 from importlib import import_module
@@ -8,6 +9,7 @@ from importlib import import_module
 import typer
 
 from rollcall.cli.common import Exit, exit_code, print_json, print_problem
+from rollcall.common import unwind
 from rollcall.model.errors import RollcallError
 
 # Help section -> command -> "MODULE.NAME" under rollcall.cli, of a function or of a typer app with subcommands.
@@ -54,6 +56,7 @@ COMMANDS = {
     },
     "Rehearse": {"drill": "drill.drill", "fleet": "drill.fleet"},
 }
+_WITH_SCRATCH_FILES = ("backup", "doctor", "export", "rebuild", "report")
 _PLACES = {name: (section, place) for section, commands in COMMANDS.items() for name, place in commands.items()}
 
 
@@ -87,14 +90,23 @@ def build(names: Iterable[str] = _PLACES) -> typer.Typer:
 def main(arguments: list[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else arguments
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # numpy would start a thread for each core, and we use none.
+    if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:  # Arrow's own allocator reserves 1 GiB.
+        os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
+    if arguments and arguments[0] in _WITH_SCRATCH_FILES:
+        unwind.on_termination()
     try:
         build(arguments[:1] if arguments and arguments[0] in _PLACES else _PLACES)(arguments, prog_name="rollcall")
     except RollcallError as error:
         _fail(error, as_json="--json" in arguments)
     except OSError as error:
         _fail(RollcallError(str(error), code="os-error"), as_json="--json" in arguments)
+    except MemoryError:
+        problem = RollcallError("out of memory", next_step="Run it again where it has more, or raise `ulimit -v`.")
+        _fail(problem, as_json="--json" in arguments)
     except KeyboardInterrupt:
         sys.exit(Exit.INTERRUPTED)
+    finally:
+        unwind.no_longer()
 
 
 def _fail(error: RollcallError, as_json: bool) -> None:

@@ -1,5 +1,6 @@
 """Commands that show the whole: status, hosts, scopes, the queue and the audit log."""
 
+import math
 import time
 from collections.abc import Mapping, Sequence
 from typing import Annotated, Literal
@@ -7,8 +8,13 @@ from typing import Annotated, Literal
 import typer
 
 from rollcall.cli.common import ConfigOption, Exit, JsonOption, color_of, connect, console, print_json, print_table, say
-from rollcall.display import clock
-from rollcall.model.views import HostView, QueueItem, Status
+from rollcall.client import Client
+from rollcall.common.display import clock
+from rollcall.model.commands import command
+from rollcall.model.requests import Like, QueueQuery
+from rollcall.model.views import HostView, QueuePage, Status
+
+QUEUE_PAGE = 50
 
 
 def counts(by_name: Mapping[str, int]) -> str:
@@ -30,6 +36,7 @@ def print_status(status: Status) -> None:
     # Several agents report each subnet and address, so those counts would be taken for more than there are.
     main = {table: status.rows.get(table, 0) for table in ("vms", "ports", "volumes")}
     leader = "no leader" if replica.leader is None else f"leader {replica.leader}"
+    working = replica.replicas - len(replica.silent) - len(replica.unready)
     lines = {
         "Phase": status.phase,
         "Cloud": status.cloud,
@@ -45,6 +52,9 @@ def print_status(status: Status) -> None:
         else "none",
         "Gateways": str(status.gateways),
         "Replica": f"{replica.replica} ({replica.role}); {leader}, term {replica.term}, index {status.index:,}",
+        "Replicas": f"{working} of {replica.replicas} working; {replica.can_fail} more can fail"
+        if replica.replicas and not status.stale
+        else "",
         "Waiting for": replica.waiting_for,
     }
     for label, value in lines.items():
@@ -54,6 +64,14 @@ def print_status(status: Status) -> None:
         say(f"! {notice}", color="yellow")
 
 
+def with_scopes(client: Client, status: Status) -> Status:
+    """In a large cloud, the scopes are counted a moment after it has settled."""
+    while status.settled and status.scopes_behind and not status.stale:
+        time.sleep(0.05)
+        status = client.status()
+    return status
+
+
 def status(
     watch: Annotated[bool, typer.Option("--watch", "-w", help="Show it again every 2 s.")] = False,
     config: ConfigOption = None,
@@ -61,7 +79,7 @@ def status(
 ) -> None:
     """Show how far the rebuild has come. Without a quorum it shows one replica's memory, and exits with 5."""
     client, show = connect(config), print_json if json else print_status
-    show(current := client.status())
+    show(current := with_scopes(client, client.status()))
     while watch:
         time.sleep(2)
         current = client.status()
@@ -118,47 +136,60 @@ def scopes(
     print_table(["scope", "state", "because", "waiting for"], rows)
 
 
-def _not_in_queue(status: Status, items: list[QueueItem]) -> str:
+def _not_in_queue(status: Status, page: QueuePage) -> str:
     """Why a short queue may not mean that all is well."""
     if status.phase == "empty":
         return "No rebuild has been ordered. Next: rollcall rebuild --observe --backup BACKUP"
     if not status.settled:
         return "The rebuild has not settled, so this will change."
-    young = status.conflicts + status.moving - sum(item.cause in ("conflict", "moving") for item in items)
+    young = status.conflicts + status.moving - page.troubles
     return f"Conflicts or moves that may yet clear by themselves: {young:,}. Look again soon." if young > 0 else ""
 
 
-def queue(config: ConfigOption = None, json: JsonOption = False) -> None:
+def queue(
+    like: Annotated[Like | None, typer.Option(metavar="CLASS", help="Each conflict of this class by itself.")] = None,
+    page: Annotated[int | None, typer.Option(min=1, max=10**6, help=f"Of {QUEUE_PAGE} items each.")] = None,
+    config: ConfigOption = None,
+    json: Annotated[
+        bool, typer.Option("--json", help="Print JSON: every item, or with --page or --like a page.")
+    ] = False,
+) -> None:
     """Show the decisions that are left to you, grouped by cause, with what would reopen most first."""
     from rollcall.client.calls import SURVEY_S
 
     client = connect(config)
     current = client.status(allow_stale=False)
     client.timeout_s = SURVEY_S  # There is a quorum, so a long wait means a large cloud.
-    items = client.queue()
+    if json and not (page or like):
+        return print_json(client.queue())
+    page = page or 1
+    found = client.queue_page(QueueQuery(like=like or "", limit=QUEUE_PAGE, offset=(page - 1) * QUEUE_PAGE))
     if json:
-        return print_json(items)
-    for number, item in enumerate(items, 1):
+        return print_json(found)
+    for number, item in enumerate(found.items, (page - 1) * QUEUE_PAGE + 1):
         say(f"{number}. {item.title}", bold=True)
         for line in item.evidence:
             say(f"   {line}")
         if item.blocks:
             say(f"   Holds up: {some(item.blocks, 3)}")
-        for command in item.commands:
-            say(f"     {command}", color="cyan")
+        for line in item.commands:
+            say(f"     {line}", color="cyan")
         say()
-    say(f"{len(items):,} to decide." if items else "Nothing to decide.")
-    if caveat := _not_in_queue(current, items):
+    say(f"{found.total:,} to decide." if found.total else "Nothing to decide.")
+    if page < (pages := math.ceil(found.total / QUEUE_PAGE)):
+        words = ("--like", like) if like else ()
+        say(f"This is page {page:,} of {pages:,}. Next: {command('queue', *words, '--page', str(page + 1))}")
+    if not like and (caveat := _not_in_queue(current, found)):
         say(caveat, color="yellow")
 
 
 def audit(
-    kind: Annotated[Literal["decision", "refused-command", "turned-away"] | None, typer.Option()] = None,
+    kind: Annotated[Literal["decision", "provision", "refused-command", "turned-away"] | None, typer.Option()] = None,
     limit: Annotated[int, typer.Option(min=1, max=100_000, help="How many of the newest records.")] = 100,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Show who decided what and why, the commands that agents refused, and callers that were turned away."""
+    """Show who decided or provisioned what, the commands that agents refused, and callers that were turned away."""
     records = connect(config).audit(kind or "", limit)
     if json:
         return print_json(records)

@@ -1,20 +1,22 @@
 """Drafting plans. Nothing here changes anything: see `approvals` for the steps that follow."""
 
-import shlex
 from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
 
+from rollcall.cli.approvals import totals
 from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, print_table, say
 from rollcall.cli.decisions import Hosts
 from rollcall.cli.resources import IdArgument, SubnetOption, make_ref
 from rollcall.client.plans import PlanFile
+from rollcall.model import commands
 from rollcall.model.errors import BadInput
-from rollcall.model.requests import Goal
+from rollcall.model.requests import Goal, Like
 
 app = typer.Typer(help="Draft a plan that changes something live. Then `approve` and `apply` it.")
 
+STEPS_SHOWN = 50
 DEFAULT_OUT = Path("plan.json")
 Out = Annotated[Path, typer.Option("--out", metavar="FILE", help="Where to write the plan.")]
 
@@ -27,10 +29,14 @@ def _draft(goal: Goal, out: Path, config: Path | None, json: bool) -> None:
     say(file.plan.title, bold=True)
     if not file.plan.steps:
         return say(f"There is nothing to do. Wrote an empty plan to {out}.")
-    rows = ([number, step.host, step.action, step.summary] for number, step in enumerate(file.plan.steps, 1))
-    print_table(["step", "host", "action", "what"], rows)
+    shown = enumerate(file.plan.steps[:STEPS_SHOWN], 1)
+    print_table(["step", "host", "action", "what"], ([n, step.host, step.action, step.summary] for n, step in shown))
+    if len(file.plan.steps) > STEPS_SHOWN:
+        say(f"The first {STEPS_SHOWN} of {len(file.plan.steps):,} steps. `approve` shows them all.")
+    for line in totals(file.plan):
+        say(line)
     say(f"Wrote {out}. Nothing has been changed.")
-    say(f"Next: {shlex.join(['rollcall', 'approve', str(out)])}")
+    say(f"Next: {commands.command('approve', str(out))}")
 
 
 def resolve(
@@ -44,6 +50,24 @@ def resolve(
 ) -> None:
     """Draft a plan that ends a conflict by removing every side but one."""
     _draft(Goal(goal="resolve", ref=make_ref(kind, id, subnet), keep=keep), out, config, json)
+
+
+@app.command()
+def conflicts(
+    like: Annotated[Like, typer.Argument(metavar="CLASS", help="As `rollcall queue` names it.")],
+    keep: Annotated[
+        Literal["running", "holder", "registrar", "backup", "other"] | None,
+        typer.Option(help="The side that stays of each. `other` is the one that the backup lacks."),
+    ] = None,
+    hosts: Annotated[
+        list[str] | None, typer.Option("--host", help="Only where all that would go is on these hosts. Repeatable.")
+    ] = None,
+    out: Out = DEFAULT_OUT,
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """End every conflict of one class, such as stopped-duplicates, by removing all sides but one."""
+    _draft(Goal(goal="conflicts", like=like, keep=keep or "", hosts=hosts or []), out, config, json)
 
 
 def _on_vm(goal: Literal["stop", "delete"], help: str) -> None:

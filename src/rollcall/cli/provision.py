@@ -1,5 +1,6 @@
 """`rollcall provision`."""
 
+import hashlib
 import shlex
 import uuid
 from typing import Annotated
@@ -13,6 +14,11 @@ from rollcall.model.requests import Provision
 _EXITS = {"created": Exit.OK, "refused": Exit.REFUSED, "uncertain": Exit.UNCERTAIN}
 
 
+def _vm_for(store: str, request: str) -> str:
+    """The same on every run, yet as random as the store's id: no VM from before this store can have it."""
+    return str(uuid.UUID(bytes=hashlib.sha256(f"{store} {request}".encode(errors="replace")).digest()[:16], version=4))
+
+
 def provision(
     subnet: Annotated[str, typer.Option(help="The subnet of its port.")],
     vcpus: Annotated[int, typer.Option(min=1)],
@@ -23,11 +29,14 @@ def provision(
     volume: Annotated[str, typer.Option(help="A volume to attach.")] = "",
     name: str = "",
     project: str = "",
-    request: Annotated[str, typer.Option(help="An earlier request's id, to learn its outcome.")] = "",
+    request: Annotated[str, typer.Option(help="Its id. Repeating it makes no second VM, and tells the outcome.")] = "",
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Create a VM with a port and an address. Refused if it touches anything unknown."""
+    client = connect(config)
+    if request and not vm:
+        vm = _vm_for(client.status(allow_stale=False).store, request)
     wanted = Provision(
         request=request or str(uuid.uuid4()),
         vm=vm or str(uuid.uuid4()),
@@ -42,7 +51,7 @@ def provision(
     )
     again = f"To learn the outcome, run it again with {shlex.join(['--vm', wanted.vm, '--request', wanted.request])}"
     try:
-        result = connect(config).provision(wanted)
+        result = client.provision(wanted)
     except KeyboardInterrupt:
         say(again, stderr=True)
         raise

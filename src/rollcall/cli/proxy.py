@@ -16,13 +16,13 @@ from urllib.parse import urlsplit
 from aiohttp import web
 from msgspec.structs import asdict
 
-from rollcall.api import http
-from rollcall.api.routes import ROUTES, Route
 from rollcall.client import calls
 from rollcall.client.aio import AsyncClient
-from rollcall.config import ClientConfig
-from rollcall.console import pages
+from rollcall.common.config import ClientConfig
 from rollcall.model.errors import Forbidden
+from rollcall.replica.api import http
+from rollcall.replica.api.routes import ROUTES, Route
+from rollcall.replica.console import pages
 
 LOOPBACK = "127.0.0.1"
 TIMEOUT_S = 30

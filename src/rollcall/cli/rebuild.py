@@ -5,16 +5,19 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, console, print_json, say
-from rollcall.cli.overview import counts, print_status
+from rollcall.cli.overview import counts, print_status, with_scopes
 from rollcall.client import rebuild as procedure
-from rollcall.display import plain
+from rollcall.common.display import plain
 from rollcall.model.requests import RollCall
 from rollcall.model.views import Status
+
+if TYPE_CHECKING:
+    from rollcall.backup import Backup
 
 LINE_EVERY_S = 2
 
@@ -73,29 +76,35 @@ def _lines() -> Iterator[procedure.OnStatus]:
     yield show
 
 
+def _tell_read(backup: "Backup") -> None:
+    for line in (f"Read the backup: {counts(backup.rows)}.", *backup.notes):
+        say(line, stderr=True)
+
+
 def rebuild(
     backup: BackupOption = None,
     roster: Annotated[Path | None, typer.Option(metavar="FILE", help="A hosts.csv that lists every host.")] = None,
     observe: Annotated[bool, typer.Option("--observe", help="Only look: fence nobody, and open nothing.")] = False,
+    replace: Annotated[
+        bool, typer.Option("--replace-backup", help="Drop the store's backup, for the one given or for none.")
+    ] = False,
+    trust: Annotated[
+        bool, typer.Option("--trust-backup", help="Take the backup although it seems to be of another cloud.")
+    ] = False,
     timeout: Timeout = None,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Fence the fleet, collect its reports, merge the backup, and wait until it is settled. Safe to run again."""
-    began, client, read = time.monotonic(), connect(config), None
-    hosts = procedure.read_roster(roster) if roster else None
-    if backup:
-        from rollcall.backup import read_backup
-
-        read = read_backup(backup)
-        for line in (f"Read the backup: {counts(read.rows)}.", *read.notes):
-            say(line, stderr=True)
-    procedure.order(client, read, roster=hosts, observe=observe)
+    began, client = time.monotonic(), connect(config)
+    terms = procedure.Terms(procedure.read_roster(roster) if roster else None, observe, replace, trust)
+    procedure.read_and_order(client, backup or [], terms, _tell_read)
     with _bars() if sys.stderr.isatty() else _lines() as show:
         status = procedure.wait_settled(client, timeout_s=timeout, on_status=show)
+    seconds, status = time.monotonic() - began, with_scopes(client, procedure.check_backup(status))
     if json:
         return print_json(status)
-    say(f"Settled in {time.monotonic() - began:.1f} s.", bold=True)
+    say(f"Settled in {seconds:.1f} s.", bold=True)
     print_status(status)
     if status.phase == "observing":
         say("Nothing was fenced, so nothing is proven gone: what was deleted since the backup reads unknown.")

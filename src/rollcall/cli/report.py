@@ -16,7 +16,7 @@ def report(
     json: JsonOption = False,
 ) -> None:
     """Write the recovery report, one HTML file: what was found, what changed, what is unknown, what was decided."""
-    from rollcall.report import write
+    from rollcall.cli.recovery_report import write
 
     index = write(connect(config), out)
     if json:

@@ -1,23 +1,30 @@
 """Commands that show resources: one, many, or what changed."""
 
-import shlex
-from collections.abc import Mapping, Sequence
+import gc
+import sys
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
+from msgspec.json import encode
+from msgspec.structs import replace
 
 from rollcall.cli.common import ConfigOption, JsonOption, color_of, connect, print_json, print_table, say
 from rollcall.cli.overview import some
-from rollcall.display import clock
+from rollcall.common.display import clock
 from rollcall.model.addresses import canonical_ip
+from rollcall.model.commands import command
 from rollcall.model.errors import BadInput
 from rollcall.model.requests import Filter, Kind, Ref
-from rollcall.model.views import ClaimView, Difference, Reading, ScopeState, State
+from rollcall.model.views import ClaimView, Difference, Listing, Reading, ScopeState, State
 
 if TYPE_CHECKING:
     from rollcall.client import Client
 
 SUGGESTIONS = 5
+PAGE_ROWS = 20_000
 Reason = Literal["conflict", "moving", "unreachable", "unconfirmed"]
 KindArgument = Annotated[Kind, typer.Argument(help="What it is.")]
 IdArgument = Annotated[str, typer.Argument(help="Its id. For an ip, the address; for an attachment, the VM.")]
@@ -40,7 +47,7 @@ def _suggest(client: "Client", text: str) -> list[str]:
     commands = []
     for found in client.search(text)[:SUGGESTIONS]:
         within = ["--subnet" if found.kind == "ip" else "--volume", found.within] if found.within else []
-        commands.append(f"{shlex.join(['rollcall', 'explain', found.kind, found.id, *within])}  ({found.state})")
+        commands.append(f"{command('explain', found.kind, found.id, *within)}  ({found.state})")
     return commands
 
 
@@ -49,8 +56,8 @@ def _warn_if_never_seen(client: "Client", reading: Reading) -> None:
     no_scope = reading.kind == "scope" and reading.id != "cloud" and ":" not in reading.id
     if no_scope or not reading.fields:
         say(f"No report or backup names any {reading.kind} by this id.", color="yellow", stderr=True)
-        for command in _suggest(client, reading.id):
-            say(f"  Perhaps: {command}", stderr=True)
+        for line in _suggest(client, reading.id):
+            say(f"  Perhaps: {line}", stderr=True)
 
 
 def pairs(fields: Mapping[str, str]) -> str:
@@ -62,6 +69,8 @@ def _print_heading(reading: Reading) -> None:
     reason = f" ({reading.reason})" if reading.reason else ""
     host = f" on {reading.host}" if reading.host and reading.state == "live" and reading.kind != "host" else ""
     say(f"{reading.kind} {reading.id}{within}: {reading.state}{reason}{host}", color=color_of(reading.state), bold=True)
+    if reading.absent_index:
+        say(f"It was last proven absent at {clock(reading.absent_at)}, at log index {reading.absent_index}.")
 
 
 def _print_readings(readings: Sequence[Reading]) -> None:
@@ -151,21 +160,54 @@ def list_resources(
     project: Annotated[str, typer.Option(help="Only this project's VMs or volumes.")] = "",
     subnet: Annotated[str, typer.Option(help="Only this subnet's addresses.")] = "",
     limit: Limit = 1000,
+    cursor: Annotated[str, typer.Option(help="`start`, or where the last page ended. See also --all.")] = "",
+    everything: Annotated[bool, typer.Option("--all", help="Every page, all from one log position.")] = False,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """List resources of one kind."""
-    wanted = Filter(kind=kind, state=state or "", host=host, project=project, subnet=subnet, limit=limit)
-    listing = connect(config).listing(wanted)
+    client = connect(config)
+    wanted = Filter(kind=kind, state=state or "", host=host, project=project, subnet=subnet, limit=limit, cursor=cursor)
+    if everything:
+        return _print_pages(_pages(client, replace(wanted, limit=PAGE_ROWS, cursor=cursor or "start")), json)
+    listing = client.listing(wanted)
     if json:
         return print_json(listing)
     _print_readings(listing.readings)
-    if listing.total > len(listing.readings):
-        say(f"{len(listing.readings):,} of {listing.total:,}. Raise --limit, or use `rollcall export`.", stderr=True)
+    if listing.next:
+        say(f"{len(listing.readings):,} of {listing.total:,}. For the next page: --cursor {listing.next}", stderr=True)
+    elif listing.total > len(listing.readings) and not cursor:
+        say(f"{len(listing.readings):,} of {listing.total:,}. Add --all for the rest.", stderr=True)
+
+
+def _pages(client: "Client", wanted: Filter) -> Iterator[Listing]:
+    """The next is fetched while one is printed."""
+    gc.disable()  # Readings make no cycles, and collecting would take longer than decoding them.
+    with ThreadPoolExecutor(1) as pool:
+        listing = client.listing(wanted)
+        while listing.next:
+            coming = pool.submit(client.listing, replace(wanted, cursor=listing.next))
+            yield listing
+            listing = coming.result()
+        yield listing
+
+
+def _print_pages(pages: Iterator[Listing], json: bool) -> None:
+    """Each as it comes, since there may be millions of rows. If one fails, the JSON stays unclosed."""
+    if not json:
+        for listing in pages:
+            _print_readings(listing.readings)
+        return
+    out, first = sys.stdout.buffer, next(pages)
+    out.write(b'{"total": %d, "index": %d, "next": "", "readings": [' % (first.total, first.index))
+    for number, listing in enumerate(chain([first], pages)):
+        out.write(b"," * bool(number) + b"\n" + b",\n".join(map(encode, listing.readings)))
+    out.write(b"\n]}\n")
+    out.flush()
 
 
 def search(text: str, config: ConfigOption = None, json: JsonOption = False) -> None:
-    """Find everything whose id, address or VM name is exactly TEXT."""
+    """Find what has TEXT as its id, address, MAC, VM name or project, and the VMs that have those. At most 100."""
     found = connect(config).search(text)
     if json:
         print_json(found)
@@ -193,7 +235,8 @@ def diff(
     changed = connect(config).diff(project, limit)
     if json:
         return print_json(changed)
-    changes = ["created", "changed", "gone", "unknown"]
+    lost = ["lost"] if any("lost" in by for by in changed.totals.values()) else []
+    changes = ["created", "changed", "gone", *lost, "unknown"]
     totals = ([kind, *(f"{by.get(change, 0):,}" for change in changes)] for kind, by in changed.totals.items())
     print_table(["kind", *changes], totals)
     if not changed.projects:

@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from rollcall.cli.common import DEFAULT_SITE, JsonOption, print_json, say
-from rollcall.config import AgentConfig, GatewayConfig, ServerConfig, load
+from rollcall.common.config import AgentConfig, GatewayConfig, ServerConfig, load
 from rollcall.model.errors import BadInput, Refused
 
 OwnConfig = Annotated[Path, typer.Option("--config", "-c", metavar="FILE", help="Its config file.")]
@@ -26,7 +26,7 @@ def init(
     json: JsonOption = False,
 ) -> None:
     """Create a cluster: its CA, the operator's key, and a folder for each replica and each role of client."""
-    from rollcall.server import layout
+    from rollcall.replica.server import layout
 
     hosts = hosts or [layout.LOOPBACK] * (3 if replicas is None else replicas)
     if len(hosts) not in (3, 5) or replicas not in (None, len(hosts)):
@@ -46,22 +46,22 @@ def init(
 
 def server(config: OwnConfig) -> None:
     """Run one replica: its log, its store and its gateways."""
-    from rollcall.server.run import run_server
+    from rollcall.replica.server.run import run_server
 
     run_server(load(config, ServerConfig))
 
 
 def gateway(config: OwnConfig) -> None:
     """Run gateways on a machine of their own."""
-    from rollcall.server.run import run_gateway
+    from rollcall.replica.server.run import run_gateway
 
     run_gateway(load(config, GatewayConfig))
 
 
 def agent(config: OwnConfig) -> None:
     """Run the agent that reports and guards this machine."""
-    from rollcall import logs
     from rollcall.agent.process import run
+    from rollcall.common import logs
 
     logs.setup("agent")
     run(load(config, AgentConfig))
@@ -75,7 +75,7 @@ def override(
 
     Records that only the missing replicas saved are lost.
     """
-    from rollcall.log import admin
+    from rollcall.replica.log import admin
 
     data = load(config, ServerConfig).data
     if not accept_data_loss:

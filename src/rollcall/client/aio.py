@@ -1,30 +1,64 @@
 """The asyncio client: the same calls and the same failover as `Client`, for many requests at once."""
 
 import asyncio
+import ssl
 import time
 from collections import deque
-from functools import cached_property, partial
-from typing import Self, TypeVar
+from functools import cached_property
+from typing import Any, Self, TypeVar
 
-from rollcall.client.base import BaseClient
+import aiohttp
+from yarl import URL
+
+from rollcall.client import calls
+from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica
 from rollcall.client.calls import Call
+from rollcall.client.connector import Connector
 from rollcall.client.failover import Failover, Failure, Reply
-from rollcall.client.pool import Attempt, Pool
+from rollcall.client.outage import Outage
 
 T = TypeVar("T")
 
-READS_PIPELINED = 32
+# Sent to one replica and not yet answered; more wait here. Each needs a connection, so with no bound a short stall
+# would set off enough handshakes to cause the next. Writes take long, and have their own so as not to hold reads up.
+AT_ONCE = {"point": 32, "GET": 64, "POST": 512, "PUT": 32}
+KEEP_IDLE_S = 100  # Less than a replica does.
+
+
+class _ToReplica(ssl.SSLObject):
+    def do_handshake(self) -> None:
+        super().do_handshake()
+        check_replica(self)
 
 
 class AsyncClient(BaseClient):
     """Use it on one event loop."""
 
     @cached_property
-    def _pools(self) -> dict[tuple[str, str], Pool]:
-        """Writes take long, and must not hold reads up. And a connection with only point reads is served faster."""
-        depths = {"read": READS_PIPELINED, "GET": 1, "POST": 1, "PUT": 1}
+    def _connector(self) -> Connector:
+        self._tls.sslobject_class = _ToReplica
+        return Connector(self.revocations, ssl=self._tls, keepalive_timeout=KEEP_IDLE_S)
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
+            connector=self._connector,
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+        )
+
+    @cached_property
+    def _turns(self) -> dict[tuple[str, str], asyncio.Semaphore]:
         servers = self.config.servers
-        return {(server, lane): Pool(server, self._tls, depth) for server in servers for lane, depth in depths.items()}
+        return {(server, lane): asyncio.Semaphore(most) for server in servers for lane, most in AT_ONCE.items()}
+
+    @cached_property
+    def _outages(self) -> dict[str, Outage]:
+        return {lane: Outage() for lane in AT_ONCE}
+
+    @cached_property
+    def _attempts(self) -> set[asyncio.Task[None]]:
+        return set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -34,36 +68,79 @@ class AsyncClient(BaseClient):
 
     async def connect(self, count: int) -> None:
         """Opens connections to the preferred replica ahead of need: this many for point reads, and for writes."""
-        await asyncio.gather(*(self._pools[self.preferred, lane].fill(count) for lane in ("read", "POST")))
+        self._connector.ahead = True
+        try:
+            await asyncio.gather(*(self.send(self.preferred, calls.WORKING) for _ in range(2 * count)))
+        finally:
+            self._connector.ahead = False
 
     async def close(self) -> None:
-        for pool in self._pools.values():
-            await pool.close()
+        for attempt in self._attempts:
+            attempt.cancel()
+        await asyncio.gather(*self._attempts, return_exceptions=True)
+        if connector := self.__dict__.pop("_connector", None):
+            await connector.stop_opening()
+        if session := self.__dict__.pop("_session", None):
+            await session.close()
 
     async def call(self, call: Call[T]) -> T:
         failover, loop = Failover(self, call, time.monotonic()), asyncio.get_running_loop()
-        lane = "read" if call.target.startswith("/v1/read?") else call.method
-        attempts: dict[str, Attempt] = {}
-        results: deque[tuple[str, Reply | Failure]] = deque()
-        news = asyncio.Event()
+        unsent: set[asyncio.Task[Any] | None] = set()
+        results: deque[tuple[str, Call[Any], Reply | Failure]] = deque()
+        news, outage = asyncio.Event(), self._outages["point" if call.point else call.method]
+        begun, setbacks = False, 0
 
-        def ended(server: str, result: Reply | Failure) -> None:
-            results.append((server, result))
+        async def attempt(server: str, sent: Call[Any]) -> None:
+            with self.timing(server, sent):
+                async with self._turns[server, "point" if sent.point else sent.method]:
+                    unsent.discard(asyncio.current_task())  # Breaking it off from here on would cost a handshake.
+                    results.append((server, sent, await self.send(server, sent)))
             news.set()
 
         try:
             while not failover.over(now := time.monotonic()):
-                if server := failover.due(now):
-                    attempts[server] = Attempt(call, partial(ended, server))
-                    self._pools[server, lane].submit(attempts[server])
+                asleep = begun and not (call.one_pass or call.costly) and outage.puts_to_sleep(news)
+                if not asleep and (due := failover.due(now)):
+                    self._attempts.add(task := loop.create_task(attempt(*due)))
+                    task.add_done_callback(self._attempts.discard)
+                    unsent.add(task)
+                    begun = True
                 if not results:
                     news.clear()
-                    timer = loop.call_later(max(failover.wake_at - now, 0.001), news.set)
+                    timer = loop.call_later(
+                        max((failover.deadline if asleep else failover.wake_at) - now, 0.001), news.set
+                    )
                     await news.wait()
                     timer.cancel()
                 if results:
+                    setbacks += results[0][1] is call
                     failover.record(*results.popleft(), time.monotonic())
+                    if setbacks >= len(self.config.servers) and not call.costly:
+                        outage.failed_everywhere(news)
         finally:
-            for server, attempt in attempts.items():
-                self._pools[server, lane].withdraw(attempt)
+            outage.ended(news, failover.final and not call.one_pass)
+            for waiting in filter(None, unsent):
+                waiting.cancel()
         return failover.result()
+
+    async def send(self, server: str, call: Call[Any]) -> Reply | Failure:
+        """One attempt, with no failover."""
+        try:
+            async with self._session.request(
+                call.method,
+                URL(f"https://{server}{call.target}", encoded=True),
+                data=call.body and memoryview(call.body),
+                headers=None if call.body is None else {"Content-Type": call.content_type},
+                timeout=aiohttp.ClientTimeout(total=self.attempt_s(call), sock_connect=CONNECT_TIMEOUT_S),
+                allow_redirects=False,
+            ) as response:
+                reply = Reply(response.status, await response.read(), response.headers.get("Retry-After", ""))
+            if self._must_fetch(server, response.headers):
+                self._learn(server, await self.send(server, calls.REVOCATIONS))
+            return reply
+        except aiohttp.ClientConnectorCertificateError as error:
+            return Failure(error.certificate_error, sent=False)
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            return Failure(getattr(error, "os_error", error), sent=False)
+        except (aiohttp.ClientError, OSError) as error:
+            return Failure(error, sent=True)

@@ -2,23 +2,27 @@
 
 import ssl
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Generic, ParamSpec, Self, TypeVar, overload
 
 import msgspec
 
-from rollcall import config
 from rollcall.client import calls
 from rollcall.client.calls import Call
-from rollcall.config import ClientConfig
+from rollcall.client.lags import Lags
+from rollcall.common import config
+from rollcall.common.config import ClientConfig
+from rollcall.common.net import tls
+from rollcall.common.net.revocations import HEADER, Revocations
 from rollcall.model.errors import BadInput
-from rollcall.net import tls
 
 if TYPE_CHECKING:
     from rollcall.client.aio import AsyncClient
     from rollcall.client.blocking import Client
+    from rollcall.client.failover import Failure, Reply
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -59,8 +63,11 @@ class BaseClient(ABC):
     hosts = _Method(calls.hosts)
     scopes = _Method(calls.scopes)
     queue = _Method(calls.queue)
+    queue_page = _Method(calls.queue_page)
     audit = _Method(calls.audit)
     diff = _Method(calls.diff)
+    losses = _Method(calls.losses)
+    write_off = _Method(calls.write_off)
     draft = _Method(calls.draft)
     progress = _Method(calls.progress)
     decide = _Method(calls.decide)
@@ -74,14 +81,38 @@ class BaseClient(ABC):
         self.config, self.timeout_s = config, timeout_s
         self.preferred = config.servers[0]  # The last one that gave a final answer.
         self.answered_at: dict[tuple[str, str], float] = {}  # By server and method: its last final answer.
+        self.lags = Lags(config.servers)
         self._tls = tls.context(config.credentials, server=False)
+        self.revocations = Revocations(config.credentials)
+        self._fetched: dict[str, str] = {}  # By server: how many revocations it had when it was last asked for them.
 
     @abstractmethod
     def call(self, call: Call[Any]) -> Any: ...
 
+    def _must_fetch(self, server: str, headers: Mapping[str, str]) -> bool:
+        """Whether this answer shows that its server knows of revocations that this client does not."""
+        if (count := headers.get(HEADER)) is None or count == self._fetched.get(server):
+            return False
+        self._fetched[server] = count
+        return count != str(len(self.revocations.documents))
+
+    def _learn(self, server: str, reply: "Reply | Failure") -> None:
+        """From the answer to `calls.REVOCATIONS`. After a failure, the server's next answer has it asked again."""
+        with suppress(msgspec.DecodeError, UnicodeError):
+            self.revocations.learn(msgspec.json.decode(getattr(reply, "body", b""), type=calls.REVOCATIONS.answer))
+            return
+        self._fetched.pop(server, None)
+
+    def timing(self, server: str, call: Call[Any]) -> AbstractContextManager[None]:
+        return self.lags.timing(server) if call.point else nullcontext()
+
+    def attempt_s(self, call: Call[Any]) -> float:
+        """Giving up on a costly call that is merely slow would start it again elsewhere."""
+        return max(call.attempt_s, self.timeout_s) if call.costly else call.attempt_s
+
     @cached_property
     def certificate_expires_at(self) -> float:
-        from rollcall.net.pki import certificate_expiry  # Slow to import, and few commands need it.
+        from rollcall.common.net.pki import certificate_expiry  # Slow to import, and few commands need it.
 
         return certificate_expiry(self.config.credentials)
 

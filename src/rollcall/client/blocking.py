@@ -1,33 +1,76 @@
 """The synchronous client. Each attempt runs in a thread of its own, so that a hung replica holds nothing up."""
 
 import contextlib
+import ssl
 import threading
 import time
-from collections import defaultdict, deque
 from collections.abc import Iterator
 from functools import cached_property
-from http.client import HTTPException, HTTPResponse, HTTPSConnection
 from queue import Empty, SimpleQueue
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, cast
+
+import msgspec
+from urllib3 import BaseHTTPResponse, HTTPSConnectionPool
+from urllib3.connection import HTTPSConnection
+from urllib3.exceptions import HTTPError
 
 from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica
-from rollcall.client.calls import Call
+from rollcall.client.calls import REVOCATIONS, Call
 from rollcall.client.failover import Failover, Failure, Reply
-from rollcall.config import split_address
+from rollcall.common.config import split_address
+from rollcall.common.net import tls
+from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import Unavailable
 
 T = TypeVar("T")
 
+MOST_IDLE = 64  # Connections to one replica.
 STREAM_TIMEOUT_S = 120
-_BROKEN = (OSError, HTTPException)
+_EXPORT = Call("GET", "/v1/export", BaseHTTPResponse, attempt_s=STREAM_TIMEOUT_S, costly=True, streams=True)
+
+
+class _NotSent(Exception):
+    """urllib3 would not tell a handshake that failed from an answer that did."""
+
+
+class _Connection(HTTPSConnection):
+    def __init__(self, *arguments: Any, revocations: Revocations, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._revocations = revocations
+
+    def request(self, *arguments: Any, **options: Any) -> None:
+        """The pool has connected by now, perhaps long ago."""
+        try:
+            if self._revocations.serials:
+                self._revocations.check(tls.identity(dict(cast(ssl.SSLSocket, self.sock).getpeercert() or {})))
+        except OSError as error:
+            self.close()
+            raise _NotSent(error) from error
+        super().request(*arguments, **options)
+
+    def connect(self) -> None:
+        later, self.timeout = self.timeout, CONNECT_TIMEOUT_S
+        try:
+            super().connect()
+            check_replica(cast(ssl.SSLSocket, self.sock))
+        except (OSError, HTTPError) as error:
+            self.close()
+            raise _NotSent(error if isinstance(error, OSError) else error.__cause__ or error) from error
+        self.timeout = later
+
+
+class _Pool(HTTPSConnectionPool):
+    ConnectionCls = _Connection
 
 
 class Client(BaseClient):
     """Safe to share between threads."""
 
     @cached_property
-    def _idle(self) -> defaultdict[str, deque[HTTPSConnection]]:
-        return defaultdict(deque)
+    def _pools(self) -> dict[str, _Pool]:
+        options: dict[str, Any] = {"ssl_context": self._tls, "assert_hostname": False, "retries": False}
+        options["revocations"] = self.revocations
+        return {server: _Pool(*split_address(server), maxsize=MOST_IDLE, **options) for server in self.config.servers}
 
     def __enter__(self) -> Self:
         return self
@@ -36,75 +79,61 @@ class Client(BaseClient):
         self.close()
 
     def close(self) -> None:
-        for server in self.config.servers:
-            self._drop_idle(server)
+        for pool in self.__dict__.pop("_pools", {}).values():
+            pool.close()
 
     def call(self, call: Call[T]) -> T:
-        failover = Failover(self, call, time.monotonic())
-        ended = SimpleQueue[tuple[str, Reply | Failure]]()
+        return self._conclude(Failover(self, call, time.monotonic()))
 
-        def attempt(server: str) -> None:
-            ended.put((server, self._attempt(server, call)))
+    def call_once(self, server: str, call: Call[T]) -> T:
+        """One attempt, at this replica. It has no bearing on whom later calls ask."""
+        result = self._send(server, call)
+        if isinstance(result, Failure):
+            raise Unavailable(f"{server}: {result.error}")
+        if result.status != 200:
+            raise result.error()
+        return msgspec.json.decode(result.body, type=call.answer)
+
+    def _conclude(self, failover: Failover[T]) -> T:
+        ended = SimpleQueue[tuple[str, Call[Any], Reply | Failure]]()
+
+        def attempt(server: str, sent: Call[Any]) -> None:
+            with self.timing(server, sent):
+                result = self._send(server, sent)
+            ended.put((server, sent, result))
 
         while not failover.over(now := time.monotonic()):
-            if server := failover.due(now):
-                threading.Thread(target=attempt, args=[server], daemon=True).start()
+            if due := failover.due(now):
+                threading.Thread(target=attempt, args=due, daemon=True).start()
             with contextlib.suppress(Empty):
                 failover.record(*ended.get(timeout=max(failover.wake_at - now, 0)), time.monotonic())
         return failover.result()
 
     def export(self) -> Iterator[bytes]:
         """The stream that `rollcall.export.unpack` reads. If it breaks off, this raises `Unavailable`."""
-        self.status(allow_stale=False)  # Finds a replica that has a quorum.
-        server = self.preferred
-        try:
-            with contextlib.closing(self._connect(server)) as connection:
-                response = _send(connection, Call("GET", "/v1/export", bytes, attempt_s=STREAM_TIMEOUT_S))
-                if response.status != 200:
-                    raise Reply(response.status, response.read()).error()
+        self.status(allow_stale=False)  # Without a quorum, this gives up sooner than the wait for a free replica.
+        failover = Failover(self, _EXPORT, time.monotonic(), max(self.timeout_s, STREAM_TIMEOUT_S))
+        with self._conclude(failover) as response:
+            server = self.preferred
+            try:
                 while chunk := response.read1(1 << 20):
                     yield chunk
-        except _BROKEN as error:
-            raise Unavailable(f"the export from {server} broke off: {error!r}", next_step="Run it again.") from error
+            except HTTPError as error:
+                message = f"the export from {server} broke off: {error!r}"
+                raise Unavailable(message, next_step="Run it again.") from error
 
-    def _connect(self, server: str) -> HTTPSConnection:
-        connection = HTTPSConnection(*split_address(server), timeout=CONNECT_TIMEOUT_S, context=self._tls)
+    def _send(self, server: str, call: Call[Any]) -> Reply | Failure:
+        headers, timeout_s = {"Content-Type": call.content_type}, self.attempt_s(call)
         try:
-            connection.connect()
-            check_replica(connection.sock)
-        except OSError:
-            connection.close()
-            raise
-        connection.auto_open = False  # A silent reconnection would skip the check.
-        return connection
-
-    def _take_idle(self, server: str) -> HTTPSConnection | None:
-        with contextlib.suppress(IndexError):
-            return self._idle[server].pop()
-        return None
-
-    def _drop_idle(self, server: str) -> None:
-        while connection := self._take_idle(server):
-            connection.close()
-
-    def _attempt(self, server: str, call: Call[Any]) -> Reply | Failure:
-        try:
-            connection = self._take_idle(server) or self._connect(server)
-        except _BROKEN as error:
-            return Failure(error, sent=False)
-        try:
-            response = _send(connection, call)
-            reply = Reply(response.status, response.read(), response.getheader("Retry-After", ""))
-        except _BROKEN as error:
-            connection.close()
-            self._drop_idle(server)  # They lead to the same process.
+            response = self._pools[server].urlopen(
+                call.method, call.target, call.body, headers, timeout=timeout_s, preload_content=not call.streams
+            )
+            if self._must_fetch(server, response.headers):
+                self._learn(server, self._send(server, REVOCATIONS))
+            if call.streams and response.status == 200:
+                return Reply(200, b"", stream=response)
+            return Reply(response.status, response.data, response.headers.get("Retry-After", ""))
+        except _NotSent as error:
+            return Failure(error.args[0], sent=False)
+        except HTTPError as error:
             return Failure(error, sent=True)
-        if not response.will_close:
-            self._idle[server].append(connection)
-        return reply
-
-
-def _send(connection: HTTPSConnection, call: Call[Any]) -> HTTPResponse:
-    connection.sock.settimeout(call.attempt_s)
-    connection.request(call.method, call.target, call.body, {"Content-Type": call.content_type})
-    return connection.getresponse()

@@ -11,11 +11,11 @@ from msgspec.structs import asdict
 
 from rollcall.model import requests, views
 from rollcall.model.errors import BadInput
+from rollcall.model.signed import Signed
 from rollcall.model.views import MachineView
 
 T = TypeVar("T")
 
-_FORKING = ("list", "queue", "diff")  # Each goes through every row, which takes seconds in a large cloud.
 SURVEY_S = 120
 
 
@@ -28,9 +28,16 @@ class Call(Generic[T]):
     content_type: str = "application/json"
     patience_s: float = 0.3  # With no answer after this long, another replica is asked as well.
     attempt_s: float = 3  # One replica is given up on after this long.
+    costly: bool = False  # Another is asked only if the first says, or shows, that it is not at work.
+    point: bool = False  # It takes any replica the same short time, so it shows which ones lag.
+    streams: bool = False
     final: Callable[[T], bool] = lambda _: True  # Any other answer is returned only for want of a better one.
     one_pass: bool = False  # Return such an answer as soon as each replica has had its turn.
     unknown: Callable[[views.Problem], T] | None = None  # Makes the result for a write that got no answer.
+
+
+WORKING = Call("GET", "/v1/working", bool)
+REVOCATIONS = Call("GET", "/v1/revocations", list[Signed])
 
 
 def _target(name: str, query: dict[str, object]) -> str:
@@ -48,17 +55,16 @@ def _json(request: requests.Request) -> bytes:
 
 
 def lookup(name: str, answer: type[T], **query: object) -> Call[T]:
-    return Call("GET", _target(name, query), answer)
+    return Call("GET", _target(name, query), answer, point=name == "read")
 
 
 def survey(name: str, answer: type[T], **query: object) -> Call[T]:
-    """A read that may take the store a while, so that asking the others too soon would only add load."""
-    patience_s, attempt_s = (10, SURVEY_S) if name in _FORKING else (1.5, 30)
-    return Call("GET", _target(name, query), answer, patience_s=patience_s, attempt_s=attempt_s)
+    """A read that may take the store a while."""
+    return Call("GET", _target(name, query), answer, patience_s=1.5, attempt_s=SURVEY_S, costly=True)
 
 
 def _order(name: str, answer: type[T], request: requests.Request) -> Call[T]:
-    return Call("POST", f"/v1/{name}", answer, _json(request), patience_s=1.5, attempt_s=30)
+    return Call("POST", f"/v1/{name}", answer, _json(request), patience_s=1.5, attempt_s=30, costly=True)
 
 
 def status(*, allow_stale: bool = True) -> Call[views.Status]:
@@ -107,16 +113,29 @@ def queue() -> Call[list[views.QueueItem]]:
     return survey("queue", list[views.QueueItem])
 
 
+def queue_page(wanted: requests.QueueQuery) -> Call[views.QueuePage]:
+    return survey("queue-page", views.QueuePage, **asdict(wanted))
+
+
 def audit(kind: str = "", limit: int = 100) -> Call[list[views.AuditRecord]]:
     return survey("audit", list[views.AuditRecord], kind=kind, limit=limit)
 
 
-def diff(project: str = "", limit: int = 1000) -> Call[views.Diff]:
-    return survey("diff", views.Diff, project=project, limit=limit)
+def diff(project: str = "", limit: int = 1000, offset: int = 0) -> Call[views.Diff]:
+    return survey("diff", views.Diff, project=project, limit=limit, offset=offset)
+
+
+def losses() -> Call[views.Losses]:
+    return survey("losses", views.Losses)
+
+
+def write_off(what: requests.Retire) -> Call[views.Losses]:
+    """What the decision would write off. It changes nothing."""
+    return Call("POST", "/v1/write-off", views.Losses, _json(what), patience_s=1.5, attempt_s=SURVEY_S, costly=True)
 
 
 def draft(goal: requests.Goal) -> Call[views.Plan]:
-    return _order("draft", views.Plan, goal)
+    return Call("POST", "/v1/draft", views.Plan, _json(goal), patience_s=1.5, attempt_s=SURVEY_S, costly=True)
 
 
 def decide(what: requests.Act, why: str = "", *, id: str = "") -> Call[views.Decided]:
@@ -133,7 +152,7 @@ def rebuild(order: requests.Rebuild) -> Call[views.Decided]:
 def backup_part(backup: str, number: int, block: bytes) -> Call[None]:
     target = _target("backup", {"backup": backup, "part": number})
     # Each further replica that is asked puts another copy into a log that is already behind.
-    return Call("PUT", target, type(None), block, "application/octet-stream", patience_s=5, attempt_s=30)
+    return Call("PUT", target, type(None), block, "application/octet-stream", patience_s=1.5, attempt_s=30, costly=True)
 
 
 def provision(request: requests.Provision) -> Call[views.Provisioned]:

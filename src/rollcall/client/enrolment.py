@@ -11,6 +11,7 @@ import time
 from contextlib import closing
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
+from urllib.parse import quote
 
 import msgspec
 from cryptography import x509
@@ -18,14 +19,15 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from rollcall import config
 from rollcall.client.base import check_replica
 from rollcall.client.failover import Reply
-from rollcall.config import AgentConfig, split_address
+from rollcall.common import config
+from rollcall.common.config import AgentConfig, split_address
+from rollcall.common.net import pki, tls
+from rollcall.common.net.revocations import Revocations
+from rollcall.common.net.tls import Identity
 from rollcall.model.errors import BadInput, Forbidden, Unavailable
 from rollcall.model.requests import Id, Request
-from rollcall.net import pki
-from rollcall.net.tls import Identity
 
 TIMEOUT_S = 15
 
@@ -68,24 +70,36 @@ def read_token(token: str, key: Ed25519PublicKey | None) -> Ticket:
     except (ValueError, msgspec.DecodeError) as error:
         raise BadInput("this is not a whole join token", code="bad-token") from error
     if key and time.time() > ticket.expires_at:
-        next_step = "Make a new one with `rollcall enroll token`."
+        next_step = "Make a new one with `rollcall enroll bundle` or `rollcall enroll token`."
         raise Forbidden("the join token has expired", code="expired-token", next_step=next_step)
     return ticket
 
 
+def folder_name(host: str) -> str:
+    """A host's name is opaque text: it must not be able to lead out of the parent folder."""
+    return quote(host, safe="").replace(".", "%2E", host.startswith("."))
+
+
 def join(token: str, host: str, folder: Path) -> Identity:
-    """Write credentials/ in `folder`, and agent.toml if it is not there. The key is made here and never sent."""
+    """Write credentials/ in `folder`, and agent.toml if it is not there."""
+    who = get_credentials(token, host, folder / "credentials")
+    if not (folder / "agent.toml").exists():
+        config.save(AgentConfig(host=host, gateways=read_token(token, None).gateways), folder / "agent.toml")
+    return who
+
+
+def get_credentials(token: str, host: str, folder: Path) -> Identity:
+    """The key is made here and never sent."""
     ticket, key = read_token(token, None), pki.new_key()
     csr = x509.CertificateSigningRequestBuilder(x509.Name([])).sign(key, hashes.SHA256())
     application = Application(token=token, host=host, csr=csr.public_bytes(serialization.Encoding.PEM).decode())
-    certificate = x509.load_pem_x509_certificate(_apply(ticket, application).certificate.encode())
-    pki.write_credentials(folder / "credentials", ticket.root.encode(), certificate, key, ticket.operator)
-    if not (folder / "agent.toml").exists():
-        config.save(AgentConfig(host=host, gateways=ticket.gateways), folder / "agent.toml")
+    certificate = x509.load_pem_x509_certificate(_apply(ticket, application, folder).certificate.encode())
+    pki.write_credentials(folder, ticket.root.encode(), certificate, key, ticket.operator)
     return pki.identity(certificate)
 
 
-def _apply(ticket: Ticket, application: Application) -> Enrolled:
+def _apply(ticket: Ticket, application: Application, credentials: Path) -> Enrolled:
+    revocations = Revocations(credentials)  # Those of a host that renews its certificate.
     context = ssl.create_default_context(cadata=ticket.root)
     context.check_hostname = False
     troubles = []
@@ -94,6 +108,7 @@ def _apply(ticket: Ticket, application: Application) -> Enrolled:
             with closing(HTTPSConnection(*split_address(server), timeout=TIMEOUT_S, context=context)) as connection:
                 connection.connect()
                 check_replica(connection.sock)
+                revocations.check(tls.identity(dict(connection.sock.getpeercert() or {})))
                 headers = {"Content-Type": "application/json"}
                 connection.request("POST", "/v1/enroll", msgspec.json.encode(application), headers)
                 response = connection.getresponse()

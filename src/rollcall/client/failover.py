@@ -2,6 +2,8 @@
 
 A replica that is paused or cut off sends no reset. So a call does not wait for one to fail: after a short while it asks
 the next as well, and the first final answer wins. Each replica has at most one attempt pending.
+
+But slow is not dead. Before a costly call goes to a second replica, the first is asked whether it is at work.
 """
 
 import math
@@ -9,12 +11,12 @@ import random
 import ssl
 import time
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from rollcall.client.base import BaseClient
-from rollcall.client.calls import Call
+from rollcall.client.calls import WORKING, Call
 from rollcall.model.errors import BadInput, Forbidden, Refused, RollcallError, Unavailable
 from rollcall.model.views import Problem
 
@@ -24,6 +26,7 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 0.4
 ONE_PASS_S = 3.0  # How long a stale status waits for a fresh one.
 BUSY_FOR_S = 2.0  # After this, even a busy replica is doubted: one connection alone may be dead.
 BROKEN_FOR_S = 1.0  # How long a replica that failed on a call is spared its repeat.
+PROBE_S = 1.5  # How long a replica has to say that it is at work.
 SHED = 429
 _ERRORS: dict[int, type[RollcallError]] = {403: Forbidden, 409: Refused, SHED: Unavailable, 503: Unavailable}
 
@@ -33,6 +36,7 @@ class Reply:
     status: int
     body: bytes
     retry_after: str = ""
+    stream: Any = None  # In place of a body that is still to come.
 
     def error(self) -> RollcallError:
         kind = _ERRORS.get(self.status, BadInput if 400 <= self.status < 500 else RollcallError)
@@ -50,15 +54,16 @@ class Failure:
 
 
 class Failover(Generic[T]):
-    """One call. Until `over`: start an attempt for each `due` server, and `record` those that end before `wake_at`."""
+    """One call. Until `over`: send whatever is `due`, and `record` the attempts that end before `wake_at`."""
 
-    def __init__(self, client: BaseClient, call: Call[T], now: float) -> None:
+    def __init__(self, client: BaseClient, call: Call[T], now: float, timeout_s: float = 0) -> None:
         servers = client.config.servers
-        first = servers.index(client.preferred)
+        first = servers.index(client.lags.choose(client.preferred, now) if call.point else client.preferred)
         self._client, self._call = client, call
-        self._deadline = now + client.timeout_s
+        self.deadline = now + (timeout_s or client.timeout_s)
         self._idle = dict.fromkeys(servers[first:] + servers[:first], now)  # When each may be asked, in order.
         self._pending: set[str] = set()
+        self._doubted: set[str] = set()  # Pending, and asked whether they are at work, with no yes since.
         self._next_at = now
         self._trust_until = now + BUSY_FOR_S
         self._pause_s = FIRST_PAUSE_S
@@ -67,20 +72,24 @@ class Failover(Generic[T]):
         self._maybe_received = False
         self._broken: set[str] = set()
         self._answers: list[T] = []  # The best so far, if any.
-        self._final = False
+        self.final = False
         self._error: RollcallError | None = None
 
-    def due(self, now: float) -> str | None:
+    def due(self, now: float) -> tuple[str, Call[Any]] | None:
         server = next((server for server, at in self._askable().items() if at <= now), None)
         if server is None or now < self._next_at:
             return None
+        if self._call.costly and (trusted := self._pending - self._doubted):
+            self._doubted.add(server := trusted.pop())
+            self._next_at = now if trusted else now + PROBE_S
+            return server, WORKING
         if (lively_until := self._lively_until()) > now:
             self._next_at = lively_until
             return None
         del self._idle[server]
         self._pending.add(server)
         self._next_at = now + self._call.patience_s * len(self._pending)
-        return server
+        return server, self._call
 
     def _askable(self) -> dict[str, float]:
         """A replica that failed on this call is asked again only when no other may yet answer."""
@@ -95,15 +104,19 @@ class Failover(Generic[T]):
 
     @property
     def wake_at(self) -> float:
-        return min(self._deadline, max(self._next_at, min(self._askable().values(), default=math.inf)))
+        return min(self.deadline, max(self._next_at, min(self._askable().values(), default=math.inf)))
 
     def over(self, now: float) -> bool:
         all_tried = self._troubles.keys() >= set(self._client.config.servers)
         settle = self._call.one_pass and all_tried
-        return self._final or self._error is not None or settle or now >= self._deadline
+        return self.final or self._error is not None or settle or now >= self.deadline
 
-    def record(self, server: str, result: Reply | Failure, now: float) -> None:
+    def record(self, server: str, sent: Call[Any], result: Reply | Failure, now: float) -> None:
+        if sent is not self._call:
+            self._probed(server, result == Reply(200, b"true"), now)
+            return
         self._pending.remove(server)
+        self._doubted.discard(server)
         self._next_at = now
         self._idle[server] = now + self._pause_s * random.uniform(0.75, 1.25)
         self._pause_s = min(1.3 * self._pause_s, LONGEST_PAUSE_S)
@@ -111,6 +124,17 @@ class Failover(Generic[T]):
             self._failed(server, result)
         elif not self._answered(server, result, now):
             self._declined(server, result, now)
+        if self._call.point and not (self.final or self._error):
+            self._client.lags.failed(server, now)
+
+    def _probed(self, server: str, working: bool, now: float) -> None:
+        if server not in self._pending:
+            return
+        if working:
+            self._doubted.discard(server)
+            self._next_at = now + self._call.patience_s
+        elif self._pending == {server}:
+            self._next_at = now
 
     def _failed(self, server: str, failure: Failure) -> None:
         self._maybe_received |= failure.sent
@@ -125,20 +149,20 @@ class Failover(Generic[T]):
                 self._error = Forbidden(message, code="bad-certificate", evidence=self._evidence())
 
     def _answered(self, server: str, reply: Reply, now: float) -> bool:
-        if reply.status not in (200, 202, 204, 409):
+        if reply.status not in (200, 202, 204, 409) or (self._call.streams and not reply.stream):
             return False
         try:
-            answer = msgspec.json.decode(reply.body or b"null", type=self._call.answer)
+            answer = reply.stream or msgspec.json.decode(reply.body or b"null", type=self._call.answer)
         except (msgspec.DecodeError, UnicodeError):
             return False
         self._answers = [answer]
         if self._call.final(answer):
-            self._final, self._client.preferred = True, server
+            self.final, self._client.preferred = True, server
             self._client.answered_at[server, self._call.method] = now
         else:
             self._troubles[server] = "answered without a quorum, or without an outcome"
             if self._call.one_pass:
-                self._deadline = min(self._deadline, now + ONE_PASS_S)
+                self.deadline = min(self.deadline, now + ONE_PASS_S)
         return True
 
     def _declined(self, server: str, reply: Reply, now: float) -> None:
@@ -161,7 +185,7 @@ class Failover(Generic[T]):
 
     def result(self) -> T:
         call = self._call
-        if self._answers and (self._final or call.one_pass or call.unknown):
+        if self._answers and (self.final or call.one_pass or call.unknown):
             return self._answers[0]
         in_doubt = call.method != "GET" and (self._maybe_received or bool(self._pending))
         if self._error and not (in_doubt and call.unknown and not isinstance(self._error, BadInput)):

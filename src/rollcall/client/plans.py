@@ -25,7 +25,7 @@ class PlanFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         except (OSError, UnicodeError, msgspec.DecodeError) as error:
             raise BadInput(f"cannot use the plan {path}: {error}") from error
         for number, step in enumerate(file.plan.steps, 1):
-            for table, rows in step.rows.items():
+            for table, rows in (*step.rows.items(), *step.kept.items()):
                 # Rows of another shape could not be shown whole, and nothing unseen may be signed.
                 if table not in COLUMNS or any(len(row) != len(COLUMNS[table]) + 1 for row in rows):
                     raise BadInput(f"cannot use the plan {path}: step {number} has a malformed row of {table!r}")
@@ -41,7 +41,18 @@ class PlanFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     def _documents(self, expires_at: float) -> list[Approval]:
         id, generation = self.id, self.plan.generation
         return [
-            Approval(id, number, step.host, step.boot, step.action, step.resource, step.rows, generation, expires_at)
+            Approval(
+                id,
+                number,
+                step.host,
+                step.boot,
+                step.action,
+                step.resource,
+                step.rows,
+                generation,
+                expires_at,
+                step.kept,
+            )
             for number, step in enumerate(self.plan.steps)
         ]
 

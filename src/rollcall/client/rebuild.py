@@ -3,8 +3,11 @@
 import contextlib
 import hashlib
 import math
+import secrets
 import time
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from itertools import takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -13,21 +16,24 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.client import Client
 from rollcall.client.upload import Upload
-from rollcall.config import ClientConfig
+from rollcall.common.config import ClientConfig
+from rollcall.common.net import pki, tls
 from rollcall.model import requests
+from rollcall.model.blocks import decode, unpack
 from rollcall.model.errors import BadInput, Refused, Unavailable
-from rollcall.model.signed import Generation, Signed, sign
-from rollcall.model.tables import row_fields
+from rollcall.model.signed import Generation, Signed, contents, sign
+from rollcall.model.tables import Row, row_fields
 from rollcall.model.views import Status
-from rollcall.net import pki, tls
 
 if TYPE_CHECKING:
-    from rollcall.backup import Backup
+    from rollcall.backup import Backup, Head
 
-UPLOADS_AT_ONCE = 24  # The gateways' renewals may wait behind them all.
+UPLOADS_AT_ONCE = 30  # A provision may wait behind them all.
 ORDER_TRIES = 5
 EPOCH_MARGIN = 1_000_000
+SAMPLE_BYTES = 16 << 10  # Of the backup's hosts, in the order.
 POLL_S = 0.1
+_AWAITS_BACKUP = "The fleet is reporting, but nothing opens until then. To go without, use --replace-backup alone."
 OnStatus = Callable[[Status], None]
 
 
@@ -51,7 +57,7 @@ def new_generation(status: Status, key: Ed25519PrivateKey, above: int = 0) -> Si
 
 
 def _generation(status: Status, key: Ed25519PrivateKey, backup_epoch: int) -> Signed:
-    if status.generation:  # The very same document, so that running this again renews nothing.
+    if status.generation > backup_epoch:  # The very same document, so that running this again renews nothing.
         return sign(Generation(status.generation, status.store, status.generation_signed_at), key)
     return new_generation(status, key, above=backup_epoch)
 
@@ -67,25 +73,137 @@ def read_roster(path: Path) -> requests.Roster:
     return requests.Roster(hosts=[row_fields("hosts", row) for row in rows])
 
 
-def order(
-    client: Client, backup: "Backup | None", *, roster: requests.Roster | None = None, observe: bool = False
+def listed_hosts(backup: "Backup") -> list[Row]:
+    """They are in its first parts."""
+    first = takewhile(lambda block: "hosts" in unpack(block).tables, backup.blocks if backup.rows.get("hosts") else ())
+    return decode(first).get("hosts", [])
+
+
+@dataclass(frozen=True, slots=True)
+class Terms:
+    roster: requests.Roster | None = None
+    observe: bool = False
+    replace: bool = False  # Drop a backup that the store already has.
+    trust: bool = False  # Take one that seems to be of another cloud.
+
+
+_USUAL = Terms()
+
+
+def read_and_order(
+    client: Client, paths: Sequence[Path], terms: Terms, on_read: "Callable[[Backup], None]" = lambda backup: None
 ) -> None:
-    """Order the rebuild, and upload what the store lacks of the backup."""
-    key = None if observe else operator_key(client.config)
-    status = client.status(allow_stale=False)
-    if roster:  # First: after the order, the store could call a scope complete without waiting for these hosts.
-        client.decide(roster, "rebuild --roster", id=hashlib.sha256(msgspec.json.encode(roster)).hexdigest())
+    """Order the rebuild, and upload what the store lacks of the backup.
+
+    A new store does not wait for a large backup to be read. Its order gives the backup a passing name, so agents are
+    fenced and report, and parts go as they are read. Nothing is covered until a second order has said how many.
+    """
+    if not paths:
+        return order(client, None, terms)
+    from rollcall.backup import read_backup
+
+    with contextlib.closing(_Early(client, terms)) as early:
+        try:
+            backup = read_backup(list(paths), early.order, early.offer)
+        except BadInput as error:
+            error.next_step = f"{error.next_step} {_AWAITS_BACKUP if early.begun else ''}".strip()
+            raise
+        on_read(backup)
+        return early.finish(backup)
+
+
+class _Early:
+    """A rebuild that may begin before its backup has been read."""
+
+    def __init__(self, client: Client, terms: Terms) -> None:
+        self._client, self._terms = client, terms
+        self._name = requests.BEING_READ + secrets.token_hex(8)
+        self.begun: tuple[Upload, Status, Head] | None = None
+
+    def order(self, head: "Head") -> None:
+        with contextlib.suppress(Unavailable):  # It is tried again by `finish`, where a failure counts.
+            status = self._client.status(allow_stale=False)
+            if not (status.generation or status.backup):
+                status = _order(
+                    self._client, status, self._terms, self._name, 1, head.epoch, head.hosts, rows=head.rows
+                )
+                self.begun = Upload(self._client, UPLOADS_AT_ONCE), status, head
+
+    def offer(self, block: bytes) -> None:
+        if self.begun:
+            self.begun[0].offer(self._name, block)
+
+    def finish(self, backup: "Backup") -> None:
+        if not self.begun:
+            return order(self._client, backup, self._terms)
+        (upload, status, head), parts = self.begun, len(backup.blocks)
+        _order(self._client, status, self._terms, backup.id, parts, backup.epoch, head.hosts, read_as=self._name)
+        upload.await_offers()
+        return upload.send(backup.id, backup.blocks, _lacking(self._client, backup))
+
+    def close(self) -> None:
+        if self.begun:
+            self.begun[0].close()
+
+
+def order(client: Client, backup: "Backup | None", terms: Terms = _USUAL) -> None:
+    """For a backup that has been read already."""
     name, blocks, epoch = (backup.id, backup.blocks, backup.epoch) if backup else ("", [], 0)
-    with Upload(client, min(len(blocks), UPLOADS_AT_ONCE)) as upload:
-        unsigned = requests.Rebuild(generation=None, backup=name, parts=len(blocks), backup_epoch=epoch)
-        status = _begin(client, status, key, unsigned)
-        if blocks:
-            missing = client.status(allow_stale=False).backup_missing if status.backup == name else range(len(blocks))
-            upload.send(name, blocks, missing)
+    with Upload(client, min(len(blocks), UPLOADS_AT_ONCE)) as lanes:  # They open while the order is on its way.
+        hosts = [row[0] for row in listed_hosts(backup)] if backup else []
+        before = _order(client, client.status(allow_stale=False), terms, name, len(blocks), epoch, hosts)
+        if backup and blocks:
+            lanes.send(name, blocks, _lacking(client, backup) if before.backup == name else range(len(blocks)))
+
+
+def _lacking(client: Client, backup: "Backup") -> Sequence[int]:
+    status, parts = client.status(allow_stale=False), range(len(backup.blocks))
+    return [number for number in status.backup_missing if number in parts] if status.backup == backup.id else parts
+
+
+def _order(
+    client: Client,
+    status: Status,
+    terms: Terms,
+    name: str,
+    parts: int,
+    epoch: int,
+    hosts: list[str],
+    *,
+    read_as: str = "",
+    rows: dict[str, int] | None = None,
+) -> Status:
+    key = None if terms.observe else operator_key(client.config)
+
+    def confirm() -> None:
+        if roster := terms.roster:
+            client.decide(roster, "rebuild --roster", id=hashlib.sha256(msgspec.json.encode(roster)).hexdigest())
+
+    # The roster comes first, or the store could call a scope complete without waiting for its hosts. But it would
+    # confirm the hosts of a backup that is about to be dropped. Then it waits: nothing is covered before the upload.
+    swapping = bool(parts) and status.backup not in ("", name) and not requests.is_being_read(status.backup)
+    if not (swapping or read_as):
+        confirm()
+    unsigned = requests.Rebuild(
+        generation=None,
+        backup=name,
+        parts=parts,
+        backup_epoch=epoch,
+        host_count=len(hosts),
+        host_sample=hosts[:: math.ceil(len(msgspec.json.encode(hosts)) / SAMPLE_BYTES)],
+        trust=terms.trust,
+        replace=terms.replace,
+        read_as=read_as,
+        rows=rows or {},
+    )
+    status = _begin(client, status, key, unsigned)
+    if swapping:
+        confirm()
+    return status
 
 
 def _begin(client: Client, status: Status, key: Ed25519PrivateKey | None, unsigned: requests.Rebuild) -> Status:
-    """Returns the last status from before the order."""
+    """Returns the last status from before the order, but with the generation that was sent."""
     for tries_left in reversed(range(ORDER_TRIES)):
         generation = _generation(status, key, unsigned.backup_epoch) if key else None
         try:
@@ -95,7 +213,10 @@ def _begin(client: Client, status: Status, key: Ed25519PrivateKey | None, unsign
             if error.code != "older-generation" or not tries_left:
                 raise
             status = client.status(allow_stale=False)
-    return status
+    if not generation:
+        return status
+    sent = contents(generation, Generation)
+    return msgspec.structs.replace(status, generation=sent.number, generation_signed_at=sent.signed_at)
 
 
 def wait_settled(
@@ -118,18 +239,29 @@ def wait_settled(
         time.sleep(POLL_S)
 
 
+def check_backup(status: Status) -> Status:
+    """A twin cloud's backup shows only once the agents have reported."""
+    if status.backup_foreign:
+        raise Refused(
+            "The store's backup seems to be of another cloud.",
+            code="foreign-backup",
+            evidence=status.backup_foreign,
+            next_step="Run this again with --replace-backup, and the right backup or none. Or add --trust-backup.",
+        )
+    return status
+
+
 def rebuild(
     client: Client,
     backup_paths: Sequence[Path] = (),
     *,
     roster: Path | None = None,
     observe: bool = False,
+    replace: bool = False,
+    trust: bool = False,
     timeout_s: float | None = None,
     on_status: OnStatus | None = None,
 ) -> Status:
-    """The whole procedure. The files are checked in full before anything is sent."""
-    from rollcall.backup import read_backup
-
-    backup = read_backup(list(backup_paths)) if backup_paths else None
-    order(client, backup, roster=read_roster(roster) if roster else None, observe=observe)
-    return wait_settled(client, timeout_s=timeout_s, on_status=on_status)
+    """The whole procedure."""
+    read_and_order(client, backup_paths, Terms(read_roster(roster) if roster else None, observe, replace, trust))
+    return check_backup(wait_settled(client, timeout_s=timeout_s, on_status=on_status))

@@ -1,17 +1,14 @@
-"""Uploading a backup's parts, through every replica that can take them.
-
-The order sets off the agents' reports, and a store that is merging those gives a socket a turn only now and then. So
-the connections are opened while the order is on its way, and the parts get in ahead of the reports.
-"""
+"""Uploading a backup's parts, through every replica that can take them."""
 
 import contextlib
+import threading
 from collections.abc import Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from itertools import cycle, islice
 from queue import SimpleQueue
 from typing import Self
 
-from rollcall.client import Client
+from rollcall.client import Client, calls
 from rollcall.model.errors import RollcallError
 
 
@@ -22,36 +19,55 @@ class Upload:
         self._client = client
         self._pool = ThreadPoolExecutor(max(lanes, 1))
         self._lanes = SimpleQueue[Client]()
+        self._offered: list[Future[None]] = []
+        self._offers_failed = False
         self._by_server = {server: Client(client.config, client.timeout_s) for server in client.config.servers[:lanes]}
         for server, lane in self._by_server.items():
             lane.preferred = server
-        for lane in islice(cycle(self._by_server.values()), lanes):
-            self._pool.submit(self._open, lane)
+        self._lanes.put(client)  # It need not wait for a replica that hangs.
+        for server in islice(cycle(self._by_server), max(lanes - 1, 0)):
+            threading.Thread(target=self._open, args=(server,), daemon=True).start()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
         self._pool.shutdown(cancel_futures=True)
         for lane in self._by_server.values():
             lane.close()
 
     def send(self, backup: str, blocks: Sequence[bytes], numbers: Iterable[int]) -> None:
-        def send_one(number: int) -> None:
-            lane = self._lanes.get()
+        list(self._pool.map(lambda number: self._send_one(backup, number, blocks[number]), numbers))
+
+    def offer(self, backup: str, block: bytes) -> None:
+        """Starts on the next part. The first failure ends all offers, and is not reported: the store knows its lack."""
+
+        def attempt(number: int) -> None:
             try:
-                lane.backup_part(backup, number, blocks[number])
-            finally:
-                self._lanes.put(lane)
+                if not self._offers_failed:
+                    self._send_one(backup, number, block)
+            except RollcallError:
+                self._offers_failed = True
 
-        list(self._pool.map(send_one, numbers))
+        self._offered.append(self._pool.submit(attempt, len(self._offered)))
 
-    def _open(self, lane: Client) -> None:
-        chosen = self._client
+    def await_offers(self) -> None:
+        wait(self._offered)
+
+    def _send_one(self, backup: str, number: int, block: bytes) -> None:
+        lane = self._lanes.get()
         try:
-            with contextlib.suppress(RollcallError):
-                view = lane.replica()
-                if view.serving and view.leader is not None:
-                    chosen = lane
+            lane.backup_part(backup, number, block)
         finally:
-            self._lanes.put(chosen)
+            self._lanes.put(lane)
+
+    def _open(self, server: str) -> None:
+        chosen, lane = self._client, self._by_server[server]
+        with contextlib.suppress(RollcallError):
+            view = lane.call_once(server, calls.replica())
+            if view.serving and view.leader is not None:
+                chosen = lane
+        self._lanes.put(chosen)

@@ -22,6 +22,11 @@ class Field(IntEnum):
     IN_SESSION = 8  # A report was acknowledged on the connection that it has now.
     SESSION_SINCE = 9  # When that last became so, on the monotonic clock.
     LEASED_UNTIL = 10  # The end of its latest lease, on the same clock.
+    # When each first happened, on the same clock.
+    WELCOMED = 11
+    REPORTED = 12
+    ACKNOWLEDGED = 13
+    CALLED = 14
 
 
 class Board:

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from rollcall.backup import read_backup
+from rollcall.backup import Backup
 from rollcall.client import Client, rebuild
 from rollcall.client.aio import AsyncClient
 from rollcall.drill.estate import Estate
@@ -27,6 +27,7 @@ from rollcall.model.errors import RollcallError, Unavailable
 from rollcall.model.requests import RollCall
 
 CALM_S = 1
+SAY_FROM_S, SAY_EVERY_S = 4.0, 2.0  # What settling waits for.
 QUEUED_AFTER_S = 2.5  # A conflict must last 2 s to reach the operator's queue.
 LAG_S = 10  # The most by which the store may lag a change.
 OPERATOR_S, SYNC_S = 180, 20
@@ -136,7 +137,8 @@ class Conductor:
         await wait_for(lambda: "" if all(each.over for each in self._recoveries) else "recoveries", LAG_S)
         for task in (ordering, announcing, *self._following):
             task.cancel()
-        self.record.timings |= {"settled_s": settled.seen, "recoveries": [each.timing() for each in self._recoveries]}
+        recoveries = [each.timing() for each in self._recoveries]
+        self.record.timings |= {"settled_s": settled.seen, "said_settled_s": settled.said, "recoveries": recoveries}
 
     async def _play_zero(self) -> None:
         self._keep_old_disks()
@@ -156,18 +158,32 @@ class Conductor:
 
     async def _order(self, client: Client, paths: list[Path]) -> None:
         """What `rollcall rebuild` does, run again for as long as the store has no quorum."""
-        backup = await in_thread(lambda: read_backup(paths)) if paths else None
-        self.record.timings["backup_read_s"] = self.clock.stamp()
+        read: list[Backup] = []
+
+        def on_read(backup: Backup) -> None:
+            self.record.timings["backup_read_s"] = self.clock.stamp()
+            read.append(backup)
+
+        def order() -> None:
+            if read:
+                return rebuild.order(client, read[0])
+            return rebuild.read_and_order(client, paths, rebuild.Terms(), on_read)
+
+        self.record.timings["backup_read_s"] = 0.0
         while "backup_saved_s" not in self.record.timings:
             try:
-                await in_thread(lambda: rebuild.order(client, backup))
+                await in_thread(order)
                 self.record.timings["backup_saved_s"] = self.clock.stamp()
             except Unavailable:
                 await asyncio.sleep(0.1)
 
     async def _when_settled(self, settled: Watch) -> None:
+        told = SAY_FROM_S - SAY_EVERY_S
         while settled.seen is None:
             await asyncio.sleep(0.1)
+            if settled.seen is None and (now := self.clock.now()) >= told + SAY_EVERY_S:
+                told = now
+                self.say(f"{now:.0f} s: waiting for {self._monitor.awaited}.")
         self.say(f"Settled after {settled.seen:.2f} s.")
         self._keep_old_disks()
 

@@ -2,7 +2,7 @@
 
 import codecs
 import csv
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import pairwise
 from pathlib import Path
 
@@ -18,6 +18,14 @@ from rollcall.model.errors import BadInput
 from rollcall.model.tables import CANONICAL, COLUMNS, KEY_WIDTH, Row, Tables, check_text, pack_attributes
 
 HOSTED = [table for table in COLUMNS if table != "subnets"]
+
+
+def backup_paths(estate: Path) -> list[Path]:
+    """What to give the rebuild: nothing if the folder is missing or holds only blank files."""
+    folder = estate / "backup"
+    files = [path for path in folder.glob("*") if table_of(path) in TABLES or path.name == "epoch.txt"]
+    files += [*folder.glob("*.sql"), *folder.glob("*.sql.gz")]
+    return [folder] if any(path.stat().st_size > 8 or path.read_bytes().strip() for path in files) else []
 
 
 class Estate:
@@ -38,11 +46,7 @@ class Estate:
 
     @property
     def backup(self) -> list[Path]:
-        """What to give the rebuild: nothing if the folder is missing or holds only blank files."""
-        folder = self.folder / "backup"
-        files = [path for path in folder.glob("*") if table_of(path) in TABLES or path.name == "epoch.txt"]
-        files += [*folder.glob("*.sql"), *folder.glob("*.sql.gz")]
-        return [folder] if any(path.stat().st_size > 8 or path.read_bytes().strip() for path in files) else []
+        return backup_paths(self.folder)
 
     def backup_epoch(self) -> int:
         contents = Contents()
@@ -76,6 +80,12 @@ class LiveTable:
 
     def hosts(self) -> list[str]:
         return list(pc.unique(self._cells["host"]).to_pylist())
+
+    def keep_only(self, hosts: Collection[str]) -> pa.Table:
+        """Returns the cells of all other hosts, as they are in the file."""
+        cells, kept = self._cells, pc.is_in(self._cells["host"], pa.array(hosts, pa.string()))
+        self._cells = cells.filter(kept)
+        return cells.filter(pc.invert(kept))
 
     def group(self, hosts: Sequence[str]) -> None:
         """Prepare for `rows_of`. `hosts` must have every host that a row names."""

@@ -99,6 +99,8 @@ class _Line(msgspec.Struct):
     remove: _Rows | None = None
     add: _Rows | None = None
     why: Why | None = None
+    migration: str | int | None = None
+    destination: str | None = None
     fault: AgentFaultName | ReplicaFaultName | None = None
     hosts: list[str] | None = None
     rack: str | None = None
@@ -140,7 +142,8 @@ def _add(script: Script, line: _Line, racks: Mapping[str, str], replicas: int | 
     elif line.read is not None or line.provision is not None:
         script.requests.append(_request(line))
     elif line.host:
-        change = Change(_rows(line.remove, line.host), _rows(line.add, line.host), line.why or "")
+        removed, added = _rows(line.remove, line.host), _rows(line.add, line.host)
+        change = Change(removed, added, line.why or "", _text(line.migration), _text(line.destination))
         script.on_hosts.append(HostChange(line.number, line.at, line.host, change))
     else:
         raise BadInput("an event needs one of `host`, `fault`, `read`, `provision` and `operator`")

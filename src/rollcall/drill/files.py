@@ -74,6 +74,7 @@ class AgentFiles:
         self.state = state  # The agent's own disk. The others are the drill's records.
         self.commands = folder / "commands"
         self.reports = folder / "reports"
+        self.drops = folder / "drops"
         self.log = folder / "log"  # Of its process, if it is the first agent there.
         self.haunting = folder / "haunting"  # This host's rows in the backup, for the zombie.
 

@@ -20,12 +20,12 @@ import msgspec
 import uvloop
 import zstandard
 
-from rollcall import config
 from rollcall.client.aio import AsyncClient
+from rollcall.common import config
 from rollcall.drill import generate, outside, results, sizing, stage
 from rollcall.drill import out as output
 from rollcall.drill.conductor import Conductor
-from rollcall.drill.estate import Estate
+from rollcall.drill.estate import HOSTED, Estate
 from rollcall.drill.events import ReplicaFault
 from rollcall.drill.files import OldController, SiteFiles
 from rollcall.drill.janitor import Janitor
@@ -34,7 +34,8 @@ from rollcall.drill.results import SiteResult
 from rollcall.drill.site import Site
 from rollcall.drill.waiting import Clock, DrillFailed, Say, some, wait_for
 from rollcall.model.errors import BadInput, RollcallError
-from rollcall.server import layout
+from rollcall.model.machine import Change
+from rollcall.replica.server import layout
 
 T = TypeVar("T")
 
@@ -47,6 +48,10 @@ class Recipe(msgspec.Struct, frozen=True):
     scale: float
     script: str
     parts: int
+
+    @property
+    def options(self) -> str:
+        return generate.options(self.preset, self.seed, self.scale, self.script)
 
 
 class Fleet(msgspec.Struct, frozen=True):
@@ -113,14 +118,16 @@ class Bundle:
             (estate / "events.jsonl").write_bytes(cut + b"\n" + (estate / "events.jsonl").read_bytes())
 
 
-def run_part(bundle: Bundle, number: int, start: float, seconds: float | None, out: Path, say: Say) -> None:
+def run_part(
+    bundle: Bundle, number: int, start: float, seconds: float | None, out: Path, per_process: int, say: Say
+) -> None:
     clock = _clock_at(start)
     out.mkdir(parents=True, exist_ok=True)
     with Janitor() as janitor:
         estate = _part_estate(bundle.fleet.recipe, number, janitor.folder / "estate")
-        sizing.require_threads(len(estate.hosts), 1)
+        sizing.require_threads(len(estate.hosts), per_process)
         files = SiteFiles.create(janitor.scratch, janitor.folder)
-        site = Site(janitor, files, stage.write_site(estate, files, bundle.cluster, bundle.fleet.old, 1))
+        site = Site(janitor, files, stage.write_site(estate, files, bundle.cluster, bundle.fleet.old, per_process))
         say(f"Part {number}: {len(site.plan.agents)} agents, {-clock.now():.0f} s before the start.")
         connected: list[float] = []
 
@@ -230,7 +237,7 @@ def conduct(bundle: Bundle, start: float, out: Path, say: Say) -> dict[str, Any]
         async def run() -> dict[str, Any]:
             record = await Conductor(estate, bundle.cluster.client_config(), out, janitor, say).run(clock.origin)
             sizes = {"replicas": len(bundle.cluster.replicas), "agents": len(estate.hosts), "parts": recipe.parts}
-            record.timings |= sizes | {"run": bundle.run_id(start)}
+            record.timings |= sizes | {"run": bundle.run_id(start), "recipe": recipe.options}
             return output.write_record(out, record)
 
         return uvloop.run(run())
@@ -250,17 +257,15 @@ def gather(bundle: Bundle, out: Path, folders: Sequence[Path], faults: Path | No
     if lack := some([str(number) for number in range(recipe.parts) if number not in parts], "parts"):
         raise BadInput(f"there is no result of this run for {lack}", next_step="Stop each part, and copy its result.")
 
-    start = float(timings["run"].rpartition("@")[2])
-    made = outside.read(faults, start, start + timings.get("ended_s", math.inf)) if faults else []
+    start, ended_s = float(timings["run"].rpartition("@")[2]), timings.get("ended_s", math.inf)
+    made = outside.read(faults, start, start + ended_s) if faults else []
 
     say("Generating the whole estate.")
     generate.write(out / "estate", recipe.preset, recipe.seed, recipe.scale, recipe.script)
     bundle.add_partition(out / "estate")
     estate = Estate(out / "estate")
     journals = {host: changes for part in parts.values() for host, changes in part.site.journals.items()}
-    with tempfile.TemporaryDirectory(prefix="rollcall-") as scratch:
-        files = SiteFiles(Path(scratch))
-        results.write_after(out / "after", files, stage.write_machines(estate, files), journals)
+    _write_after(out / "after", estate, journals)
     results.write_commands(out / "commands.jsonl", (each for part in parts.values() for each in part.site.commands))
     played = _played(estate.script.replica_faults, list(replicas.values()))
     outside.add(out / "estate" / "events.jsonl", played, made, start)
@@ -270,11 +275,22 @@ def gather(bundle: Bundle, out: Path, folders: Sequence[Path], faults: Path | No
         "connect_s": max((round(part.connect_s, 3) for part in parts.values() if part.connect_s), default=None),
         "parts_not_connected": sorted(number for number, part in parts.items() if part.connect_s is None),
         "events_late_s": round(max(part.late_s for part in parts.values()), 3),
-        "rows_resent": sum(part.site.rows_resent for part in parts.values()),
+        **results.timings([part.site for part in parts.values()], ended_s),
         "replica_peak_mib": peak and round(peak / 2**20, 1),
     }
     output.write_timings(out, timings)
     return timings
+
+
+def _write_after(folder: Path, estate: Estate, journals: dict[str, list[Change]]) -> None:
+    """A machine with no journal is as it was generated, so only the others are played again."""
+    tables = {name: estate.live(name) for name in HOSTED}
+    unchanged = {name: table.keep_only(list(journals)) for name, table in tables.items()}
+    with tempfile.TemporaryDirectory(prefix="rollcall-") as scratch:
+        files = SiteFiles(Path(scratch))
+        results.write_after(folder, files, stage.write_machines(estate, files, tables), journals)
+    for name, cells in unchanged.items():
+        results.append_cells(folder / f"{name}.csv", cells)
 
 
 def _played(faults: Sequence[ReplicaFault], replicas: Sequence[ReplicaResult]) -> list[dict[str, object]]:

@@ -15,6 +15,7 @@ import msgspec
 import uvloop
 
 from rollcall.client.aio import AsyncClient
+from rollcall.common import logs
 from rollcall.drill.events import Request
 from rollcall.drill.janitor import Child, Janitor, pipe
 from rollcall.drill.waiting import Clock, DrillFailed, in_thread
@@ -133,4 +134,5 @@ async def _main(client_config: Path, share: Path) -> None:
 
 
 if __name__ == "__main__":
+    logs.setup("requests")
     uvloop.run(_main(Path(sys.argv[1]), Path(sys.argv[2])))

@@ -3,6 +3,8 @@
 from collections import Counter
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from rollcall.model.machine import Change, Why
 from rollcall.model.signed import Action
 from rollcall.model.tables import COLUMNS, Row, Tables
@@ -36,6 +38,7 @@ class Machine:
         self.host = host
         self._subnets = subnets
         self._rows = {table: dict.fromkeys(rows.get(table, ())) for table in COLUMNS if table != "subnets"}
+        self._serial = 0
         self._addresses_in = Counter(row[0] for row in self._rows["ips"])
 
     def own_rows(self) -> Tables:
@@ -61,7 +64,8 @@ class Machine:
         seen = self._seen(touched)
         removed["subnets"] = [row for row in seen_before if row not in seen]
         added["subnets"] = [row for row in seen if row not in seen_before]
-        return Change(_filled(removed), _filled(added), change.why)
+        self._serial += 1
+        return replace(change, removed=_filled(removed), added=_filled(added), serial=self._serial)
 
     def _seen(self, subnets: Iterable[str]) -> list[Row]:
         return [

@@ -19,6 +19,13 @@ _LEADER_S = 0.05
 _ANSWERING = ("connected", "reported", "covered")
 
 
+def _describe(status: Status) -> str:
+    hosts = ", ".join(f"{count} {name}" for name, count in status.hosts.items() if name not in ("fenced", "expected"))
+    calls = f"roll call {status.round}, of which all have answered {status.answered}"
+    parts = f"{len(status.backup_missing)} parts of the backup to come"
+    return f"the store, {status.phase} at {status.index}: {hosts}; {parts}; {calls}"
+
+
 @dataclass
 class Watch:
     """The first moment after `since` at which the store is seen to be settled."""
@@ -26,6 +33,7 @@ class Watch:
     since: float
     also: Callable[[], bool] = lambda: True
     seen: float | None = None
+    said: float | None = None  # When `status` first said so. `seen` also needs every agent covered at once.
 
 
 @dataclass
@@ -36,6 +44,7 @@ class Monitor:
     likely: Callable[[], bool]  # Whether the drill knows of nothing that keeps the store from being settled.
     leader: int = 0  # The last one known.
     heard_from: int = 0  # How many agents the store last listed as connected.
+    awaited: str = "a status"  # What kept the store from being seen settled, when last asked.
     _term: int = -1
     _serving: set[str] = field(default_factory=set)
     _watches: list[Watch] = field(default_factory=list)
@@ -70,7 +79,11 @@ class Monitor:
         return (
             some(self.uncovered(hosts), "reachable agents to be covered")
             or some(unnoticed, "silent agents to be noticed")
-            or ("" if status.settled else f"the store to call itself settled (it is {status.phase})")
+            or (
+                ""
+                if status.settled and not status.returning
+                else f"the store to call itself settled (it is {status.phase})"
+            )
         )
 
     async def _follow_leader(self, client: AsyncClient) -> None:
@@ -98,7 +111,10 @@ class Monitor:
                     rest_until = time.monotonic() + min(2 * (time.monotonic() - now), _UNLIKELY_S / 4)
                     self._serving.add(client.preferred)
                     self.heard_from = sum(status.hosts.get(name, 0) for name in (*_ANSWERING, "clone"))
-                    if status.settled:
+                    self.awaited = _describe(status)
+                    for watch in waiting if status.settled else ():
+                        watch.said = watch.said or self.clock.stamp()
+                    if status.settled and not status.returning:
                         await self._confirm(client, status, waiting)
 
     def _waiting(self, now: float) -> list[Watch]:
@@ -117,6 +133,8 @@ class Monitor:
         finally:
             release.cancel()
             self._confirming = False
-        if not self.uncovered(hosts):
+        if lack := some(self.uncovered(hosts), "reachable agents to be covered"):
+            self.awaited = lack
+        else:
             for watch in waiting:
                 watch.seen = watch.seen or self.clock.stamp()

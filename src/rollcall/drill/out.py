@@ -2,10 +2,13 @@
 
 import json
 import shutil
+import tempfile
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from rollcall.drill.check.files import PLAIN_BACKUP
 from rollcall.drill.conductor import Record
 from rollcall.drill.load import Line
 from rollcall.drill.results import write_lines
@@ -17,7 +20,10 @@ _PROMISED = ("settled_s", "first_provision_s", "connect_s", "rows_resent", "queu
 
 def clear(out: Path, estate: Path | None) -> None:
     """Remove what an earlier drill wrote, and nothing else. With no `estate`, make room for a generated one."""
-    stale = [out / name for name in _ALWAYS] + [*out.glob("logs/replica-*.log"), out / "logs" / "agents.log"]
+    stale = [out / name for name in (*_ALWAYS, PLAIN_BACKUP)] + [
+        *out.glob("logs/replica-*.log"),
+        out / "logs" / "agents.log",
+    ]
     if (out / "operator.jsonl").exists():
         stale.append(out / "operator")
     if estate is None and (out / "estate").exists():
@@ -56,6 +62,16 @@ def crashes(logs: Path) -> dict[str, int]:
     """How many tracebacks each log holds. A supervisor restarts what crashes, so nothing else would show them."""
     counts = {path.name: path.read_bytes().count(b"Traceback (most recent") for path in sorted(logs.glob("*.log"))}
     return {name: count for name, count in counts.items() if count}
+
+
+def keep_failure(out: Path, violations: Sequence[str]) -> Path:
+    """Copy all but the tables to a folder that no later drill removes."""
+    kept = Path(tempfile.mkdtemp(prefix=time.strftime("failed-%Y%m%d-%H%M%S-"), dir=out))
+    (kept / "violations.txt").write_text("".join(f"{violation}\n" for violation in violations), "utf-8")
+    for path in [out / name for name in _ALWAYS] + [*out.glob("logs/*")]:
+        if path.is_file():
+            shutil.copy(path, kept)
+    return kept
 
 
 def write_timings(out: Path, timings: dict[str, Any]) -> None:

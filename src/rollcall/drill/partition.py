@@ -5,7 +5,7 @@ import contextlib
 from collections import Counter
 from functools import partial
 
-from rollcall.config import split_address
+from rollcall.common.config import split_address
 
 
 class Partitions:

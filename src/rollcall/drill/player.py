@@ -19,8 +19,9 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from rollcall import logs
 from rollcall.agent.memory import MEMORY_FILE, write_memory
+from rollcall.common import logs
+from rollcall.common.net import tls
 from rollcall.drill import resident
 from rollcall.drill.board import Board, Field
 from rollcall.drill.events import AgentFault, Disk, HostChange, HostEvent
@@ -29,7 +30,6 @@ from rollcall.drill.machine import Subnets
 from rollcall.drill.zombie import old_memory
 from rollcall.model.machine import Change
 from rollcall.model.tables import Tables
-from rollcall.net import tls
 
 _SWITCHES = {"cut": (Field.CUT, 1), "heal": (Field.CUT, 0), "blind": (Field.BLIND, 1), "unblind": (Field.BLIND, 0)}
 

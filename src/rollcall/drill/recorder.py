@@ -6,14 +6,20 @@ from collections.abc import Iterable
 import msgspec
 
 from rollcall.agent.driver import Observer
+from rollcall.common.net.tls import Identity
 from rollcall.drill.board import Field
 from rollcall.drill.files import AgentFiles, append_line
 from rollcall.model import blocks
+from rollcall.model.protocol import agent as wire
 from rollcall.model.tables import Row
-from rollcall.net.tls import Identity
-from rollcall.protocol import agent as wire
 
 STORE_LINK = 0
+PHASES = {
+    wire.Welcome: Field.WELCOMED,
+    wire.Report: Field.REPORTED,
+    wire.Saved: Field.ACKNOWLEDGED,
+    wire.Call: Field.CALLED,
+}
 Traced = wire.Report | wire.Saved | wire.Welcome
 
 
@@ -23,6 +29,11 @@ class Received(msgspec.Struct, frozen=True):
     action: str
     resource: str
     accepted: bool
+    reason: str
+
+
+class Dropped(msgspec.Struct, frozen=True):
+    clock: float
     reason: str
 
 
@@ -37,15 +48,22 @@ class Recorder(Observer):
         append_line(self._files.commands, record)
 
     def sent(self, link: int, message: wire.FromAgent) -> None:
+        self._note_first(link, message)
         if link == STORE_LINK and isinstance(message, wire.Report | wire.Hello | wire.Offer):
             self._numbers[Field.SAVED] = False
             if isinstance(message, wire.Report):
                 self._latest = (message.session, message.sequence)
                 append_line(self._files.reports, message)
 
+    def lost(self, link: int, reason: str) -> None:
+        if link == STORE_LINK:
+            self._numbers[Field.IN_SESSION] = self._numbers[Field.SAVED] = False
+            append_line(self._files.drops, Dropped(time.monotonic(), reason))
+
     def received(self, link: int, message: wire.ToAgent) -> None:
         if link != STORE_LINK:
             return
+        self._note_first(link, message)
         self._numbers[Field.CONNECTED] = True
         if isinstance(message, wire.Ping) and message.session:
             suspended_s = time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic()  # The agent's clock counts that.
@@ -56,6 +74,10 @@ class Recorder(Observer):
             self._numbers[Field.SAVED] = message == wire.Saved(*self._latest)
             self._numbers[Field.IN_SESSION] = isinstance(message, wire.Saved)
             append_line(self._files.reports, message)
+
+    def _note_first(self, link: int, message: wire.Message) -> None:
+        if (field := PHASES.get(type(message))) and link == STORE_LINK and not self._numbers[field]:
+            self._numbers[field] = time.monotonic()
 
 
 def rows_resent(trace: Iterable[Traced]) -> int:

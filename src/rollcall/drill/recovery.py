@@ -12,7 +12,7 @@ from rollcall.drill.events import ReplicaFault
 from rollcall.drill.monitor import Watch
 from rollcall.drill.reach import Reach
 from rollcall.drill.waiting import Clock
-from rollcall.protocol.gateway import LEASE_S
+from rollcall.model.protocol.gateway import LEASE_S
 
 Agent = tuple[str, "memoryview[float]"]
 _EVERY_S, _AGENTS_AT_FULL_PACE = 0.05, 2000

@@ -14,14 +14,14 @@ from pathlib import Path
 
 import psutil
 
-from rollcall import config
-from rollcall.config import Peer, ServerConfig
+from rollcall.common import config
+from rollcall.common.config import Peer, ServerConfig
 from rollcall.drill import stall
 from rollcall.drill.events import Disk, ReplicaFault, Which
 from rollcall.drill.janitor import Child, Janitor, signal_group
 from rollcall.drill.partition import Partitions
 from rollcall.drill.waiting import DrillFailed, last_lines, wait_for
-from rollcall.server.layout import LOOPBACK, Addresses
+from rollcall.replica.server.layout import LOOPBACK, Addresses
 
 _BLOCK = 64  # Ports.
 _DYING_S = 120

@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from rollcall.agent.driver import Agent, Route, Savers
-from rollcall.config import AgentConfig
+from rollcall.common.config import AgentConfig
 from rollcall.drill import sizing
 from rollcall.drill.board import Board, Field
 from rollcall.drill.files import MachineFiles, Plan, SiteFiles
@@ -88,7 +88,6 @@ class FaultyRoute(Route):
         self._timer: asyncio.TimerHandle | None = None
 
     async def dialling(self) -> None:
-        self._numbers[Field.IN_SESSION] = self._numbers[Field.SAVED] = False
         while self._numbers[Field.CUT]:
             self._woken.clear()
             await self._woken.wait()

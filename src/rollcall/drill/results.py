@@ -2,18 +2,27 @@
 
 import csv
 import io
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
+import pyarrow as pa
+import pyarrow.csv
 
+from rollcall.backup import read_backup
+from rollcall.drill.board import Board
 from rollcall.drill.files import Layout, Plan, SiteFiles, read_lines
 from rollcall.drill.machine import Machine, Subnets
-from rollcall.drill.recorder import Received, Traced, rows_resent
+from rollcall.drill.recorder import PHASES, Dropped, Received, Traced, rows_resent
 from rollcall.drill.workers import in_batches
+from rollcall.model import blocks
+from rollcall.model.errors import BadInput
 from rollcall.model.machine import Change
 from rollcall.model.tables import COLUMNS, Row, unpack_attributes
+
+_RANKS = {"first": 0, "p50": 0.5, "p99": 0.99, "last": 1}
 
 
 class Command(msgspec.Struct, frozen=True):
@@ -32,6 +41,8 @@ class SiteResult(msgspec.Struct, frozen=True):
     journals: dict[str, list[Change]]
     commands: list[Command]
     rows_resent: int
+    phases: dict[str, list[float]]  # When agents first reached each, in seconds from the order.
+    drops: list[Dropped]  # Of the agents' connections. Here their clock counts from the order.
 
 
 def collect(files: SiteFiles, plan: Plan, origin: float) -> SiteResult:
@@ -46,13 +57,32 @@ def collect(files: SiteFiles, plan: Plan, origin: float) -> SiteResult:
             resent += rows_resent(map(decode_traced, read_lines(files.agent(agent).reports)))
         return commands, resent
 
+    drops = (line for agent in range(len(plan.agents)) for line in read_lines(files.agent(agent).drops))
     batches = list(in_batches(read, len(plan.agents)))
     journals = {host: files.machine(number).read_journal()[0] for number, host in enumerate(plan.layout.machines)}
+    numbers = list(map(Board(files.board).__getitem__, range(len(plan.agents))))
     return SiteResult(
         {host: changes for host, changes in journals.items() if changes},
         [command for commands, _ in batches for command in commands],
         sum(resent for _, resent in batches),
+        {field.name.lower(): [each[field] - origin for each in numbers if each[field]] for field in PHASES.values()},
+        [Dropped(each.clock - origin, each.reason) for each in map(msgspec.json.Decoder(Dropped).decode, drops)],
     )
+
+
+def timings(sites: Sequence[SiteResult], ended_s: float) -> dict[str, object]:
+    """Connections that end after `ended_s` do so because the replicas are stopped."""
+    drops = (each.reason for site in sites for each in site.drops if 0 <= each.clock <= ended_s)
+    phases = {name: sorted(at for site in sites for at in site.phases[name]) for name in sites[0].phases}
+    return {
+        "rows_resent": sum(site.rows_resent for site in sites),
+        "agents_dropped": dict(Counter(drops)),
+        "agents_s": {
+            name: {rank: round(times[int(share * (len(times) - 1))], 3) for rank, share in _RANKS.items()}
+            for name, times in phases.items()
+            if times
+        },
+    }
 
 
 def write_lines(path: Path, records: Iterable[object]) -> None:
@@ -90,6 +120,28 @@ def write_after(folder: Path, files: SiteFiles, layout: Layout, journals: Mappin
         for piece in in_batches(render, len(layout.machines)):
             for table, text in piece.items():
                 out[table].write(text)
+
+
+def append_cells(path: Path, cells: pa.Table) -> None:
+    """To a file of `write_after`. No generated value needs quotes."""
+    with path.open("r+b") as file:
+        names = next(csv.reader([file.readline().decode()]))
+        columns = [cells[name] if name in cells.column_names else pa.repeat("", len(cells)) for name in names]
+        file.seek(0, io.SEEK_END)
+        plain = pyarrow.csv.WriteOptions(include_header=False, quoting_style="none")
+        pyarrow.csv.write_csv(pa.table(columns, names), file, plain)
+
+
+def write_backup(folder: Path, paths: list[Path]) -> None:
+    """The backup as the rebuild reads it, in an estate's plain form. Nothing, if the rebuild refuses it."""
+    try:
+        tables = blocks.decode(read_backup(paths).blocks)
+    except BadInput:
+        return
+    folder.mkdir(exist_ok=True)
+    for table, rows in tables.items():
+        attributes = sorted({name for packed in {row[-1] for row in rows} for name in unpack_attributes(packed)})
+        (folder / f"{table}.csv").write_bytes(_csv([(*COLUMNS[table], *attributes), *_spread(rows, attributes)]))
 
 
 def _attributes(layout: Layout, journals: Mapping[str, Sequence[Change]]) -> dict[str, list[str]]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -20,7 +21,7 @@ from rollcall.drill.janitor import Janitor
 from rollcall.drill.replicas import Replicas, free_addresses
 from rollcall.drill.site import Site
 from rollcall.drill.waiting import Say
-from rollcall.server import layout
+from rollcall.replica.server import layout
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,7 @@ class Options:
     agents_per_process: int | None = None
     gateways: int | None = None
     keep: bool = False
+    recipe: str = ""  # The options that generated the estate, if any did.
 
 
 @dataclass(frozen=True)
@@ -66,6 +68,7 @@ def drill(folder: Path, out: Path, options: Options, say: Say) -> Iterator[Finis
             site.stop()
         record.timings |= {
             "replica_peak_mib": round(max(replicas.peak_bytes.values()) / 2**20, 1),
+            "recipe": options.recipe,
             "replicas": options.replicas,
             "gateways": gateways,
             "agents": len(site.plan.agents),
@@ -94,7 +97,7 @@ def _write_up(out: Path, site: Site, record: Record, origin: float) -> dict[str,
     results.write_after(out / "after", site.files, site.plan.layout, result.journals)
     results.write_commands(out / "commands.jsonl", result.commands)
     record.played += [{"line": line, "at": round(at, 6)} for line, at in site.played.items()]
-    record.timings["rows_resent"] = result.rows_resent
+    record.timings |= results.timings([result], record.timings.get("ended_s", math.inf))
     site.files.copy_logs(out / "logs" / "agents.log")
     record.timings["tracebacks"] = output.crashes(out / "logs")
     return output.write_record(out, record)

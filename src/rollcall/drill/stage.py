@@ -1,20 +1,21 @@
 """Sets a site up on disk: each machine's own rows, and each agent's key and memory of the old controller."""
 
 import time
+from collections.abc import Mapping
 
 import msgspec
 
 from rollcall.agent.memory import write_memory
+from rollcall.common.net.pki import Authority
 from rollcall.drill import sizing
 from rollcall.drill.board import Board
-from rollcall.drill.estate import HOSTED, Estate
+from rollcall.drill.estate import HOSTED, Estate, LiveTable
 from rollcall.drill.events import HostChange
 from rollcall.drill.files import Layout, OldController, Plan, SiteFiles
 from rollcall.drill.workers import in_batches
 from rollcall.drill.zombie import OLD_STORE, old_memory
 from rollcall.model.signed import Generation, sign
-from rollcall.net.pki import Authority
-from rollcall.server.layout import Site
+from rollcall.replica.server.layout import Site
 
 _DAY_S = 86_400
 _TARGETS = 8  # Per table and host. The zombie takes them in turn.
@@ -27,9 +28,8 @@ def old_controller(estate: Estate, authority: Authority) -> OldController:
     return OldController(number, sign(Generation(number, OLD_STORE, now - 5 * _DAY_S), authority.operator_key))
 
 
-def write_machines(estate: Estate, files: SiteFiles) -> Layout:
+def write_machines(estate: Estate, files: SiteFiles, tables: Mapping[str, LiveTable]) -> Layout:
     """A host that has rows or changes but no agent still gets a machine: nobody sees it, but it is there."""
-    tables = {table: estate.live(table) for table in HOSTED}
     changed = [event.host for event in estate.script.on_hosts if isinstance(event, HostChange)]
     machines = list(dict.fromkeys([*(host for table in tables.values() for host in table.hosts()), *changed]))
     for table in tables.values():
@@ -43,12 +43,12 @@ def write_machines(estate: Estate, files: SiteFiles) -> Layout:
     files.machines.mkdir(parents=True)
     list(in_batches(write, len(machines)))
     subnets = estate.live("subnets")
-    attributes = {name: table.attributes for name, table in (tables | {"subnets": subnets}).items()}
+    attributes = {name: table.attributes for name, table in {**tables, "subnets": subnets}.items()}
     return Layout(machines, subnets.rows(), attributes)
 
 
 def write_site(estate: Estate, files: SiteFiles, cluster: Site, old: OldController, per_process: int) -> Plan:
-    layout = write_machines(estate, files)
+    layout = write_machines(estate, files, {table: estate.live(table) for table in HOSTED})
     hosts = [row[0] for row in estate.hosts]
     faults = estate.script.agent_faults
     haunted = any(fault.fault == "zombie" for fault in faults)

@@ -13,14 +13,14 @@ from itertools import count
 
 import msgspec
 
+from rollcall.agent.core.memory import Memory
 from rollcall.agent.driver import Agent
-from rollcall.core.agent.memory import Memory
+from rollcall.common.net.link import Link
 from rollcall.drill.files import AgentFiles, OldController
 from rollcall.drill.machine import Machine
+from rollcall.model.protocol import agent as wire
+from rollcall.model.protocol.gateway import LEASE_S, MAX_FRAME_BYTES
 from rollcall.model.tables import Tables, make_row
-from rollcall.net.link import Link
-from rollcall.protocol import agent as wire
-from rollcall.protocol.gateway import LEASE_S, MAX_FRAME_BYTES
 
 OLD_STORE = "old-controller"
 _TERM = 41

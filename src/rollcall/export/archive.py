@@ -24,6 +24,7 @@ class Manifest(msgspec.Struct):
     format: int
     index: int
     generation: int
+    hosts_whole: bool = False  # Every rack was accounted for, by its cables or by a roster.
 
 
 class Archive:

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from rollcall import disk
+from rollcall.common import disk
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS
 

@@ -13,13 +13,13 @@ A = TypeVar("A")
 T = TypeVar("T")
 
 
-def map_ahead(function: Callable[[A], T], items: Iterable[A]) -> Iterator[T]:
+def map_ahead(function: Callable[[A], T], items: Iterable[A], threads: int = THREADS) -> Iterator[T]:
     """Results in order. Unlike `Executor.map`, it runs only a few items ahead of whoever reads them."""
     waiting: deque[Future[T]] = deque()
-    with ThreadPoolExecutor(THREADS) as pool:
+    with ThreadPoolExecutor(threads) as pool:
         for item in items:
             waiting.append(pool.submit(function, item))
-            if len(waiting) > THREADS:
+            if len(waiting) > threads:
                 yield waiting.popleft().result()
         while waiting:
             yield waiting.popleft().result()

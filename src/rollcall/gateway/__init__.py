@@ -1,1 +1,1 @@
-"""The gateway process: sockets and clocks around `rollcall.core.gateway`."""
+"""The gateway process: sockets and clocks around `rollcall.gateway.core`."""

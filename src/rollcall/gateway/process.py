@@ -7,7 +7,7 @@ import signal
 
 import uvloop
 
-from rollcall.config import GatewayConfig
+from rollcall.common.config import GatewayConfig
 from rollcall.gateway.driver import Gateway
 
 

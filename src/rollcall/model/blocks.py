@@ -19,7 +19,7 @@ FORMAT = b"\x01"
 BLOCK_ROWS = 32_768
 MAX_BLOCK_BYTES = 64 << 20  # Uncompressed.
 MAX_BLOCK_CHARACTERS = 256 << 20
-_ESTIMATE_UP_TO = 1 << 20
+ESTIMATE_UP_TO = 1 << 20
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True):
@@ -93,11 +93,12 @@ def _split(tables: Mapping[str, Iterable[Row]]) -> Iterator[Tables]:
         yield part
 
 
-def decode(blocks: Iterable[bytes]) -> Tables:
+def decode(blocks: Iterable[bytes], only: Collection[str] = COLUMNS) -> Tables:
     tables: Tables = {}
     for block in map(unpack, blocks):
-        strings = block.pool.decode().split("\0")
-        for table, codes in block.tables.items():
+        wanted = {table: codes for table, codes in block.tables.items() if table in only or table not in COLUMNS}
+        strings = block.pool.decode().split("\0") if wanted else []
+        for table, codes in wanted.items():
             fields = map(strings.__getitem__, memoryview(codes).cast("I"))
             tables.setdefault(table, []).extend(zip(*[fields] * width(table), strict=True))
     return tables
@@ -131,7 +132,7 @@ def check(block: Block, host: str | None = None) -> Extent:
     rows = sum(_validate_table(table, codes, strings, host) for table, codes in block.tables.items())
     lengths = list(map(len, strings))
     characters = max(lengths, default=0) * sum(map(len, block.tables.values())) // 4
-    if characters > _ESTIMATE_UP_TO:
+    if characters > ESTIMATE_UP_TO:
         characters = sum(sum(map(lengths.__getitem__, array("I", codes))) for codes in block.tables.values())
     if characters > MAX_BLOCK_CHARACTERS:
         raise BadInput(f"a block's rows may hold {MAX_BLOCK_CHARACTERS} characters at most")

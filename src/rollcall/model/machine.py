@@ -10,12 +10,20 @@ from rollcall.model.tables import Tables
 Why = Literal["", "migrated", "deleted", "detached"]
 
 
+# In place of a migration's id, for departures that are too many to count. No arrival has it, so only `abandon` ends it.
+UNCOUNTED = "(uncounted)"
+
+
 class Change(msgspec.Struct, frozen=True):
     """One atomic step of the data plane. `removed` applies before `added`."""
 
     removed: Tables = {}
     added: Tables = {}
     why: Why = ""
+    migration: str = ""  # Its id, on the departure and on the arrival, if the machine knows it.
+    destination: str = ""  # On a departure: the name or alias of the host that it went to.
+    # Its place in the machine's own journal, if it keeps one. Without it, what a restarted agent repeats counts again.
+    serial: int = 0
 
 
 class Scan(msgspec.Struct, frozen=True):
@@ -37,6 +45,11 @@ class Blind(Exception):
 
 class ActionFailed(Exception):
     """The action changed nothing, and never will. Any other exception leaves the outcome to the next scan."""
+
+
+# An actuator raises `TimeoutError` for a change that it has asked for, and that may yet happen. Unless the next scan
+# shows the change, the outcome's reason begins with this.
+UNCERTAIN = "uncertain: "
 
 
 class Collector(Protocol):

@@ -6,9 +6,11 @@ the time it is applied.
 """
 
 from collections.abc import AsyncIterator
-from typing import Protocol
+from typing import Literal, Protocol
 
 from rollcall.model import requests, views
+
+Lane = Literal["status", "probe", "read", "survey", "export", "provision", "decide", "upload"]
 
 
 class Service(Protocol):
@@ -23,19 +25,27 @@ class Service(Protocol):
     async def read(self, ref: requests.Ref) -> views.Reading: ...
     async def explain(self, ref: requests.Ref) -> views.Explanation: ...
     async def search(self, text: str) -> list[views.Reading]:
-        """Everything whose id, address or VM name is exactly `text`."""
+        """Everything whose id, address, MAC, VM name or project is `text`, and then the VMs that have those."""
 
     async def listing(self, wanted: requests.Filter) -> views.Listing: ...
     async def queue(self) -> list[views.QueueItem]: ...
+    async def queue_page(self, wanted: requests.QueueQuery) -> views.QueuePage: ...
     async def audit(self, kind: str, limit: int) -> list[views.AuditRecord]:
         """The newest records, oldest first. An empty `kind` means all."""
 
-    async def diff(self, project: str, limit: int) -> views.Diff: ...
+    async def diff(self, project: str, limit: int, offset: int) -> views.Diff: ...
+    async def losses(self) -> views.Losses:
+        """What went with the hosts that are retired."""
+
+    async def write_off(self, what: requests.Retire) -> views.Losses:
+        """What this decision would write off. It changes nothing, and is refused if the decision would be."""
+
     async def draft(self, goal: requests.Goal) -> views.Plan: ...
     async def progress(self, plan: str) -> views.Progress: ...
     def export(self) -> AsyncIterator[bytes]:
         """A zstd-compressed tar stream, from one log position: hosts, subnets, vms, ports, ips, volumes, attachments
-        and scopes as NAME.csv, then epoch.txt, and last manifest.json with format, index, generation and row counts.
+        and scopes as NAME.csv, then epoch.txt, and last manifest.json with format, index, generation, row counts
+        and hosts_whole.
 
         Each CSV has its table's columns, then state, reason, source, report (SESSION.SEQUENCE@INDEX), from_backup
         (space-separated columns that only the backup vouches for) and any attributes. Absent rows are included.
@@ -46,6 +56,11 @@ class Service(Protocol):
     async def backup_part(self, backup: str, number: int, block: bytes, *, serial: str) -> None:
         """`block` is one block of `rollcall.model.blocks`; parts count from 0 and may come in any order."""
 
+    async def part_wanted(self, backup: str, number: int) -> bool:
+        """False if it is saved already, and `Refused` if the order does not name it. This and the next are the store's
+        share of `backup_part`: the API process proposes the part itself."""
+
+    async def part_saved(self, backup: str, number: int, *, serial: str) -> None: ...
     async def decide(self, decision: requests.Decision, who: str, *, serial: str) -> views.Decided: ...
-    async def provision(self, request: requests.Provision, *, serial: str) -> views.Provisioned:
+    async def provision(self, request: requests.Provision, who: str, *, serial: str) -> views.Provisioned:
         """Waits up to 15 s for the outcome, and then says `uncertain`."""

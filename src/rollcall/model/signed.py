@@ -1,4 +1,4 @@
-"""Documents that only the operator's key can make: generations and approvals."""
+"""Documents that only the operator's key can make: generations, approvals and revocations."""
 
 from typing import Annotated, Literal, TypeVar
 
@@ -22,7 +22,7 @@ Action = Creating | Changing
 
 
 class Signed(msgspec.Struct, frozen=True):
-    payload: bytes  # JSON of a `Generation` or an `Approval`. Its tag names the kind and the format version.
+    payload: bytes  # JSON of one of the documents below. Its tag names the kind and the format version.
     signature: bytes
 
 
@@ -32,7 +32,7 @@ class Generation(msgspec.Struct, frozen=True, tag="generation/1"):
     signed_at: float  # Unix time.
 
 
-class Approval(msgspec.Struct, frozen=True, tag="approval/1"):
+class Approval(msgspec.Struct, frozen=True, omit_defaults=True, tag="approval/1"):
     """Permission for one agent process to do one thing, once."""
 
     plan: str
@@ -44,12 +44,19 @@ class Approval(msgspec.Struct, frozen=True, tag="approval/1"):
     rows: Tables  # The resource on that host as the operator saw it: `rollcall.model.actions.subject`.
     generation: int
     expires_at: float  # Unix time.
+    kept: Tables = {}  # Of the side of a conflict that stays. The store sends the step only while that stands.
 
 
-Document = TypeVar("Document", Generation, Approval)
+class Revocation(msgspec.Struct, frozen=True, tag="revocation/1"):
+    """For agents, gateways and clients, which must not take a server's word on whom to refuse."""
+
+    serials: list[str]  # As in `tls.Identity`.
 
 
-def sign(document: Generation | Approval, key: Ed25519PrivateKey) -> Signed:
+Document = TypeVar("Document", Generation, Approval, Revocation)
+
+
+def sign(document: Generation | Approval | Revocation, key: Ed25519PrivateKey) -> Signed:
     payload = msgspec.json.encode(document)
     return Signed(payload, key.sign(payload))
 

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from rollcall.model.errors import RollcallError
 from rollcall.model.requests import Kind
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Tables
@@ -22,9 +23,8 @@ class MachineView(View, kw_only=True):
     time: float  # Unix time.
     disk_free_bytes: int
     certificate_expires_at: float
-    side_by_side: bool = False  # Its version can apply a plan with `Apply.side_by_side`.
     replica: int = 0
-    replicas: int = 0  # How many the cluster has. Version 0.1.0 tells neither.
+    replicas: int = 0  # How many the cluster has.
 
 
 class Problem(View, kw_only=True):
@@ -34,6 +34,10 @@ class Problem(View, kw_only=True):
     message: str
     evidence: list[str] = []
     next_step: str = ""
+
+    @classmethod
+    def of(cls, error: RollcallError) -> "Problem":
+        return cls(code=error.code, message=error.message, evidence=error.evidence, next_step=error.next_step)
 
 
 class Reading(View, kw_only=True):
@@ -46,6 +50,8 @@ class Reading(View, kw_only=True):
     source: str = ""  # agent:HOST, backup or operator.
     fields: dict[str, str] = {}
     index: int = 0  # The log position that this was read at.
+    absent_index: int = 0  # For unconfirmed: where in the log it was last proven to be nowhere, if it ever was,
+    absent_at: float = 0  # and the Unix time of that.
 
 
 class ClaimView(View, kw_only=True):
@@ -72,11 +78,15 @@ class Explanation(View, kw_only=True):
     field_sources: dict[str, str] = {}
     waiting_for: list[str] = []  # At most 100 names.
     hint: str = ""  # What witnesses suggest. Never a state.
+    related: list[Reading] = []  # A VM's ports, addresses and volumes, or the VMs that have one of those. At most 100.
+    queue_item: str = ""  # In a conflict or a move: the id of its cause's item, once that has lasted.
 
 
 class Listing(View, kw_only=True):
     total: int
     readings: list[Reading]
+    index: int = 0
+    next: str = ""  # If a cursor was given and there is more: the cursor of the next page.
 
 
 class ScopeView(View, kw_only=True):
@@ -108,6 +118,13 @@ class ReplicaView(View, kw_only=True):
     leader: int | None
     serving: bool
     waiting_for: str = ""
+    replicas: int = 0  # How many the cluster has.
+    silent: tuple[int, ...] = ()  # Those that this one does not hear.
+    unready: tuple[int, ...] = ()  # Those that it hears, but that are rejoining or cannot write.
+    can_fail: int = 0  # How many more can fail with a quorum left.
+    slow: bool = False  # Its link or its disk keeps it far behind the others.
+    longest_step_s: float = 0  # That its store's thread has taken since it started. Every request waits for a step.
+    long_steps: int = 0  # How many took over 50 ms.
 
 
 class Status(View, kw_only=True):
@@ -135,6 +152,11 @@ class Status(View, kw_only=True):
     round: int  # The latest call to everyone.
     answered: int  # The latest call that every reachable agent has answered.
     changed_index: int  # When a report last changed a row.
+    scopes_behind: bool = False  # `scopes` dates from an earlier phase, and is being counted again.
+    conflicts_behind: bool = False  # `conflicts` and `moving` are only those that have been found so far.
+    hosts_whole: bool = False  # Every rack is accounted for, by its cables or by a roster.
+    returning: bool = False  # It is settled but for a few hosts that were covered, and are coming back from a silence.
+    backup_foreign: list[str] = []  # The evidence, if the backup seems to be of another cloud.
     notices: list[str] = []  # What needs the operator, each with the next step.
 
 
@@ -156,15 +178,27 @@ class QueueItem(View, kw_only=True):
     blocks: list[str]  # Scopes that it keeps from opening or completing; at most 20.
     weight: int  # How much settling it would reopen. The queue is sorted by this.
     commands: list[str]  # Shell-quoted, ready to run.
+    held: dict[str, int] = {}  # For an item about hosts: how many scopes wait for them, by state.
+    count: int = 1  # For a group of like conflicts or moves: how many.
 
 
-class Step(View, kw_only=True):
+class QueuePage(View, kw_only=True):
+    """Many conflicts of one class are one item here, with the id `like:CLASS`."""
+
+    index: int
+    total: int  # Of items, on all pages.
+    troubles: int  # How many conflicts and moves those stand for.
+    items: list[QueueItem]
+
+
+class Step(View, kw_only=True, omit_defaults=True):
     host: str
     boot: str
     action: Changing
     resource: str
     rows: Tables
     summary: str
+    kept: Tables = {}  # As in `Approval`.
 
 
 class Plan(View, kw_only=True):
@@ -194,7 +228,7 @@ class Decided(View, kw_only=True):
 class AuditRecord(View, kw_only=True):
     index: int
     at: float
-    kind: Literal["decision", "refused-command", "turned-away"]
+    kind: Literal["decision", "provision", "refused-command", "turned-away"]
     who: str
     what: str
     why: str = ""
@@ -206,7 +240,7 @@ class Difference(View, kw_only=True):
     id: str
     within: str = ""
     project: str
-    change: Literal["created", "changed", "gone", "unknown"]
+    change: Literal["created", "changed", "gone", "lost", "unknown"]  # lost: gone with a retired host.
     before: dict[str, str] = {}  # For `changed`, only the columns that differ.
     after: dict[str, str] = {}
 
@@ -215,4 +249,14 @@ class Diff(View, kw_only=True):
     index: int
     totals: dict[str, dict[str, int]]  # kind -> change -> count
     projects: dict[str, dict[str, int]]  # project -> "KIND CHANGE" -> count
-    differences: list[Difference]  # At most `limit`.
+    differences: list[Difference]  # At most `limit`, from `offset` on.
+
+
+class Losses(View, kw_only=True):
+    """What goes with retired hosts: all that their last reports or, if they gave none, the backup put on them."""
+
+    hosts: list[str]
+    racks: list[str]  # Of those named, the ones that are left with no host.
+    unheard: int  # How many of the hosts never reported. What was made on those since the backup is in no count.
+    counts: dict[Kind, int]
+    vms: list[dict[str, str]]  # Their vm, name, project and host. At most 10,000.

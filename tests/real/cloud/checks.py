@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from tests.real.cloud.scene import allowed_addresses, disks, processes, vlans
+from tests.real.cloud.scene import allowed_addresses, disks, firewall, processes, vlans
 from tests.real.lab.api import ApiError
 from tests.real.lab.nodes import wait_for
 from tests.real.lab.openstack import together
@@ -21,6 +21,7 @@ class DataPlane:
     processes: dict
     vlans: dict
     addresses: set
+    rules: dict
 
     @classmethod
     def of(cls, node, ports):
@@ -28,7 +29,8 @@ class DataPlane:
         own = {port: mac for port, (vm, _, mac, _) in ports.items() if vm in running}
         tags = vlans(node)
         allowed = {(mac, ip) for mac, ip in allowed_addresses(node) if mac in own.values()}
-        return cls(running, {port: tags.get(f"tap{port[:11]}") for port in own}, allowed)
+        rules = {port: firewall(node, port) for port in own}
+        return cls(running, {port: tags.get(f"tap{port[:11]}") for port in own}, allowed, rules)
 
 
 @dataclass
@@ -67,6 +69,7 @@ def snapshot(cloud, truth):
     planes = {name: DataPlane.of(node, truth.ports) for name, node in cloud.hypervisors.items()}
     for plane in planes.values():
         assert plane.processes and plane.addresses and set(plane.vlans.values()).isdisjoint({None, "[]", "4095"})
+        assert all(plane.rules.values())
     return planes
 
 

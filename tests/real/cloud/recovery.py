@@ -48,9 +48,14 @@ class Operator:
             config.write_text(tomli_w.dumps(tomllib.loads(config.read_text()) | {"machine": machine}))
             node.start("rollcall-agent", ROLLCALL, "agent", "--config", config)
 
-    def rebuild(self, dump, silent=()):
+    def rebuild(self, dump, silent=(), confirm=True):
         self.run("rebuild", "--backup", dump)
         self.wait_for_hosts(silent)
+        if confirm:
+            self.confirm_roster()
+
+    def confirm_roster(self):
+        self.run("roster", "confirm", "--why", "checked against the racks")
 
     def hosts(self):
         return {host["host"]: host for host in self.ask("hosts")}
@@ -58,7 +63,8 @@ class Operator:
     def wait_for_hosts(self, silent=()):
         wanted = {node.name: "silent" if node in silent else "covered" for node in self.machines}
         wait_for(
-            f"hosts to be {wanted}", lambda: {name: each["status"] for name, each in self.hosts().items()} == wanted
+            f"hosts to be {wanted}",
+            lambda: {name: each["status"] for name, each in self.hosts().items()}.items() >= wanted.items(),
         )
 
     def vm(self, vm):
@@ -84,6 +90,12 @@ class Operator:
         """The repair's folder. The tables beside it are for whoever looks into a failure."""
         self.run("export", "--format", "csv", "--out", self.folder / f"{name}-tables")
         self.run("export", "--format", "openstack", "--dump", dump, "--out", self.folder / name)
+        return self.folder / name
+
+    def export_approved(self, name, dump):
+        """The same, after the operator has approved all that seems gone."""
+        gone = self.export(f"{name}-unapproved", dump) / "gone.txt"
+        self.run("export", "--format", "openstack", "--dump", dump, "--delete", gone, "--out", self.folder / name)
         return self.folder / name
 
     def apply(self, repair):

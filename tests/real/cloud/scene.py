@@ -37,6 +37,7 @@ class Scene:
 
     def after_the_backup(self):
         self.green = self.create_network("green", "203.0.113.0/28")
+        self.create_security_group("web")
         self.create_volume("fresh")
         self.create_volume("root", imageRef=self.image)
         together(
@@ -44,7 +45,10 @@ class Scene:
             lambda: self.migrate("mover", "hv2"),
             lambda: self.attach("data", "holder"),
             lambda: (self.act("dozer", "os-stop", None, "SHUTOFF"), self.detach("dropped", "dozer")),
-            lambda: (self.boot("newborn", "hv2", name=AWKWARD_NAME), self.attach("fresh", "newborn")),
+            lambda: (
+                self.boot("newborn", "hv2", name=AWKWARD_NAME, groups=("default", "web")),
+                self.attach("fresh", "newborn"),
+            ),
             lambda: self.boot("diskless", "hv1", volume="root"),
             lambda: self.boot("pioneer", "hv1", network=self.green, flavor=self.create_flavor("later", 96)),
         )
@@ -67,6 +71,16 @@ class Scene:
             self.api.post("network", "/subnets", {"subnet": {"network_id": network, "cidr": cidr} | version})
         return network
 
+    def create_security_group(self, name):
+        group = self.api.post("network", "/security-groups", {"security_group": {"name": name}})["id"]
+        for rule in (
+            {"protocol": "tcp", "port_range_min": 8000, "port_range_max": 8010, "remote_ip_prefix": "192.0.2.0/25"},
+            {"protocol": "udp", "port_range_min": 53, "port_range_max": 53, "ethertype": "IPv6"},
+            {"protocol": "icmp", "port_range_min": 8},
+        ):
+            body = {"security_group_rule": rule | {"security_group_id": group, "direction": "ingress"}}
+            self.api.post("network", "/security-group-rules", body)
+
     def create_port(self, network, address=None):
         fixed = {"fixed_ips": [{"ip_address": address}]} if address else {}
         return self.api.post("network", "/ports", {"port": {"network_id": network} | fixed})
@@ -75,9 +89,11 @@ class Scene:
         self.volumes[name] = self.api.post("volumev3", "/volumes", {"volume": {"name": name, "size": 1} | extra})["id"]
         self.wait_for_volume(name, "available")
 
-    def request_boot(self, label, host=None, name=None, network=None, flavor=None, volume=None):
+    def request_boot(self, label, host=None, name=None, network=None, flavor=None, volume=None, groups=()):
         server = {"name": name or label, "flavorRef": flavor or self.flavor, "imageRef": "" if volume else self.image}
         server["networks"] = [{"uuid": network or self.blue}]
+        if groups:
+            server["security_groups"] = [{"name": group} for group in groups]
         if host:
             server["host"] = host
         if volume:
@@ -192,6 +208,13 @@ def allowed_addresses(node):
     """{(MAC, address)} that the hypervisor's firewall lets its guests send from."""
     flows = node.run("ovs-ofctl", "dump-flows", "br-int", "table=71")
     return set(re.findall(r"dl_src=([0-9a-f:]+),(?:arp_spa|ipv6_src)=([0-9a-f.:]+)", flows))
+
+
+def firewall(node, port):
+    """What the hypervisor's firewall lets into and out of a port. A group's number changes, so it is left out."""
+    number = int(node.run("ovs-vsctl", "get", "Interface", f"tap{port[:11]}", "ofport"))
+    flows = node.run("ovs-ofctl", "--no-stats", "dump-flows", "br-int", f"reg5={number}")
+    return set(re.findall(r"table=([78]2), priority=7\d,(ct_state\S+) actions", flows))
 
 
 def disks(node, vm):

@@ -62,7 +62,7 @@ def second_repair(cloud, truth, operator, healed):
     operator.hold()
     cloud.stop_control_plane()
     operator.wait_until_complete()
-    operator.apply(operator.export("second", operator.dump_again()))
+    operator.apply(operator.export_approved("second", operator.dump_again()))
     cloud.start_control_plane()
     cloud.start_daemons()
     return planes
@@ -83,7 +83,7 @@ def test_the_dark_host_is_disabled(scene, first_repair):
 
 def test_unknown_vms_are_locked_and_none_is_deleted(cloud, scene, first_repair):
     locked = {vm for vm, server in scene.listed().items() if server["locked"]}
-    assert locked == {scene.vms[label] for label in ("holder", "sleeper", "mover", "doomed")}
+    assert locked == {scene.vms[label] for label in ("holder", "sleeper", "mover", "doomed", "dozer")}
     # The dump puts this one on hv1. A hard reboot would start a second copy there, on the same volume.
     member, mover = scene.api.as_member(), f"/servers/{scene.vms['mover']}"
     assert refused(lambda: member.post("compute", f"{mover}/action", {"reboot": {"type": "HARD"}})) == 409
@@ -98,6 +98,10 @@ def test_no_address_or_volume_that_it_could_hold_is_given_out(scene, truth, firs
     assert refused(lambda: scene.create_port(scene.green)) == 409
     for volume in ("data", "fresh", "luggage", "spare"):
         assert refused(lambda volume=volume: scene.request_attach(volume, "steady")) == 400
+
+
+def test_no_segment_that_it_could_use_is_given_out(scene, first_repair):
+    assert refused(lambda: scene.api.post("network", "/networks", {"network": {"name": "early"}})) == 503
 
 
 def test_a_new_vm_boots_meanwhile(scene, truth, in_use):
@@ -120,6 +124,11 @@ def test_openstack_lists_everything_where_it_is(scene, truth, second_repair):
 
 def test_nothing_live_is_given_out(scene, truth, second_repair):
     checks.nothing_live_is_given_out(scene, truth)
+
+
+def test_networks_can_be_created_again(scene, second_repair):
+    network = scene.api.post("network", "/networks", {"network": {"name": "late"}})
+    scene.api.call("DELETE", "network", f"/networks/{network['id']}")
 
 
 def test_every_server_reboots_and_migrates(scene, truth, second_repair):

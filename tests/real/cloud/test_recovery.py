@@ -36,7 +36,7 @@ def arrived(cloud, scene, truth, operator, rebuilt):
 def repair(cloud, scene, operator, arrived):
     operator.hold()
     operator.wait_until_complete()
-    repair = operator.export("repair", scene.dump)
+    repair = operator.export_approved("repair", scene.dump)
     cloud.restore(scene.dump)
     operator.apply(repair)
     cloud.start_control_plane()
@@ -62,6 +62,11 @@ def test_every_guest_keeps_its_process_vlan_and_addresses(cloud, scene, truth, r
 
 def test_openstack_lists_everything_where_it_is(scene, truth, repair):
     checks.openstack_tells_the_truth(scene, truth)
+
+
+def test_a_newer_port_is_back_in_the_group_that_the_dump_has(scene, repair):
+    names = {group["name"].partition("-")[0] for group in scene.server("newborn")["security_groups"]}
+    assert names == {"default", "recovered"}
 
 
 def test_nothing_live_is_given_out(scene, truth, repair):

@@ -5,8 +5,9 @@ import re
 
 import pytest
 
-from rollcall.openstack import convert, write_repair
-from tests.openstack.samples import DUMP, Export, dump_text, read_table
+from rollcall.backup.openstack import convert, write_repair
+from rollcall.model.errors import BadInput
+from tests.openstack.samples import DUMP, Export, dump_text, read_table, repair_approved
 from tests.real.lab.database import Database
 from tests.real.lab.nodes import CommandFailed, Node
 from tests.real.lab.openstack import LOST_DATABASES
@@ -37,10 +38,14 @@ def dark(tmp_path):
 
 @pytest.fixture
 def repair(db, tmp_path):
-    """Dump, write the repair, apply it, and return its report."""
+    """Dump, write the repair, apply it, and return its report. By default the operator approves all that is gone."""
 
-    def repair(export):
-        write_repair(export.folder, [db.dump(tmp_path / "now.sql", *LOST_DATABASES)], tmp_path / "out")
+    def repair(export, approve=True):
+        dump = db.dump(tmp_path / "now.sql", *LOST_DATABASES)
+        if approve:
+            repair_approved(export, dump, tmp_path / "out")
+        else:
+            write_repair(export.folder, [dump], tmp_path / "out")
         db.execute((tmp_path / "out/repair.sql").read_text())
         return (tmp_path / "out/report.txt").read_text()
 
@@ -82,6 +87,12 @@ def test_every_form_of_dump_gives_the_same_tables(db, tmp_path, options):
     assert vms == db.rows("uuid, display_name, host", "FROM nova.instances ORDER BY id")
 
 
+def test_a_dump_of_one_database_without_its_rows_is_refused(db, tmp_path):
+    whole = db.dump(tmp_path / "whole.sql", "neutron", "cinder")
+    with pytest.raises(BadInput, match="no rows"):
+        convert([whole, db.dump(tmp_path / "bare.sql", "nova", options=["--no-data"])], tmp_path / "out")
+
+
 def test_a_second_repair_finds_nothing_to_do(complete, repair):
     assert "\nAdded (" in repair(complete)
     assert not re.search(r"\n(Added|Corrected|Marked deleted|Not recovered)", repair(complete))
@@ -102,8 +113,31 @@ def test_withholding_twice_and_lifting_ends_as_one_repair_does(db, dark, complet
     repair(dark)
     assert facts() != direct and len(withheld(db)) > 20
     repair(dark)
+    repair(complete, approve=False)
+    assert facts() != direct
     repair(complete)
     assert facts() == direct
+
+
+def test_segments_are_withheld_and_only_those_are_freed_again(db, dark, complete, repair):
+    def free():
+        tunnels = db.rows("vxlan_vni", "FROM neutron.ml2_vxlan_allocations WHERE NOT allocated ORDER BY 1")
+        return tunnels, db.rows("physical_network, vlan_id", "FROM neutron.ml2_vlan_allocations WHERE NOT allocated")
+
+    def restore():  # An operator has set VLAN 7 of one physical network aside by hand.
+        vlans = "(physical_network, vlan_id, allocated) VALUES ('east', 7, 1), ('west', 7, 0)"
+        db.execute(f"{dump_text()}; INSERT INTO neutron.ml2_vlan_allocations {vlans}")
+
+    restore()
+    repair(complete)
+    direct = free()
+    assert direct[0] and direct[1] == [["west", 7]]
+    for _ in range(2):  # The second time, the tables of the first are still there.
+        restore()
+        assert "No network can be created" in repair(dark) and free() == ([], [])
+    repair(dark)
+    assert "the segments for new networks" in repair(complete) and free() == direct
+    assert not db.rows("table_name", "FROM information_schema.tables WHERE table_name LIKE 'rollcall%'")
 
 
 def test_a_users_lock_and_an_operators_mark_outlast_ours(db, dark, complete, repair):
@@ -150,7 +184,7 @@ def test_a_vm_that_may_exist_without_a_domain_is_not_deleted(db, dark, complete,
     if was_withheld:
         repair(dark)
     repair(complete)
-    assert instance(db, doomed, "deleted, task_state, locked") == [0, None, 0]
+    assert instance(db, doomed, "deleted, task_state, locked") == [0, None, int(not doubt.startswith("host"))]
     assert db.rows("id", f"FROM neutron.ports WHERE device_id = '{doomed}'")
 
 
@@ -280,3 +314,70 @@ def test_a_repair_stops_at_a_database_that_was_used_since_the_dump(db, complete,
     db.execute("UPDATE nova.instances SET updated_at = updated_at + INTERVAL 1 DAY LIMIT 1")
     with pytest.raises(CommandFailed, match="the_database_is_not_the_one_in_the_dump"):
         db.execute((tmp_path / "out/repair.sql").read_text())
+
+
+def test_without_approval_no_row_of_the_dump_is_removed(db, complete, repair):
+    def ties():
+        return {
+            tuple(row)
+            for columns, rest in (
+                ("uuid, deleted", "FROM nova.instances"),
+                ("id, device_id", "FROM neutron.ports"),
+                ("port_id, vif_type", "FROM neutron.ml2_port_bindings"),
+                ("port_id, ip_address", "FROM neutron.ipallocations"),
+                ("port_id, security_group_id", "FROM neutron.securitygroupportbindings"),
+                ("instance_uuid, volume_id, deleted", "FROM nova.block_device_mapping"),
+                ("id, deleted", "FROM cinder.volume_attachment"),
+                ("id, deleted", "FROM cinder.volumes"),
+                ("uuid", "FROM placement.consumers"),
+            )
+            for row in db.rows(columns, rest)
+        }
+
+    before = ties()
+    for table in ("vms", "ports", "volumes", "attachments"):  # Rollcall is as wrong as it can be.
+        complete.change(table, {}, state="absent")
+    complete.change("ips", {}, state="absent")
+    complete.change("vms", {"name": "steady"}, state="live")
+    repair(complete, approve=False)
+    assert ties() == before
+    assert db.rows("id", "FROM nova.instances WHERE NOT locked") == []
+
+
+def test_a_floating_ip_does_not_follow_an_address(db, complete, repair):
+    old, new = port_of(complete, "doomed"), ipv4_of(complete, "diskless")
+    address = min(addresses(db, old))
+    db.execute(f"""
+        USE neutron;
+        INSERT INTO standardattributes (id, resource_type) VALUES (900, 'floatingips');
+        INSERT INTO floatingips (id, floating_ip_address, floating_network_id, floating_port_id, fixed_port_id,
+            fixed_ip_address, standard_attr_id) VALUES ('f', '192.0.2.9', 'n', '{old}', '{old}', '{address}', 900);
+    """)
+    complete.remove("ips", ip=address)
+    complete.change("ips", {"ip": new["ip"]}, ip=address)
+    assert "Floating IP 192.0.2.9 is dissociated" in repair(complete, approve=False)
+    assert db.rows("fixed_port_id, fixed_ip_address", "FROM neutron.floatingips") == [[None, None]]
+
+
+def test_a_vm_that_is_not_understood_stays_locked_until_an_operator_unlocks_it(db, complete, repair):
+    vm = complete.vm("pioneer")
+    complete.change("vms", {"vm": vm}, features="cputune/vcpupin")
+    for _ in range(2):
+        repair(complete)
+        assert instance(db, vm, "vm_state, locked") == ["error", 1]
+        assert db.rows("host", "FROM nova.services WHERE disabled") == [["hv1"]]
+    db.execute(f"UPDATE nova.instances SET locked = 0, locked_by = NULL WHERE uuid = '{vm}'")
+    repair(complete)
+    assert instance(db, vm, "vm_state, locked") == ["active", 0]
+
+
+def test_an_encrypted_read_only_volume_is_attached_as_it_was(db, complete, repair):
+    vm = complete.vm("holder")
+    volume = complete.one("attachments", vm=vm)["volume"]
+    db.execute(f"UPDATE cinder.volumes SET encryption_key_id = 'key' WHERE id = '{volume}'")
+    complete.change("attachments", {"vm": vm}, encryption="luks", readonly="true")
+    repair(complete)
+    info = json.loads(db.execute(f"SELECT connection_info FROM nova.block_device_mapping WHERE volume_id = '{volume}'"))
+    assert (info["data"]["encrypted"], info["data"]["access_mode"]) == (True, "ro")
+    assert db.rows("attach_mode", f"FROM cinder.volume_attachment WHERE volume_id = '{volume}'") == [["ro"]]
+    assert instance(db, vm, "locked") == [0]

@@ -54,7 +54,18 @@ class Cloud:
         self._start(self.controller, "glance-api")
         self.start_control_plane()
         self.start_daemons()
-        wait_for("both compute nodes", lambda: len(self.api.get("placement", "/resource_providers")) == 2)
+        self._discover_hosts()
+
+    def add_hypervisor(self, name, number):
+        node = self.hypervisors[name] = hypervisor(name, number)
+        self.daemons += [(node, "nova-compute"), (node, "neutron-openvswitch-agent")]
+        self.start_daemons([node])
+        self._discover_hosts()
+        return node
+
+    def _discover_hosts(self):
+        count = len(self.hypervisors)
+        wait_for("every compute node", lambda: len(self.api.get("placement", "/resource_providers")) == count)
         self.run("nova-manage", "cell_v2", "discover_hosts")
 
     def run(self, program, *arguments):

@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 
 from rollcall.client import Client
-from rollcall.server import layout
+from rollcall.replica.server import layout
 from tests.machines.samples import NETWORK, SUBNET
 from tests.real.lab.nodes import Node, wait_for
 
@@ -34,6 +34,7 @@ class Site:
             self.start_agent(node)
         wait_for("the store", lambda: self.ask("status")["gateways"] == 3)
         self.run("rebuild", "--backup", self.folder / "backup")
+        self.run("roster", "confirm")  # No switch lists this rack's cables.
         self.wait_until_covered()
         return self
 

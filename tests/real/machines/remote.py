@@ -4,9 +4,11 @@ import subprocess
 import sys
 
 import msgspec
+import psutil
 
-from rollcall.config import AgentConfig
-from rollcall.machines import open_machine
+from rollcall.agent.machines import open_machine
+from rollcall.agent.machines.processes import arguments_of
+from rollcall.common.config import AgentConfig
 from rollcall.model.actions import subject
 from rollcall.model.machine import ActionFailed, Blind, Scan
 from rollcall.model.tables import Tables
@@ -44,9 +46,23 @@ class RemoteMachine:
         assert found
         self.act(action, found)
 
-    def _call(self, *call):
+    def begin(self, action, rows):
+        self._send("act", action, rows)
+
+    def runs(self, text):
+        """Its processes that have this in their command line."""
+        own = psutil.Process(self._process.pid)
+        return [each for each in (own, *own.children(recursive=True)) if text in " ".join(arguments_of(each.pid))]
+
+    def kill(self):
+        self.runs(__file__)[-1].kill()
+
+    def _send(self, *call):
         self._process.stdin.write(msgspec.json.encode(call) + b"\n")
         self._process.stdin.flush()
+
+    def _call(self, *call):
+        self._send(*call)
         failure, result = msgspec.json.decode(self._process.stdout.readline())
         if failure:
             raise {"Blind": Blind, "ActionFailed": ActionFailed, "TimeoutError": TimeoutError}[failure](result)

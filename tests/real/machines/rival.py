@@ -2,10 +2,10 @@
 
 import asyncio
 
-from rollcall.config import split_address
-from rollcall.net import tls
-from rollcall.net.link import Link
-from rollcall.protocol import agent as wire
+from rollcall.common.config import split_address
+from rollcall.common.net import tls
+from rollcall.common.net.link import Link
+from rollcall.model.protocol import agent as wire
 
 TERM, SESSION = 1000, 10**9
 POSITION = wire.Position(10**9, b"the rival's history")

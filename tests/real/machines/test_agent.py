@@ -10,9 +10,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.model.errors import Unavailable
 from rollcall.model.ids import as_uuid
+from rollcall.model.protocol.agent import Order
 from rollcall.model.requests import Provision
 from rollcall.model.signed import Approval, Generation, sign
-from rollcall.protocol.agent import Order
 from tests.machines.samples import SUBNET, Guest, create_order
 from tests.real.lab.ceph import start_ceph
 from tests.real.lab.hypervisor import start_libvirt
@@ -25,7 +25,8 @@ A, B, C = Guest(11), Guest(12), Guest(13)
 
 
 def hypervisor(**source):
-    sources = [{"type": "libvirt", "shutdown_s": 0.5} | source]
+    """These guests have no firewall and no DHCP server, so the test vouches that they have no further addresses."""
+    sources = [{"type": "libvirt", "shutdown_s": 0.5, "unlisted_addresses": "witnessed"} | source]
     return {"kind": "hypervisor", "vcpus": 100, "ram_mb": 100_000, "sources": sources}
 
 

@@ -2,7 +2,7 @@
 
 import json
 
-from rollcall.server import layout
+from rollcall.replica.server import layout
 from tests.real.lab.nodes import Node, lab_folder, wait_for
 from tests.real.machines.cluster import ROLLCALL
 

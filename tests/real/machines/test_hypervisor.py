@@ -1,5 +1,6 @@
 """The libvirt source against real libvirtd, QEMU and Open vSwitch."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -126,6 +127,8 @@ def test_a_live_migration_is_never_at_rest_on_both_hosts_or_on_neither(hv1, hv2)
     came = [phase for phase, _ in groupby(power(scan, A) for _, scan in scans)]
     assert (left, came) == (["running", "migrating-out", None], [None, "migrating-in", "running"])
     assert [found for scan, _ in scans if (found := causes(scan, "vms"))] == [{A.vm: "migrated"}]
+    assert [change.destination for scan, _ in scans for change in scan.changes if change.why] == [hv2.address]
+    assert {link["peer"] for scan, _ in scans for link in find(scan.whole, "links", via="migration")} == {hv2.address}
     assert not any(scan.lost_events for pair in scans for scan in pair)
     assert addresses(scans[-1][1].whole) == {A.ip: (SUBNET, False)}
 
@@ -140,6 +143,7 @@ def test_a_vm_that_passes_through_between_two_scans_is_reported(hv1, hv2):
     assert power(scan, A) is None
     assert causes(scan, "vms") == {A.vm: "migrated"}
     assert causes(scan, "ports") == {A.port: "migrated"}
+    assert scan.changes[-1].destination == hv1.address
 
 
 def test_an_aborted_migration_is_no_move_and_no_time_to_hold_nova(hv1, hv2):
@@ -184,6 +188,76 @@ def test_a_hung_or_dead_libvirt_is_blind_and_its_return_is_a_new_baseline(hv1):
         start_libvirt(hv1)
         scan = machine.scan()
     assert (scan.whole, scan.lost_events) == (whole, True)
+
+
+@pytest.mark.parametrize("is_migrating", [False, True])
+def test_a_guest_that_holds_its_job_lock_does_not_blind_its_host(hv1, hv2, is_migrating):
+    for guest in (A, B):
+        boot(hv1, guest)
+    hv1.run("tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", "400kbit", "burst", "4k", "latency", "1s")
+    (qemu,) = qemu_pids(A.vm)
+    with watch(hv1) as machine:
+        if is_migrating:
+            stuck = subprocess.Popen(migrate(hv1, hv2, A))
+            wait_for("the migration", lambda: find(machine.whole(), "links", via="migration"))
+        os.kill(qemu, signal.SIGSTOP)
+        try:
+            if not is_migrating:
+                stuck = subprocess.Popen(hv1.command("virsh", "-c", "qemu:///system", "suspend", A.name))
+                wait_for("the lock", lambda: "occupied" in virsh(hv1, "domcontrol", A.name))
+            with watch(hv1) as newcomer:
+                scans = [each.scan() for each in (machine, newcomer) * 4]
+        finally:
+            os.kill(qemu, signal.SIGKILL)
+            hv1.run("tc", "qdisc", "delete", "dev", "eth0", "root")
+        stuck.wait()
+    expected = "migrating-out" if is_migrating else "running"
+    assert {(power(scan, A), power(scan, B)) for scan in scans} == {(expected, "running")}
+    wait_for("the copy to go", lambda: not qemu_pids(A.vm))
+
+
+def test_a_departure_is_told_though_the_scan_that_saw_it_failed(hv1):
+    boot(hv1, A)
+    with watch(hv1) as machine:
+        machine.scan()
+        virsh(hv1, "destroy", A.name)
+        virsh(hv1, "undefine", A.name)
+        boot(hv1, B, version="1.0")
+        with pytest.raises(Blind, match=B.port):
+            machine.scan()
+        allow(hv1, B, B.ip)
+        assert causes(machine.scan(), "vms") == {A.vm: "deleted"}
+        assert not machine.scan().changes
+
+
+def test_a_rescued_or_suspended_vm_keeps_the_volumes_that_it_will_get_back(hv1):
+    volume, folder = some_uuid("volume"), "/var/lib/nova/a"
+    hv1.run("mkdir", "-p", folder)
+    hv1.run("truncate", "-s", "1M", f"{folder}/disk.rescue", "/run/data")
+    disk = "<disk type='file'><source file='{}'/><target dev='vdb' bus='virtio'/>{}</disk>"
+    data = disk.format("/run/data", f"<serial>{volume}</serial>")
+    boot(hv1, A, disks=disk.format(f"{folder}/disk.rescue", ""))
+    boot(hv1, B, disks=data)
+    virsh(hv1, "define", "/dev/stdin", input=B.xml())  # Only the running guest has the disk now.
+    virsh(hv1, "managedsave", B.name)
+    with watch(hv1) as machine:
+        whole = machine.whole()
+        assert one(whole, "vms", vm=A.vm, rescued="true", unsure="attachments")
+        assert one(whole, "hosts", unsure="attachments", cannot="unassign")
+        hv1.path(f"{folder}/unrescue.xml").write_text(A.xml(disks=data))
+        whole = machine.whole()
+    virsh(hv1, "managedsave-remove", B.name)
+    assert one(whole, "vms", vm=B.vm, power="stopped", saved="true")
+    assert {each["vm"] for each in find(whole, "attachments", volume=volume)} == {A.vm, B.vm}
+    assert not any("unsure" in row for table in ("hosts", "vms") for row in find(whole, table))
+
+
+def test_under_the_hybrid_firewall_flows_overrule_stale_metadata(hv1):
+    boot(hv1, A)
+    number = hv1.run("ovs-vsctl", "get", "interface", A.tap, "ofport").strip()
+    hv1.run("ovs-ofctl", "add-flow", "br-int", f"table=24,arp,in_port={number},arp_spa=10.1.0.99,actions=normal")
+    with watch(hv1) as machine:
+        assert addresses(machine.whole()) == {A.ip: (SUBNET, True), "10.1.0.99": (SUBNET, False)}
 
 
 def test_a_libvirt_that_has_forgotten_a_running_guest_is_blind(hv1):
@@ -278,7 +352,7 @@ def test_a_guest_that_keeps_its_disk_keeps_its_attachment(hv1):
         with pytest.raises(TimeoutError):
             machine.change("detach", attachments=[(volume, A.vm)])
         assert one(machine.whole(), "attachments", volume=volume, device="vdb")
-    assert volume in virsh(hv1, "dumpxml", "--inactive", A.name)
+    assert volume not in virsh(hv1, "dumpxml", "--inactive", A.name)
 
 
 def test_unplugging_a_stopped_vms_port(hv1):
@@ -291,3 +365,18 @@ def test_unplugging_a_stopped_vms_port(hv1):
         scan = machine.scan()
     assert causes(scan, "ports") == {"port of v": "detached"}
     assert list(addresses(scan.whole)) == [A.ip]
+
+
+def test_a_restarted_agent_waits_for_its_predecessors_call(hv1):
+    boot(hv1, A)
+    with watch(hv1, shutdown_s=6) as first:  # The guest ignores the request, so the call takes that long.
+        first.begin("stop", {"vms": first.whole()["vms"]})
+        wait_for("the call", lambda: first.runs("calls import main"))
+        first.kill()
+    with watch(hv1) as restarted:
+
+        def scanned():
+            with contextlib.suppress(Blind):
+                return restarted.scan()
+
+        assert power(wait_for("a first scan", scanned), A) == "stopped"

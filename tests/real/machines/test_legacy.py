@@ -1,9 +1,11 @@
 """Holding the old daemons, beside a real guest and a second host in the same process table."""
 
+import subprocess
+
 import psutil
 
 from tests.machines.samples import Guest, one
-from tests.real.machines.guests import boot, qemu_pids, start_daemon
+from tests.real.machines.guests import boot, migrate, plug, qemu_pids, start_daemon, virsh
 from tests.real.machines.remote import RemoteMachine
 
 A = Guest(11)
@@ -37,3 +39,47 @@ def test_a_hold_reaches_only_this_machines_daemons(hv1):
     assert not stopped()
     for name in ("plain", "container", "metadata", "elsewhere", "respawned"):
         hv1.stop(name)
+
+
+def test_a_hold_during_a_hard_reboot_leaves_the_host_unsure(hv1):
+    folder = f"/run/instances/{A.vm}"
+    hv1.run("mkdir", "-p", folder)
+    boot(hv1, A, disks=f"<serial type='file'><source path='{folder}/console.log'/></serial>")
+    start_daemon(hv1, "nova-compute", "rebooting")
+    with RemoteMachine(hv1, "hypervisor", {"type": "libvirt"}) as machine:
+        assert one(machine.whole(), "hosts", needs_witness=A.port)
+        virsh(hv1, "destroy", A.name)
+        virsh(hv1, "undefine", A.name)
+        machine.act("hold", {})
+        assert A.vm in one(machine.whole(), "hosts", unsure="attachments ips ports vms")["unsure_why"]
+        hv1.run("rm", "-r", folder)
+        assert "unsure" not in one(machine.whole(), "hosts")
+        machine.act("unhold", {})
+    hv1.stop("rebooting")
+
+
+def test_a_new_agent_finds_the_folder_inside_novas_container(hv1):
+    daemon = start_daemon(hv1, "nova-compute", "contained", "--mount")
+    inside = f"mount -t tmpfs none /var/lib; mkdir -p /var/lib/nova/instances/{A.vm}"
+    subprocess.run(["nsenter", "--mount", "--target", str(daemon.pid), "sh", "-ec", inside], check=True)
+    with RemoteMachine(hv1, "hypervisor", {"type": "libvirt"}) as machine:
+        machine.act("hold", {})
+        assert A.vm in one(machine.whole(), "hosts", unsure="attachments ips ports vms")["unsure_why"]
+        machine.act("unhold", {})
+    hv1.stop("contained")
+
+
+def test_the_folder_of_a_vm_that_migrated_away_leaves_the_host_sure(hv1, hv2):
+    folder = f"/run/instances/{A.vm}"
+    for node in (hv1, hv2):
+        node.run("mkdir", "-p", folder)
+    boot(hv1, A, disks=f"<serial type='file'><source path='{folder}/console.log'/></serial>")
+    plug(hv2, A)
+    start_daemon(hv1, "nova-compute", "source")
+    with RemoteMachine(hv1, "hypervisor", {"type": "libvirt"}) as machine:
+        machine.scan()
+        subprocess.run(migrate(hv1, hv2, A, "--persistent", "--undefinesource"), check=True)
+        machine.act("hold", {})
+        assert "unsure" not in one(machine.whole(), "hosts", held="nova-compute")
+        machine.act("unhold", {})
+    hv1.stop("source")

@@ -1,5 +1,8 @@
 """dnsmasq, service ports and OVN, against the real programs."""
 
+import json
+import time
+
 import pytest
 
 from rollcall.model.ids import as_uuid
@@ -57,11 +60,26 @@ def test_dnsmasq_is_a_witness_that_ignores_leases(network_node):
         whole = machine.whole()
         network_node.run("sh", "-c", f"kill -9 $(cat {FOLDER}/pid)")
         assert machine.whole()["subnets"] == whole["subnets"]
+        wait_for("the server to be missed", lambda: find(machine.whole(), "hosts", unsure="ips"))
+    assert "unsure" not in one(whole, "hosts")
     four = dict.fromkeys((A.ip, "10.1.0.1", "10.1.0.2"), (SUBNET, True))
     assert addresses(whole) == four | dict.fromkeys(("fd00::b", "fd00::2"), (SUBNET_V6, True))
     subnet = one(whole, "subnets", subnet=SUBNET, cidr="10.1.0.0/24", registrar="", gateways="10.1.0.1", mtu="1450")
     assert subnet["neutron_subnets"] == "s1=10.1.0.0/24 s2=10.2.0.0/16"
     assert one(whole, "subnets", subnet=SUBNET_V6, cidr="fd00::/64")
+
+
+def test_dnsmasq_is_found_with_other_paths_and_process_numbers_than_the_agents(network_node):
+    """As when it runs in a container."""
+    network_node.path(f"{FOLDER}/pid").write_text("1\n")
+    network_node.run("mkdir", "/run/volume", "/run/empty")
+    network_node.run("mount", "--bind", "/var/lib/neutron/dhcp", "/run/volume")
+    with RemoteMachine(network_node, "switch", {"type": "dnsmasq", "directory": "/run/volume"}) as machine:
+        whole = machine.whole()
+    assert one(whole, "subnets", subnet=SUBNET, cidr="10.1.0.0/24")
+    assert "10.1.0.2" in addresses(whole)
+    with RemoteMachine(network_node, "switch", {"type": "dnsmasq", "directory": "/run/empty"}) as machine:
+        assert FOLDER in one(machine.whole(), "hosts", unsure="ips")["unsure_why"]
 
 
 def test_dnsmasq_as_registrar_binds_across_restarts(network_node):
@@ -98,6 +116,40 @@ def test_service_ports_hold_router_and_floating_addresses(network_node):
     assert one(whole, "ports")["port"] == some_uuid("tap-dhcp")
     held = dict.fromkeys(("10.1.0.3", "10.1.0.77"), (SUBNET, True))
     assert addresses(whole) == held | {"10.1.0.2": (SUBNET, False), "fd00::2": (SUBNET_V6, False)}
+
+
+def test_a_hypervisor_holds_its_distributed_routers_floating_addresses(hv1):
+    service_port(hv1, "fip-1", "fg-1", "10.1.0.3/24")
+    hv1.run("ip", "-netns", "fip-1", "link", "add", "fpr-1", "up", "type", "veth", "peer", "name", "rfp-1")
+    for change in (
+        "link set rfp-1 up",
+        "address add 169.254.1.1/31 dev fpr-1",
+        "route add 10.1.0.78/32 via 169.254.1.0",
+    ):
+        hv1.run("ip", "-netns", "fip-1", *change.split())
+    with RemoteMachine(hv1, "hypervisor", {"type": "libvirt"}) as machine:
+        assert addresses(machine.whole()) == dict.fromkeys(("10.1.0.3", "10.1.0.78"), (SUBNET, True))
+    hv1.run("ip", "netns", "delete", "fip-1")
+
+
+def test_tunnels_name_their_peers_by_one_of_their_aliases(hv1, hv2):
+    tunnel = ("set", "interface", "vx", "type=vxlan", f"options:remote_ip={hv2.address}")
+    hv1.run("ovs-vsctl", "add-port", "br-int", "vx", "--", *tunnel)
+    hv2.run("ip", "link", "add", "vxlan-7", "type", "vxlan", "id", "7", "dstport", "4789")
+    hv2.run("bridge", "fdb", "append", "00:00:00:00:00:00", "dev", "vxlan-7", "dst", hv1.address)
+    seen = []
+    for node in (hv1, hv2):
+        with RemoteMachine(node, "hypervisor", {"type": "libvirt"}) as machine:
+            seen.append(machine.whole())
+    hv2.run("ip", "link", "delete", "vxlan-7")
+    for own, other in (seen, reversed(seen)):
+        assert one(own, "links", via="tunnel")["peer"] in one(other, "hosts")["aliases"].split()
+
+
+def test_an_agent_that_does_not_read_the_guests_does_not_answer_for_their_machine(hv1):
+    boot(hv1, A)
+    with RemoteMachine(hv1, "switch", {"type": "ovs"}) as machine:
+        assert "aliases" not in one(machine.whole(), "hosts")
 
 
 @pytest.fixture
@@ -141,6 +193,65 @@ def test_the_northbound_database_is_a_witness(ovn):
     assert one(whole, "subnets", subnet=SUBNET, registrar="", neutron_subnets="s1=10.1.0.0/24")
 
 
+def test_a_followed_northbound_database_reads_like_a_fresh_one_after_each_change(ovn):
+    switch, awkward = f"neutron-{NETWORK}", json.dumps('}{"id":1}{')
+    options = ovn.run("ovn-nbctl", "dhcp-options-list").strip()
+    with RemoteMachine(ovn, "switch", {"type": "ovn"}) as follower:
+        before = follower.whole()
+        for change in (
+            ("lsp-add", switch, "new", "--", "lsp-set-addresses", "new", f"{B.mac} {B.ip}"),
+            ("set", "Logical_Switch_Port", A.port, f"external_ids:neutron\\:device_id={awkward}"),
+            ("set", "DHCP_Options", options, "options:router=10.1.0.254"),
+            ("lr-nat-add", "router", "dnat_and_snat", "203.0.113.10", B.ip),
+            ("set", "Logical_Router_Port", "lrp-g", "networks=198.51.100.5/24"),
+            ("lrp-del", "lrp-g"),
+            ("lrp-add", "router", "lrp-g", "fa:16:3e:00:01:01", "203.0.113.6/24"),
+            ("lsp-set-options", "new", "requested-chassis=hv8,hv9"),
+            ("lsp-del", A.port),
+            ("ls-del", "neutron-public"),
+        ):
+            ovn.run("ovn-nbctl", *change)
+            followed = follower.whole()
+            with RemoteMachine(ovn, "switch", {"type": "ovn"}) as fresh:
+                assert before != followed == fresh.whole()
+            before = followed
+        ovn.run("ovn-sbctl", "chassis-add", "c7", "geneve", "192.0.2.77", "--", "set", "Chassis", "c7", "hostname=hv7")
+        whole = follower.whole()
+    assert [link["peer"] for link in find(whole, "links", via="chassis")] == ["hv7", "hv8", "hv9"]
+    assert "ovn" in one(whole, "hosts")["aliases"].split()
+
+
+def test_a_monitor_over_tls_outlasts_probes_a_pause_and_a_restart(ovn):
+    for step in ("init", "req+sign ovn"):
+        ovn.run("sh", "-c", f"cd /run/ovn && ovs-pki --dir=/run/ovn/pki --log=/run/ovn/pki.log {step}")
+    files = {"private_key": "ovn-privkey.pem", "certificate": "ovn-cert.pem", "ca_cert": "pki/switchca/cacert.pem"}
+    files = {name: f"/run/ovn/{path}" for name, path in files.items()}
+
+    def restart():
+        ovn.stop("nb")
+        options = [f"--{name.replace('_', '-')}={path}" for name, path in files.items()]
+        remotes = "--remote=punix:/run/ovn/ovnnb_db.sock", "--remote=pssl:6641:127.0.0.1"
+        ovn.start("nb", "ovsdb-server", "/run/ovn/nb.db", *remotes, *options, "--unixctl=/run/ovn/nb.ctl")
+        wait_for("the server", lambda: ovn.run("ovn-nbctl", "ls-list"))
+
+    restart()
+    source = {"type": "ovn", "northbound": {"database": "ssl:127.0.0.1:1,ssl:127.0.0.1:6641"} | files}
+    with RemoteMachine(ovn, "switch", source) as machine:
+        whole = machine.whole()
+        connection = ovn.run("ss", "-Htn", "state", "established", "dport", "6641")
+        time.sleep(11)  # The server drops a client that leaves two probes unanswered.
+        server = ovn.services["nb"].children()[0]
+        server.suspend()
+        with pytest.raises(Blind, match="slow to answer"):
+            machine.scan()
+        server.resume()
+        assert machine.whole() == whole
+        assert ovn.run("ss", "-Htn", "state", "established", "dport", "6641") == connection
+        restart()
+        ovn.run("ovn-nbctl", "lsp-del", A.port)
+        assert A.ip not in addresses(machine.whole())
+
+
 def test_the_northbound_database_as_registrar(ovn):
     def binding(ip, port):
         return rows("bare", ips=[{"subnet": SUBNET, "ip": ip, "port": port}])
@@ -166,8 +277,25 @@ def test_under_ovn_a_hypervisor_learns_networks_from_the_southbound_database(ovn
     source = {"type": "libvirt", "ovs": {"southbound": {"database": f"tcp:{ovn.address}:6642"}}}
     with RemoteMachine(hv1, "hypervisor", source) as machine:
         assert addresses(machine.whole()) == dict.fromkeys((A.ip, "10.1.0.111"), (SUBNET, False))
+        ovn.run("ovn-nbctl", "lsp-add", f"neutron-{NETWORK}", B.port, A.port, "5")
+        for guest in (A, B):
+            ovn.run("ovn-nbctl", "--wait=sb", "lsp-set-addresses", guest.port, f"{guest.mac} {guest.ip}")
+        groups = "external_ids:neutron\\:security_group_ids=g1"
+        ovn.run("ovn-nbctl", "--wait=sb", "set", "Logical_Switch_Port", A.port, groups)
+        whole = machine.whole()
+        assert addresses(whole) == dict.fromkeys((A.ip, B.ip), (SUBNET, False))
+        assert one(whole, "ports", port=B.port, trunk_parent=A.port, vm=A.vm, mac=B.mac)
+        assert one(whole, "ports", port=A.port, security_groups="g1", network_type="geneve")
+        assert "unsure" not in one(whole, "hosts")
         machine.act("create", create_order("hv1", "v", "10.1.0.50"))
         assert as_uuid("port of v") in hv1.run("ovs-vsctl", "list", "interface")
     ovn.stop("sb")
     with RemoteMachine(hv1, "hypervisor", source) as machine:
         assert addresses(machine.whole(), port=A.port) == {A.ip: ("*", True)}
+        assert one(machine.whole(), "hosts", unsure="ports")
+    hv1.run("ovs-vsctl", "set", "open_vswitch", ".", f"external_ids:ovn-remote=tcp:{ovn.address}:6642")
+    with RemoteMachine(hv1, "hypervisor", {"type": "libvirt"}) as machine:
+        whole = machine.whole()
+    hv1.run("ovs-vsctl", "remove", "open_vswitch", ".", "external_ids", "ovn-remote")
+    assert one(whole, "links", via="chassis", peer="ovn")
+    assert one(whole, "hosts", unsure="ports")

@@ -8,8 +8,9 @@ from pathlib import Path
 from rollcall.drill.check import outcome
 from rollcall.drill.check.dataplane import DataPlane
 from rollcall.drill.check.export import Export
-from rollcall.drill.check.files import Files, Unreadable
-from rollcall.drill.check.fleet import END, Fleet, View
+from rollcall.drill.check.files import PLAIN_BACKUP, Files, Unreadable
+from rollcall.drill.check.fleet import END, Fleet
+from rollcall.drill.check.harm import Harm
 from rollcall.drill.check.provisions import Provisions
 from rollcall.drill.check.reads import Reads
 from rollcall.drill.check.rules import Rules
@@ -17,8 +18,9 @@ from rollcall.drill.check.scopes import Scopes
 from rollcall.drill.check.subnets import Subnets
 from rollcall.drill.check.truth import Truth
 from rollcall.drill.check.verdicts import Promise, Tally, Verdict
+from rollcall.drill.check.view import View
 
-__all__ = ["Promise", "Verdict", "check"]
+__all__ = ["PLAIN_BACKUP", "Promise", "Verdict", "check"]
 
 
 def check(estate: Path, out: Path) -> list[Verdict]:
@@ -36,6 +38,8 @@ def check(estate: Path, out: Path) -> list[Verdict]:
     plane.check()
     rules = Rules(truth, Subnets(truth))
     Provisions(rules, plane, tally).check()
+    harm = Harm(rules, plane, tally)
+    harm.check_grants()
     scopes, end = Scopes(rules), View(fleet, END, END)
     Reads(rules, scopes, tally).check()
     # A store that ends without a quorum gives no export, but what it said before must still have been right.
@@ -43,5 +47,6 @@ def check(estate: Path, out: Path) -> list[Verdict]:
     if files.scopes:
         Export(rules, end, tally).check()
         scopes.check_export(end, tally)
+        harm.check_complete_scopes(end)
         outcome.check_figures(fleet, end, tally)
     return list(tally.verdicts.values())

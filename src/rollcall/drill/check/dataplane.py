@@ -5,10 +5,11 @@ The differences that have one become part of the truth, so that later answers ar
 
 import json
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from rollcall.drill.check.files import COLUMNS, Files, Record, Row, Table, blend, canonical, key_of
+from rollcall.drill.check.files import COLUMNS, Files, Record, Row, Table, among, blend, canonical, key_of
 from rollcall.drill.check.fleet import LAG_S, NEVER, SLACK_S, Act, Fleet
 from rollcall.drill.check.truth import Truth
 from rollcall.drill.check.verdicts import Promise, Tally
@@ -23,19 +24,16 @@ def describe(table: str, row: Row) -> str:
 
 def _only_in(table: Table, other: Table, columns: tuple[str, ...]) -> list[Row]:
     ours, theirs = (blend(*(each.columns[column] for column in columns)) for each in (table, other))
-    if not len(theirs):
-        return table.rows()
-    theirs.sort()
-    order = np.argsort(ours)  # Sorted look-ups stay in the cache.
-    found = theirs[np.minimum(theirs.searchsorted(ours[order]), len(theirs) - 1)] == ours[order]
-    return table.rows(order[~found])
+    return table.rows(np.flatnonzero(~among(ours, theirs)))
 
 
 def _differences(truth: Truth, table: str) -> tuple[list[Row], list[Row]]:
     """The rows that should be in `after/` and are not, and those that are and should not be."""
     files = truth.files
     live, after, columns = files.live[table], files.after[table], files.reported[table]
-    keys = {key_of(table, row) for row in _only_in(live, after, columns) + _only_in(after, live, columns)}
+    with ThreadPoolExecutor() as pool:
+        sides = pool.map(_only_in, (live, after), (after, live), (columns, columns))
+        keys = {key_of(table, row) for rows in sides for row in rows}
     missing, extra = [], []
     for key in sorted(keys | {key for name, key in truth.changed if name == table}):
         expected, actual = [life.row for life in truth.lives(table, key) if life.died == NEVER], after.find(key)
@@ -131,7 +129,7 @@ class DataPlane:
     def _first_requests(self) -> dict[str, float]:
         """When each subnet and volume was first asked for."""
         first: dict[str, float] = {}
-        for request in self.files.requests:
+        for request in sorted(self.files.requests, key=lambda request: request["sent"]):
             for column in ("subnet", "volume"):
                 first.setdefault(request.get("provision", {}).get(column, ""), request["sent"])
         return first
@@ -153,9 +151,9 @@ class DataPlane:
         # An export does not say whom it was made for, and a provision that failed may leave it or a binding behind.
         action, column = {"exports": ("export", "volume"), "ips": ("bind", "subnet")}.get(table, ("", "host"))
         name = row.get("ip", row.get("volume", ""))
-        times = [
-            each["at"] for each in self.accepted[row["host"]] if each["action"] == action and name in each["resource"]
-        ]
+        names = [name, *(other for other, volume in self.files.volume_ids.items() if volume == name)]
+        commands = (each for each in self.accepted[row["host"]] if each["action"] == action)
+        times = [each["at"] for each in commands if any(name in each["resource"] for name in names)]
         if times and row[column] in self._first_asked:
             self.truth.add(table, row, min(times) - SLACK_S, max(times) + SLACK_S, provisioned=True)
             return True

@@ -5,15 +5,18 @@ numbers sort them by story, and the rules judge one resource of each. Whatever i
 """
 
 from collections import Counter
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from rollcall.drill.check.files import COLUMNS, KEYS, Ints, Key, Mask, Row, Table, blend
-from rollcall.drill.check.fleet import View
+from rollcall.drill.check.files import COLUMNS, KEYS, Ints, Key, Mask, Row, Table, among, blend, distinct
 from rollcall.drill.check.rules import Allowed, Rules
+from rollcall.drill.check.spread import judge_each
+from rollcall.drill.check.subnets import Subnet
 from rollcall.drill.check.verdicts import Finding, Promise, Tally
+from rollcall.drill.check.view import View
 
 RESOURCES = ("hosts", "vms", "ports", "ips", "volumes", "attachments")  # Each after those that it depends on.
 FILLED_IN = ("name", "project")  # Like further columns, these may come from the backup when no agent gives them.
@@ -22,7 +25,7 @@ _PER_HOLDER = {"ips": "port"}
 
 
 class _Side:
-    """Each resource's one row in a table, if it has one."""
+    """Each resource's one row in a table, if it has one. Of several, the last."""
 
     def __init__(self, table: Table, keys: Ints, places: Ints, chosen: Mask | None = None) -> None:
         rows = np.arange(table.length) if chosen is None else np.flatnonzero(chosen)
@@ -41,8 +44,7 @@ class Export:
     def __init__(self, rules: Rules, view: View, tally: Tally) -> None:
         self.rules, self.view, self.tally, self.files = rules, view, tally, rules.truth.files
         hosts = self.files.live["hosts"].words["host"]
-        fates: dict[object, int] = {}
-        self._fates = np.array([fates.setdefault(rules.fleet.host(name).fate, len(fates)) for name in hosts.texts])
+        self._fates = rules.fleet.fate_codes
         sources = self.files.export["hosts"].words["source"].texts
         self._source_hosts = np.array([hosts.codes.get(source.removeprefix("agent:"), -1) for source in sources])
         self._source_kinds = np.array(
@@ -63,11 +65,15 @@ class Export:
                 Promise.ONCE,
             )
             self.tally.count(*promises, times=len(keys))
-            for code, count in zip(keys[examples].tolist(), counts.tolist(), strict=True):
-                key = self.files.export[table].key_text(code)
-                for promise, message in self._judge(table, key):
-                    self.tally.fail(promise, f"Export, {table} {' '.join(key)}: {message}", count)
+            alike = list(zip(keys[examples].tolist(), counts.tolist(), strict=True))
+            judge_each(alike, partial(self._check_example, table), self.tally)
         self._check_subnets()
+
+    def _check_example(self, table: str, example: tuple[int, int]) -> None:
+        code, count = example
+        key = self.files.export[table].key_text(code)
+        for promise, message in self._judge(table, key):
+            self.tally.fail(promise, f"Export, {table} {' '.join(key)}: {message}", count)
 
     def _sort(self, table: str) -> tuple[Ints, Ints]:
         """Every resource's key, and a number that is equal for those with the same story."""
@@ -80,55 +86,94 @@ class Export:
         in_live, in_backup, in_export, unusual_places = np.split(places, np.cumsum([len(part) for part in parts[:3]]))
         bound = self.rules.subnets.bindings(live) if table == "ips" else np.zeros(live.length, bool)
         claim, binding = _Side(live, keys, in_live, ~bound), _Side(live, keys, in_live, bound)
+        others = ~bound
+        others[claim.row[claim.count > 0]] = False
+        rival = _Side(live, keys, in_live, others)  # A cloud may have a great many conflicts between two.
         old, shown = _Side(backup, keys, in_backup), _Side(export, keys, in_export)
 
-        unusual = (claim.count > 1) | (binding.count > 1) | (old.count > 1) | (shown.count > 1)
+        unusual = (claim.count > 2) | (binding.count > 1) | (old.count > 1) | (shown.count > 1)
         unusual[unusual_places] = True
         if table in ("volumes", "attachments"):
             unusual |= self._busy_volumes()[keys >> 32 if table == "attachments" else keys]
         facts: list[NDArray[Any]] = [np.where(unusual, keys + 1, 0), claim.count, old.count]
-        facts += [self._fates[claim["host"]], self._fates[old["host"]], claim["power"], claim["multiattach"]]
-        facts += [self._stories[column][claim[column]] for column in _DEPENDS.get(table, ())]
-        if table == "ips":
-            facts += [keys >> 32, binding.count, binding["port"] == 0, binding["port"] == claim["port"]]
-            facts += [claim["shared"], binding["shared"]]
+        facts += [self._fates[old["host"]], *(claim[column] == rival[column] for column in ("host", "port"))]
+        for side in (claim, rival):
+            facts += [self._fates[side["host"]], side["power"], side["multiattach"], side["shared"]]
+            facts += [self._stories[column][side[column]] for column in _DEPENDS.get(table, ())]
+        facts += [self._stories[column][old[column]] for column in _DEPENDS.get(table, ())]
+        if table == "vms":
+            facts.append(self.rules.flights.trace_marks[keys])
+        elif table == "ips":
+            facts += [
+                self._stories["port"][binding["port"]],
+                self._subnet_kinds(keys),
+                binding.count,
+                binding["port"] == 0,
+                binding["port"] == claim["port"],
+            ]
+            facts += [binding["port"] == rival["port"], binding["shared"]]
         elif table == "attachments":
             facts.append(self._stories["volume"][keys >> 32])
         elif table == "volumes":
-            facts.append(self._client_fates()[keys])
+            facts += [self._user_fates("exports", "client")[keys], self._user_fates("attachments", "host")[keys]]
         elif table == "hosts":
             facts.append(self._fates[keys])
         story = blend(*facts)
         if len(KEYS[table]) == 1:
             by_name = self._stories[KEYS[table][0]] = np.ones(len(live.words[KEYS[table][0]].texts), np.int64)
             by_name[keys], by_name[0] = story, 0
-        return keys, blend(story, *self._how_shown(shown, claim, binding, old))
+        return keys, blend(story, *self._how_shown(shown, claim, rival, binding, old))
 
-    def _how_shown(self, shown: _Side, claim: _Side, binding: _Side, old: _Side) -> list[NDArray[Any]]:
+    def _how_shown(self, shown: _Side, claim: _Side, rival: _Side, binding: _Side, old: _Side) -> list[NDArray[Any]]:
         source = shown["source"]
         facts: list[NDArray[Any]] = [shown.count, shown["state"], shown["reason"], self._source_kinds[source]]
         facts.append(self._source_hosts[source] == shown["host"])
         for column in old.table.columns:
             value, claimed, before = shown[column], claim[column], old[column]
             matches = [value == claimed, value == before, value == binding[column], claimed == 0, value == 0]
+            matches += [value == rival[column], rival[column] == 0, rival[column] == claimed]
             facts.append(np.packbits(np.stack(matches), axis=0)[0])
         return facts
 
+    def _subnet_kinds(self, keys: Ints) -> Ints:
+        """For each address, a number that is equal if their subnets are judged alike."""
+        rules, words = self.rules, self.files.live["ips"].words
+        kinds: dict[object, int] = {}
+        named = {word for act in rules.fleet.acts for word in act.args}
+        subnets = [rules.subnets.get(name) for name in words["subnet"].texts]
+
+        def kind(subnet: Subnet) -> object:
+            name, registrar = subnet.row["subnet"], subnet.registrar
+            if subnet.kin or subnet.told_by or name in named or ("subnets", (name,)) in rules.pending:
+                return name
+            tellers = frozenset(host.fate for host in subnet.tellers)
+            told = subnet.told_by is None, subnet.shown_by is None, tellers
+            return subnet.racks, registrar and registrar.fate, subnet.declares_registrar, subnet.doubtful, told
+
+        codes = np.array([kinds.setdefault(kind(subnet), len(kinds)) for subnet in subnets])[keys >> 32]
+        gateways = [
+            self.files.live["ips"].code(KEYS["ips"], (s.row["subnet"], ip)) for s in subnets for ip in s.gateways
+        ]
+        # An address that overlapping subnets both have is a story of its own.
+        overlaps = np.array([bool(subnet.kin) for subnet in subnets])[keys >> 32]
+        ips = keys & 0xFFFFFFFF
+        twice = overlaps & (np.bincount(ips[overlaps], minlength=len(words["ip"].texts))[ips] > 1)
+        return blend(codes, np.where(twice, keys + 1, 0), among(keys, np.array(gateways, np.int64)))
+
     def _busy_volumes(self) -> Mask:
-        """Those with several attachments or exports, or with changing ones."""
+        """Those with several VMs, or with changing attachments or exports."""
         volumes = self.files.live["volumes"].words["volume"]
-        busy = np.zeros(len(volumes.texts), bool)
-        for table in ("attachments", "exports"):
-            busy |= np.bincount(self.files.live[table].columns["volume"], minlength=len(busy)) > 1
+        busy = np.bincount(distinct(self.files.live["attachments"].keys) >> 32, minlength=len(volumes.texts)) > 1
         for table, key in self.rules.truth.changed:
             if table in ("attachments", "exports") and key[0] in volumes.codes:
                 busy[volumes.codes[key[0]]] = True
         return busy
 
-    def _client_fates(self) -> Ints:
-        exports = self.files.live["exports"]
-        fates = np.full(len(exports.words["volume"].texts), -1)
-        fates[exports.columns["volume"]] = self._fates[exports.columns["client"]]
+    def _user_fates(self, table: str, column: str) -> Ints:
+        """By volume, a number that is equal if the hosts in these rows have the same fates."""
+        rows = self.files.live[table]
+        fates = np.zeros(len(rows.words["volume"].texts), np.int64)
+        np.add.at(fates, rows.columns["volume"], blend(self._fates[rows.columns[column]] + 1))
         return fates
 
     def _judge(self, table: str, key: Key) -> list[Finding]:
@@ -146,6 +191,7 @@ class Export:
         if not rows:
             known = allowed.backup or any(life.surely_seen(self.view) for life in allowed.claims)
             known = known or any(life.surely_held(self.view) for life in allowed.bindings)
+            known = known and not (table == "ips" and not allowed.held and self._is_under_its_holders_id(key))
             finding = self.rules.judge(table, key, self.view, "absent", "", {}) if known else None
             return [(Promise.ONCE, f"has no row, but {finding[1]}")] if finding else []
         sharers = {life.row["port"] for life in allowed.claims if life.row.get("shared") == "true"}
@@ -158,6 +204,14 @@ class Export:
             return [(Promise.ONCE, f"has no row for its holder {port}") for port in lacking]
         return []
 
+    def _is_under_its_holders_id(self, key: Key) -> bool:
+        """An address that overlapping subnets share has one row, which is judged in its turn."""
+        return any(
+            self.rules.allowed("ips", other, self.view).held
+            and any(row["state"] in ("live", "unknown") for row in self.files.export["ips"].find(other))
+            for other in self.rules.subnets.keys_on_network(*key)[1:]
+        )
+
     def _judge_fields(self, table: str, allowed: Allowed, row: Row) -> Finding | None:
         if row["state"] == "live":
             if row["source"] != f"agent:{row['host']}" and row["source"] in ("backup", ""):
@@ -167,6 +221,10 @@ class Export:
             reports = allowed.held if allowed.sure else allowed.claims
             reports = reports + [life for life in allowed.bindings if not allowed.sure]
         else:
+            return None
+        if len(reports) > 2 and table == "ips":  # Thousands may share one address.
+            reports = allowed.by_port.get(row["port"], reports) if row["state"] == "live" else reports
+        if not reports:  # It is shown through an overlapping subnet.
             return None
         wrong = min((self._wrong_columns(table, life.row, allowed.backup, row) for life in reports), key=len)
         return (Promise.REPORTS_WIN, f"it shows the wrong {' and '.join(wrong)}") if wrong else None

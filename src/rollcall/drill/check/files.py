@@ -14,8 +14,11 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
+
+from rollcall.drill.check import typed
 
 Row = dict[str, str]
 Key = tuple[str, ...]
@@ -36,7 +39,13 @@ COLUMNS = {
 }
 KEYS = {table: columns[: 2 if table in ("ips", "attachments") else 1] for table, columns in COLUMNS.items()}
 VERDICT_COLUMNS = ("state", "reason", "source")
+PLAIN_BACKUP = "backup-as-read"  # In the output: a backup that was saved in another form, in that of an estate.
+_EVIDENCE = {"subnets": ("allocation_pools", "gateway_ip"), "links": ("via",)}  # Kept even if only events have them.
 _NAMES_A_HOST = ("client", "peer", "registrar")
+_FLAGS, _COUNTS = ("shared", "multiattach"), ("vcpus", "ram_mb", "size_gb")
+_GROUP = "[1-9a-f][0-9a-f]{0,3}"
+# These have one spelling: one to four groups, `::`, and one or two groups, none of them 0.
+_PLAIN_IPV6 = f"^({_GROUP}:){{1,4}}(:{_GROUP}){{1,2}}$"
 _TEXT = pa.dictionary(pa.int32(), pa.string())
 
 
@@ -51,9 +60,9 @@ def canonical(column: str, value: str) -> str:
             return socket.inet_ntop(socket.AF_INET6, socket.inet_pton(socket.AF_INET6, value))
         except OSError:
             return value
-    if column in ("shared", "multiattach"):
+    if column in _FLAGS:
         return value.lower() or "false"
-    if column in ("vcpus", "ram_mb", "size_gb"):
+    if column in _COUNTS:
         return value.lstrip("0") or "0"
     return value
 
@@ -84,14 +93,43 @@ def blend(*columns: NDArray[Any]) -> Ints:
     return total
 
 
+def among(values: NDArray[Any], others: NDArray[Any]) -> Mask:
+    """As `np.isin`, but several times quicker on millions of large numbers: sorted look-ups stay in the cache."""
+    found = np.zeros(len(values), bool)
+    if len(others):
+        order, others = np.argsort(values), np.sort(others)
+        found[order] = others[np.minimum(others.searchsorted(values[order]), len(others) - 1)] == values[order]
+    return found
+
+
+def distinct(*parts: NDArray[Any]) -> Ints:
+    """As `np.unique`, which hashes and is slower."""
+    values = np.sort(np.concatenate(parts))
+    return np.asarray(values[np.append(values[1:] != values[:-1], True)] if len(values) else values)
+
+
 class Vocabulary:
     """Numbers the texts of one kind of column. 0 is an empty cell."""
 
-    def __init__(self, column: str, distinct: list[str]) -> None:
-        self.codes = {canonical(column, ""): 0}
-        codes = (self.codes.setdefault(canonical(column, text), len(self.codes)) for text in distinct)
-        self.recode = np.fromiter(codes, np.int32, len(distinct))
-        self.texts = list(self.codes)
+    def __init__(self, column: str, found: pa.Array, synonyms: Mapping[str, str]) -> None:
+        """`found` has no text twice, and begins with the empty one. It may have millions, so few are looked at."""
+        texts = found.to_numpy(zero_copy_only=False)
+        if column == "ip":
+            doubted = pc.and_not(pc.match_substring(found, ":"), pc.match_substring_regex(found, _PLAIN_IPV6))
+            places = np.flatnonzero(doubted.to_numpy(zero_copy_only=False))
+        else:
+            places = np.arange(len(texts) if synonyms or column in (*_FLAGS, *_COUNTS) else 0)
+        spelt = [canonical(column, synonyms.get(text, text)) for text in texts[places]]
+        self.recode = np.arange(len(texts), dtype=np.int32)
+        if spelt != texts[places].tolist():
+            texts[places] = spelt
+            merged = pa.array(texts, pa.string()).dictionary_encode()
+            texts, self.recode = merged.dictionary.to_numpy(zero_copy_only=False), merged.indices.to_numpy()
+        self.texts: list[str] = texts.tolist()
+
+    @cached_property
+    def codes(self) -> dict[str, int]:
+        return dict(zip(self.texts, range(len(self.texts)), strict=True))
 
 
 class Table:
@@ -115,6 +153,9 @@ class Table:
         for column, value in zip(columns, values, strict=True):
             code = code << 32 | self.words[column].codes.get(value, -1)
         return code
+
+    def key(self, row: Row) -> Key:
+        return key_of(self.name, row)
 
     def key_text(self, code: int) -> Key:
         columns = KEYS[self.name]
@@ -165,10 +206,10 @@ def _blank(length: int) -> pa.ChunkedArray:
     return pa.chunked_array([pa.DictionaryArray.from_arrays(np.zeros(length, np.int32), [""])])
 
 
-def _encode(column: str, users: list[tuple[Table, str, pa.ChunkedArray]]) -> None:
+def _encode(column: str, users: list[tuple[Table, str, pa.ChunkedArray]], synonyms: Mapping[str, str]) -> None:
     chunks = [chunk for _, _, values in users for chunk in values.chunks]
     encoded = pa.chunked_array([pa.array([""]), *(chunk.dictionary for chunk in chunks)]).dictionary_encode()
-    vocabulary = Vocabulary(column, encoded.chunks[-1].dictionary.to_pylist())
+    vocabulary = Vocabulary(column, encoded.chunks[-1].dictionary, synonyms)
     recode = np.concatenate([vocabulary.recode[chunk.indices.to_numpy()] for chunk in encoded.chunks])
     firsts = accumulate((len(chunk.dictionary) for chunk in chunks), initial=1)
     pieces = (recode[first:][chunk.indices.to_numpy()] for first, chunk in zip(firsts, chunks, strict=False))
@@ -178,7 +219,20 @@ def _encode(column: str, users: list[tuple[Table, str, pa.ChunkedArray]]) -> Non
         start += table.length
 
 
-def _read_folders(paths: Sequence[Path]) -> tuple[list[Folder], dict[str, Key]]:
+def _backend_ids(backup: Path, live: Path) -> dict[str, str]:
+    """The backup's id for each volume that storage reports under another."""
+    old = _read_csv(backup / "volumes.csv")
+    if not {"volume", "backend_id"} <= set(old.column_names):
+        return {}
+    now = _read_csv(live / "volumes.csv")
+    reported = set(now["volume"].to_pylist()) if "volume" in now.column_names else set()
+    pairs = zip(old["backend_id"].to_pylist(), old["volume"].to_pylist(), strict=True)
+    return {other: volume for other, volume in pairs if other and other != volume and volume not in reported}
+
+
+def _read_folders(
+    paths: Sequence[Path], further: Mapping[str, Key], volume_ids: Mapping[str, str]
+) -> tuple[list[Folder], dict[str, Key]]:
     """The first two folders decide which further columns count. The last is the export."""
     folders: list[Folder] = [{} for _ in paths]
     users: dict[str, list[tuple[Table, str, pa.ChunkedArray]]] = defaultdict(list)
@@ -188,7 +242,7 @@ def _read_folders(paths: Sequence[Path]) -> tuple[list[Folder], dict[str, Key]]:
         for name, results in reading.items():
             files = list(results)
             live, backup = ([c for c in file.column_names if c not in VERDICT_COLUMNS] for file in files[:2])
-            reported[name] = tuple(dict.fromkeys([*COLUMNS[name], *live]))
+            reported[name] = tuple(dict.fromkeys([*COLUMNS[name], *live, *further.get(name, ())]))
             both = dict.fromkeys([*reported[name], *backup])
             wanted = [reported[name], both, reported[name], [*both, *VERDICT_COLUMNS]]
             for folder, file, columns in zip(folders, files, wanted, strict=True):
@@ -196,7 +250,7 @@ def _read_folders(paths: Sequence[Path]) -> tuple[list[Folder], dict[str, Key]]:
                 for column in columns:
                     values = file[column] if column in file.column_names else _blank(len(file))
                     users["host" if column in _NAMES_A_HOST else column].append((table, column, values))
-        list(pool.map(_encode, users, users.values()))
+        list(pool.map(_encode, users, users.values(), [volume_ids if name == "volume" else {} for name in users]))
     return folders, reported
 
 
@@ -216,11 +270,19 @@ class Files:
             if not (out / name).exists():
                 raise Unreadable(f"{out / name} is missing")
         self.out = out
-        folders, self.reported = _read_folders([estate / "live", estate / "backup", out / "after", out / "export"])
+        self.events: list[Record] = _read_json(estate / "events.jsonl", True)
+        backup = out / PLAIN_BACKUP if (out / PLAIN_BACKUP).is_dir() else estate / "backup"
+        self.volume_ids = _backend_ids(backup, estate / "live")
+        added = [event["add"] for event in self.events if "add" in event]
+        further = {
+            table: tuple(name for name in names if any(name in row for rows in added for row in rows.get(table, ())))
+            for table, names in _EVIDENCE.items()
+        }
+        paths = [estate / "live", backup, out / "after", out / "export"]
+        folders, self.reported = _read_folders(paths, further, self.volume_ids)
         pa.default_memory_pool().release_unused()
         self.live, self.backup, self.after, self.export = folders
         self.scopes: list[Row] = _read_csv(out / "export" / "scopes.csv").to_pylist()
-        self.events: list[Record] = _read_json(estate / "events.jsonl", True)
         self.planted: Record = _read_json(estate / "planted.json", False)
         self.history: list[Record] = _read_json(out / "history.jsonl", True)
         self.commands: list[Record] = _read_json(out / "commands.jsonl", True)
@@ -230,7 +292,13 @@ class Files:
         answers = {answer["id"]: answer for answer in self.history}
         # Each request as the estate asked it, with its answer's fields.
         self.requests = [answers[event["id"]] | event for event in self.events if event.get("id") in answers]
+        self.requests += typed.provisions(self.events, self.operator)
+        for request in self.requests if self.volume_ids else ():
+            for verb in ("read", "provision"):
+                if (volume := request.get(verb, {}).get("volume")) in self.volume_ids:
+                    request[verb] = request[verb] | {"volume": self.volume_ids[volume]}
 
     def row(self, table: str, fields: Mapping[str, str]) -> Row:
         """A row of an event, shaped like those of `live/`."""
-        return {column: canonical(column, str(fields.get(column, ""))) for column in self.reported[table]}
+        row = {column: canonical(column, str(fields.get(column, ""))) for column in self.reported[table]}
+        return row | {"volume": self.volume_ids[row["volume"]]} if row.get("volume") in self.volume_ids else row

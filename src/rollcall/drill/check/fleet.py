@@ -10,7 +10,9 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import accumulate
 
-from rollcall.drill.check.files import Files, Record
+import numpy as np
+
+from rollcall.drill.check.files import Files, Ints, Record
 
 Span = tuple[float, float]
 
@@ -48,6 +50,9 @@ class Host:
     kind: str = ""
     rack: str = ""
     expected: bool = False  # The store surely knows that it exists, without hearing from it.
+    listed_in: str | None = None  # Its rack in the backup, if that lists it.
+    unsure: frozenset[str] = frozenset()  # The tables of which it says that it may hold more than it reports.
+    lapses: list[Span] = field(default_factory=list)  # Its agent may have missed what came and went.
     down: list[Span] = field(default_factory=list)  # It surely could not be heard.
     troubled: list[Span] = field(default_factory=list)  # It was down, or slow, or about to be.
     vouched: list[Span] = field(default_factory=list)  # An operator attested or retired it.
@@ -57,6 +62,7 @@ class Host:
     dials: float = 0  # It cannot have connected before this.
     always_connected: bool = True  # Its agent was never cut off, killed or paused.
     vouched_by_name: bool = False
+    tops_rack: bool = False  # It has a cable to a hypervisor of its own rack that answers.
     cloned: bool = False  # Two agents have its identity.
     cabled_to: list["Host"] = field(default_factory=list)  # Switches that can tell its rack.
 
@@ -78,7 +84,12 @@ class Host:
     def fate(self) -> tuple[object, ...]:
         """Hosts with the same fate are judged alike."""
         spans = self.troubled, self.vouched, self.silent if self.retired else (), [act.at for act in self.retired]
-        return self.kind, self.expected, self.cloned, self.delay, *map(tuple, spans)
+        known = self.expected, self.listed_in is None, self.vouched_by_name
+        return self.kind, *known, self.cloned, self.delay, self.unsure, *map(tuple, spans)
+
+
+def one_of_each_fate(hosts: list[Host]) -> list[Host]:
+    return list({host.fate: host for host in hosts}.values())
 
 
 def _between(spans: list[Span]) -> list[Span]:
@@ -97,6 +108,7 @@ class Fleet:
         self.settled: float = END - 2 * LAG_S if settled is None else settled
         self._played: dict[int, float] = {record["line"]: record["at"] for record in files.played}
         self.hosts: dict[str, Host] = {}
+        self._aliases: dict[str, Host] = {}
         self.agents = [row["host"] for row in files.live["hosts"].rows()]
         self.acts = self._acts()
         self.advances = [act for act in self.acts if act.ok and act.args[:2] == ["epoch", "advance"]]
@@ -112,7 +124,6 @@ class Fleet:
         for host in self.hosts.values():
             self.racks[host.rack].append(host)
         self.moved = self._find_moved()  # The backup has them in another rack, and they may not have said otherwise.
-        self.unlisted = self._find_unlisted()
         self.shocks: list[Span] = []  # Replica and gateway faults: agents may lose their connections.
         self.outages: list[Span] = []  # The store may have had no quorum.
         self.stalls: set[Span] = set()  # The outages in which disks hung.
@@ -120,7 +131,19 @@ class Fleet:
         self.rollbacks = self._find_rollbacks()
 
     def host(self, name: str) -> Host:
-        return self.hosts.get(name) or Host(name, down=[(0, NEVER)], troubled=[(0, NEVER)])
+        known = self.hosts.get(name) or self._aliases.get(name)
+        return known or Host(name, down=[(0, NEVER)], troubled=[(0, NEVER)])
+
+    @cached_property
+    def fate_codes(self) -> Ints:
+        """By the number of a host's name, a number that is equal for hosts with the same fate."""
+        fates: dict[object, int] = {}
+        names = self.files.live["hosts"].words["host"].texts
+        return np.array([fates.setdefault(self.host(name).fate, len(fates)) for name in names])
+
+    def played(self, line: int) -> float:
+        """When the drill saw that event done, if it says so. Good for ordering events, but not against answers."""
+        return self._played.get(line, self.latest(line))
 
     def latest(self, line: int) -> float:
         """By when that event had surely taken effect."""
@@ -159,14 +182,16 @@ class Fleet:
         for row in in_backup + files.live["hosts"].rows():
             self.hosts[row["host"]] = Host(row["host"], row["kind"], row["rack"])
         for row in in_backup:
-            self.hosts[row["host"]].expected = True
+            self.hosts[row["host"]].expected, self.hosts[row["host"]].listed_in = True, row["rack"]
+        self._read_attributes()
         mentions = [("links", "peer"), ("exports", "client"), ("subnets", "registrar")]
         tables = [(files.live[table], column) for table, column in mentions]
         tables += [(files.backup[table], "host") for table in ("vms", "ports", "volumes")]
         for table, column in tables:
             for code in set(table.columns[column].tolist()) - {0}:
                 name = table.words[column].texts[code]
-                self.hosts.setdefault(name, Host(name))
+                if name not in self._aliases:
+                    self.hosts.setdefault(name, Host(name))
         for witnessed, column in mentions[:2]:
             for row in (row for event in files.events for row in event.get("add", {}).get(witnessed, ())):
                 self.hosts.setdefault(row[column], Host(row[column]))
@@ -178,6 +203,18 @@ class Fleet:
                 host.down.append((0, NEVER))
             if agents[host.name] != 1:
                 host.troubled.append((0, NEVER))
+
+    def _read_attributes(self) -> None:
+        for row in self.files.live["hosts"].rows():
+            host = self.hosts[row["host"]]
+            self._aliases |= dict.fromkeys(row.get("aliases", "").split(), host)
+            pairs = (pair.partition("=") for pair in row.get("known_as", "").split())
+            self._aliases |= {alias: self.hosts[name] for alias, _, name in pairs if name in self.hosts}
+            host.unsure = frozenset(row.get("unsure", "").split())
+        vms = self.files.live["vms"]
+        doubters = vms.rows(vms.columns["unsure"].nonzero()[0]) if "unsure" in vms.columns else []
+        for host in {self.hosts[row["host"]] for row in doubters} | {h for h in self.hosts.values() if h.unsure}:
+            host.troubled.append((0, NEVER))  # No answer is owed about what it could hold.
 
     def named(self, event: Record) -> list[str]:
         if "rack" in event:
@@ -192,6 +229,8 @@ class Fleet:
                 self.hosts[name].troubled.append((start[0], latest))
                 if fault == "cut" and start[0] == 0:
                     self.hosts[name].dials = earliest
+                if fault in ("blind", "kill_agent") or (start[0] <= self.settled and fault != "slow"):
+                    self.hosts[name].lapses.append((start[0], latest + LAG_S))
                 if fault not in ("slow", "blind"):
                     self.hosts[name].always_connected = False
                 if fault != "slow" and start[1] < earliest:
@@ -241,51 +280,30 @@ class Fleet:
         for table, column in (("links", "peer"), ("exports", "client")):
             rows = self.files.live[table]
             names = rows.words["host"].texts
-            codes = set(zip(rows.columns["host"].tolist(), rows.columns[column].tolist(), strict=True))
-            pairs = {(names[witness], names[named]) for witness, named in codes}
+            other = rows.columns["via"] > 0 if "via" in rows.columns else np.full(rows.length, table != "links")
+            codes = set(zip(rows.columns["host"].tolist(), rows.columns[column].tolist(), other.tolist(), strict=True))
+            pairs = {(names[witness], names[named], not indirect) for witness, named, indirect in codes}
             added = [(event["host"], event["add"].get(table, ())) for event in self.files.events if "add" in event]
-            later = {(witness, row.get(column, "")) for witness, new in added for row in new}
+            later = {
+                (witness, row.get(column, ""), table == "links" and not row.get("via"))
+                for witness, new in added
+                for row in new
+            }
             for pair in pairs | later:
                 witness, named = self.host(pair[0]), self.host(pair[1])
                 named.expected |= bool(named.name) and pair in pairs and not witness.troubled
-                if table == "links":
+                if pair[2]:
                     named.cabled_to.append(witness)
+                    witness.tops_rack |= (named.kind, named.rack, named.troubled) == ("hypervisor", witness.rack, [])
                 if named.name and named.name not in listed and named.troubled and witness.up:
                     strays[named.name] = named
         self.strays = list(strays.values())
 
-    def _find_unlisted(self) -> list[Host]:
-        """With no list of hosts, a rack whose switch has no cables could hold one that the store has not heard of."""
-        if not (unheard := self.hosts.get("")):
-            return []
-        cabled = {self.hosts[row["host"]].rack for row in self.files.live["links"].rows()}
-        return [] if {self.hosts[name].rack for name in self.agents} <= cabled else [unheard]
-
     def _find_moved(self) -> list[Host]:
-        listed = [(self.hosts[row["host"]], row["rack"]) for row in self.files.backup["hosts"].rows()]
-        moved = {host: rack for host, rack in listed if rack != host.rack and host.troubled}
-        for host, old_rack in moved.items():  # Only the cables can tell the store to expect it where it is now.
+        moved = [host for host in self.hosts.values() if host.listed_in not in (None, host.rack) and host.troubled]
+        for host in moved:  # Only a cable can tell the store to expect it where it is now.
             host.expected = any(switch.rack == host.rack and not switch.troubled for switch in host.cabled_to)
-            host.expected |= self._surely_missed(host, old_rack)
-        return list(moved)
-
-    def _surely_missed(self, host: Host, old_rack: str) -> bool:
-        """Its old rack's switches list all who are there, and its new rack's plainly do not."""
-        if (
-            host.cabled_to
-            or host.kind == "switch"
-            or any("links" in event.get("add", {}) for event in self.files.events)
-        ):
-            return False
-        old, new = self.racks.get(old_rack, []), self.racks[host.rack]
-        switches = {each for each in old if each.kind == "switch"}
-        hypervisors = [each for each in old if each.kind == "hypervisor"]
-        return (
-            bool(old_rack and host.rack and hypervisors)
-            and not any(each.troubled for each in switches)
-            and all(switches.intersection(each.cabled_to) for each in hypervisors)
-            and any(each.kind == "hypervisor" and not (each.troubled or each.cabled_to) for each in new)
-        )
+        return moved
 
     def _find_rollbacks(self) -> list[Span]:
         """When so many disks were bad at once that the store owes nothing it saved, until the epoch is advanced."""
@@ -341,96 +359,3 @@ class Fleet:
             if at >= stall["at"] and 2 * (dead + sum(count for end, count in spans if end > at)) > replicas:
                 return True
         return False
-
-
-class View:
-    """What the store may know, and surely knows, while it answers a request."""
-
-    def __init__(self, fleet: Fleet, sent: float, done: float) -> None:
-        self.fleet, self.sent, self.done = fleet, sent, done
-        lost = done < NEVER and fleet.rolled_back(done)
-        self.settled = sent >= fleet.settled and not lost
-        self.horizon = fleet.horizon(done if lost else sent, done)
-        shocked = any(start <= done and self.horizon <= end for start, end in fleet.shocks + fleet.outages)
-        self.calm = self.settled and not shocked
-        # A new generation ends every session, and no agent counts until it has reported again.
-        self._advancing = any(act.at <= done and self.horizon <= act.done for act in fleet.advances)
-        self._fresh: dict[str, float] = {}
-
-    def may_reach(self, host: Host) -> bool:
-        return host.up_during(self.horizon - host.delay, self.done)
-
-    def surely_reaches(self, host: Host) -> bool:
-        steady = any(a <= max(0, self.horizon) and self.done < b for a, b in host.steady)
-        return self.calm and steady and not (self._advancing or self.may_be_vouched(host))
-
-    def may_be_vouched(self, host: Host) -> bool:
-        return host.vouched_during(self.horizon, self.done)
-
-    def may_have_dropped(self, host: Host) -> bool:
-        """An operator may have retired the host, and it may not have reported since."""
-        return any(act.at <= self.done and self.fresh(host) < act.done for act in host.retired)
-
-    def surely_dropped(self, host: Host) -> bool:
-        """An operator retired the host when the store knew it to be silent, and it has stayed so."""
-        times = (self.fleet.horizon(act.at, act.at) - host.delay for act in host.retired if act.done <= self.sent)
-        silent = any(a <= max(since, 0) and self.done < b for since in times for a, b in host.silent)
-        return silent and not self.fleet.rollbacks
-
-    def surely_attests(self, host: Host) -> bool:
-        def pending(verb: str, after: float) -> bool:
-            return any(act.args[0] == verb and after <= act.done and act.at <= self.done for act in self.fleet.acts)
-
-        in_force = any(
-            start < self.sent and self.done < end and not pending("readmit", start) for start, end in host.vouched
-        )
-        # Attesting a rack misses a host not known to be in it.
-        in_force = in_force and host not in self.fleet.strays + self.fleet.moved
-        in_force = in_force and (host.vouched_by_name or host not in self._rackless())
-        return self.calm and in_force and not pending("attest", self.sent) and not self.may_reach(host)
-
-    def excuses(self, host: Host) -> bool:
-        """The store may leave it out: an operator vouched for it, or nothing shows that it exists."""
-        unheard_of = not host.expected and self.fresh(host) == -NEVER and bool(host.troubled)
-        return unheard_of or self.may_be_vouched(host)
-
-    def surely_misses(self, host: Host) -> bool:
-        return not self.may_reach(host) and not self.excuses(host)
-
-    def unplaced(self, surely: bool) -> list[Host]:
-        """The hosts whose rack the store surely, or possibly, does not know. They are in every subnet's reach."""
-
-        def told(host: Host) -> bool:
-            return host.up_during(0, self.done) if surely else self.fresh(host) > -NEVER
-
-        named = self.fleet.strays if surely else self.fleet.strays + self._rackless()
-        strays = [host for host in named if not any(map(told, [host, *host.cabled_to]))]
-        return (
-            strays if surely else strays + [host for host in self.fleet.moved if not told(host)] + self.fleet.unlisted
-        )
-
-    def may_be_in_any_reach(self) -> list[Host]:
-        """A cable may lead out of its switch's rack, so it need not narrow the subnets that a host could be using."""
-        unheard = [host for host in self.fleet.strays + self.fleet.moved if self.fresh(host) == -NEVER]
-        return unheard + self._rackless() + self.fleet.unlisted
-
-    def _rackless(self) -> list[Host]:
-        """Those that the store may know from a connection alone. A rebuild does not settle without a slow host."""
-        unheard = (host for host in self.fleet.newcomers if host.dials <= self.done and self.fresh(host) == -NEVER)
-        return [host for host in unheard if not (self.settled and host.delay and not host.down)]
-
-    def fresh(self, host: Host) -> float:
-        """The store's copy of the host's rows is surely no older than this."""
-        if (known := self._fresh.get(host.name)) is None:
-            known = -NEVER
-            for start, end in host.steady if self.settled else ():
-                until = min(end, self.sent)
-                if until >= self.fleet.settled and (
-                    (seen := self.fleet.horizon(until, self.done)) >= start or start == 0
-                ):
-                    known = max(known, seen, 0)
-            self._fresh[host.name] = known
-        return known
-
-    def last_heard(self, host: Host) -> float:
-        return max((min(end, self.done) for start, end in host.up if start <= self.done), default=-NEVER)

@@ -6,8 +6,9 @@ from collections import Counter
 import numpy as np
 
 from rollcall.drill.check.files import Files
-from rollcall.drill.check.fleet import NEVER, Fleet, View
+from rollcall.drill.check.fleet import NEVER, Fleet
 from rollcall.drill.check.verdicts import Promise, Tally
+from rollcall.drill.check.view import View
 
 TIMINGS = ("settled_s", "first_provision_s", "connect_s", "rows_resent", "queue_items", "replica_peak_mib")
 

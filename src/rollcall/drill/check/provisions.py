@@ -1,18 +1,20 @@
 """Judges each provision: a grant must have been safe and must last, and a refusal must have had a cause."""
 
 import ipaddress
+import uuid
 from collections import Counter, defaultdict
 from functools import cached_property
 
 import numpy as np
 
 from rollcall.drill.check.dataplane import DataPlane
-from rollcall.drill.check.files import Record, Row, canonical, well_formed
-from rollcall.drill.check.fleet import NEVER, SLACK_S, Host, View
+from rollcall.drill.check.files import Record, Row, canonical, distinct, well_formed
+from rollcall.drill.check.fleet import NEVER, SLACK_S, Host
 from rollcall.drill.check.rules import Rules
 from rollcall.drill.check.subnets import Subnet
 from rollcall.drill.check.truth import Life
 from rollcall.drill.check.verdicts import Promise, Tally
+from rollcall.drill.check.view import View
 
 SIZES = ("vcpus", "ram_mb")
 
@@ -55,13 +57,12 @@ class Provisions:
                 self._asking[column, wish.get(column) or ""].append(request)
 
     def check(self) -> None:
-        holders: dict[tuple[str, str], str] = {}
         for vm, attempts in self.plane.attempts.items():
             created = sorted((each for each in attempts if each["outcome"] == "created"), key=lambda each: each["done"])
             if created:
                 self._check_lasts(created)
             if rows := self.plane.created.get(vm):
-                self._check_made(attempts, created, rows, holders)
+                self._check_made(attempts, created, rows)
             for request in attempts:
                 if request["outcome"] != "created":
                     self._check_not_granted(request, attempts, created)
@@ -100,12 +101,11 @@ class Provisions:
         attempts: list[Record],
         created: list[Record],
         rows: list[tuple[str, Row]],
-        holders: dict[tuple[str, str], str],
     ) -> None:
         """Judges what is really on the machines, so that it also covers attempts that ended as uncertain."""
         open_ended = [each for each in attempts if each["outcome"] != "refused"]
         request = (created or open_ended or attempts)[0]
-        vm, said = request["provision"]["vm"], _said(request)
+        said = _said(request)
         if not open_ended:
             self.tally.fail(Promise.REFUSED, f"{said}, but it is in after/")
         view = View(
@@ -117,10 +117,8 @@ class Provisions:
             host = self.fleet.host(row["host"])
             if table == "vms":
                 causes = self._against_vm(row, host, view)
-            elif table == "ips" and host is not self.rules.subnets.get(row["subnet"]).registrar:
+            elif table == "ips" and not self.rules.subnets.is_binding(row):
                 causes = self._against_address(row, host, view)
-                if (other := holders.setdefault((row["subnet"], row["ip"]), vm)) != vm:
-                    causes.append((Promise.UNIQUE, f"VM {other} was given the same address"))
             elif table == "attachments":
                 causes = self._against_volume(row, host, view)
             else:
@@ -131,7 +129,7 @@ class Provisions:
 
     def _in_the_way(self, life: Life, view: View) -> bool:
         """It was there for as long as the request lasted, and nobody had vouched that it was not."""
-        return life.sure <= view.sent and min(view.done, NEVER / 2) <= life.died and not view.excuses(life.host)
+        return life.stood(view) and not view.excuses(life.host)
 
     def _vms_on(self, host: Host) -> list[Life]:
         if host.name not in self._lives_on:
@@ -163,6 +161,11 @@ class Provisions:
         twins = [life for life in self.truth.lives("vms", key) if not life.provisioned and life.surely_seen(view)]
         if twins or self.files.backup["vms"].find(key):
             causes.append((Promise.UNIQUE, "that id was taken"))
+        hypervisors = (each for each in self.rules.subnets.everyone if each.kind == "hypervisor")
+        if not _random(row["vm"]) and (silent := next((h for h in hypervisors if view.surely_misses(h, True)), None)):
+            causes.append(
+                (Promise.SAFE_GRANT, f"its id is no random UUID, and {silent.name} could hide a VM that has it")
+            )
         if host.kind != "hypervisor" or not host.up_during(view.sent, view.done):
             causes.append((Promise.SAFE_GRANT, f"{host.name} is no hypervisor that could be heard"))
         load = [
@@ -176,29 +179,33 @@ class Provisions:
         return causes
 
     def _against_address(self, row: Row, host: Host, view: View) -> list[tuple[Promise, str]]:
-        causes, key, subnet = [], (row["subnet"], row["ip"]), self.rules.subnets.get(row["subnet"])
-        others = [life for life in self.truth.lives("ips", key) if life.row["port"] != row["port"]]
+        subnets = self.rules.subnets
+        causes, key, subnet = [], (row["subnet"], row["ip"]), subnets.get(row["subnet"])
+        others = [life for life in subnets.lives_on_network(*key) if life.row["port"] != row["port"]]
         for life in others:
             if self._in_the_way(life, view) and (not subnet.doubtful or life.surely_held(view)):
                 causes.append((Promise.UNIQUE, f"{life.host.name} held that address"))
-        kept = self.files.backup["ips"].find(key) or any(life.surely_seen(view) for life in others)
+        kept = self._in_backup(*key) or any(life.surely_seen(view) for life in others)
         if kept and not causes and not any(self.fleet.acted(verb, view.done) for verb in ("release", "apply")):
             causes.append((Promise.SAFE_GRANT, "that address was reserved"))
-        if subnet.doubtful:
-            return causes
-        if not subnet.reaches(host) or not _usable(subnet, row["ip"], margin=0):
+        if row["ip"] in subnet.gateways:
+            causes.append((Promise.UNIQUE, "that address is a gateway's"))
+        elif subnet.pools and not subnet.doubtful and not subnet.offers(row["ip"], surely=False):
+            causes.append((Promise.UNIQUE, "that address is outside the allocation pools, and so someone else's"))
+        if not subnet.doubtful and not (subnet.reaches(host) and _in_range(subnet, row["ip"])):
             causes.append((Promise.SAFE_GRANT, "the subnet has no such address or does not reach that host"))
         # These proofs are made for the request, so no lag excuses them.
-        sealed = self.fleet.acted("seal", view.done)
-        needed = (
-            [subnet.registrar]
-            if subnet.registrar
-            else [each for each in subnet.reach + view.unplaced(surely=True) if each.kind != "storage" and not sealed]
-        )
-        for each in needed:
-            if not each.up_during(view.sent, view.done) and (each is subnet.registrar or not view.excuses(each)):
-                causes.append((Promise.SAFE_GRANT, f"{each.name} could not say that the address was free"))
+        overlapping = [each for each in (subnet, *subnet.kin) if each is subnet or _in_range(each, row["ip"])]
+        registrars = [each.registrar for each in overlapping if each.registrar and not each.doubtful]
+        for registrar in registrars:
+            if not registrar.up_during(view.sent, view.done) and not view.may_have_dropped(registrar):
+                causes.append((Promise.SAFE_GRANT, f"{registrar.name} could not say that the address was free"))
+        if not any(each.declares_registrar for each in overlapping) and (lacking := subnet.lacks(view, during=True)):
+            causes.append((Promise.SAFE_GRANT, lacking))
         return causes
+
+    def _in_backup(self, subnet: str, ip: str) -> bool:
+        return any(self.files.backup["ips"].find(key) for key in self.rules.subnets.keys_on_network(subnet, ip))
 
     def _against_volume(self, row: Row, host: Host, view: View) -> list[tuple[Promise, str]]:
         volume = row["volume"]
@@ -232,6 +239,10 @@ class Provisions:
         taken = any(not life.provisioned for life in self.truth.lives("vms", key)) or self.files.backup["vms"].find(key)
         if taken or not well_formed(wish) or not view.calm or not subnet.surely_has_proof(view):
             return False
+        everyone, places = self.rules.subnets.everyone, self.rules.places
+        heard = all(view.surely_reaches(host) for host in everyone if host.kind in ("hypervisor", ""))
+        if not _random(wish["vm"]) and not (heard and places.surely_accounted(frozenset(), view)):
+            return False
         # The host that the store chose may have failed just after it answered.
         spans = [(host, span) for host in subnet.reach for span in host.troubled if span[0] > 0 or host.delay]
         if any(
@@ -245,20 +256,23 @@ class Provisions:
     @cached_property
     def _addresses_named(self) -> Counter[str]:
         live = self.files.live["ips"]
-        counts = np.bincount(np.union1d(live.keys, self.files.backup["ips"].keys) >> 32).tolist()
+        counts = np.bincount(distinct(live.keys, self.files.backup["ips"].keys) >> 32).tolist()
         named = Counter(dict(zip(live.words["subnet"].texts, counts, strict=False)))
         return named + Counter(key[0] for table, key in self.truth.changed if table == "ips")
 
     def _address_surely_free(self, request: Record, subnet: Subnet) -> bool:
         name = request["provision"]["subnet"]
-        rivals = [other for other in self._asking["subnet", name] if _overlap(request, other)]
+        names = [each.row["subnet"] for each in (subnet, *subnet.kin)]
+        rivals = [other for each in names for other in self._asking["subnet", each] if _overlap(request, other)]
         if not (ip := canonical("ip", request["provision"].get("ip") or "")):
             unsettled = sum(other["outcome"] != "created" for other in rivals)
-            return subnet.cidr.num_addresses - 4 > self._addresses_named[name] + unsettled
+            pooled = [sum(pool.stop - pool.start for pool in pools) for pools in subnet.pools]
+            size = min([subnet.cidr.num_addresses - 4, *pooled]) - len(subnet.gateways)
+            return len(pooled) < 2 and size > sum(self._addresses_named[each] for each in names) + unsettled
         mine = request["outcome"] == "uncertain"
-        named = any(not (mine and life.provisioned) for life in self.truth.lives("ips", (name, ip)))
+        named = any(not (mine and life.provisioned) for life in self.rules.subnets.lives_on_network(name, ip))
         wanted = any(canonical("ip", other.get("ip") or other["provision"].get("ip") or ip) == ip for other in rivals)
-        return _usable(subnet, ip, margin=2) and not (named or wanted or self.files.backup["ips"].find((name, ip)))
+        return subnet.offers(ip, surely=True) and not (named or wanted or self._in_backup(name, ip))
 
     def _volume_surely_free(self, request: Record, view: View) -> bool:
         volume = request["provision"]["volume"]
@@ -271,7 +285,13 @@ class Provisions:
         in_use = any(life.born <= view.done and (life.gone >= view.horizon or life.may_be_held(view)) for life in users)
         # The backup's attachment stays unknown for as long as its VM does.
         in_backup = self.files.backup["attachments"].find((volume,), ("volume",))
-        doubted = any(self.rules.allowed("vms", (row["vm"],), view).reasons for row in in_backup)
+        earlier = [life.row for life in self.truth.attachments(volume) if life.born <= view.done]
+        unexplained = [life.row for life in self.truth.attachments(volume) if life.died <= view.done and not life.why]
+        doubted = any(self.rules.allowed("vms", (row["vm"],), view).reasons for row in in_backup + unexplained)
+        doubted = doubted or any(self.rules.flights.may_be_open(row["vm"], view) for row in earlier)
+        doubted = doubted or any(
+            self.rules.allowed("attachments", (volume, row["vm"]), view).reasons for row in earlier
+        )
         return not (in_use or doubted or any(_overlap(request, other) for other in self._asking["volume", volume]))
 
     def _surely_room(self, request: Record, subnet: Subnet, view: View) -> bool:
@@ -289,10 +309,15 @@ class Provisions:
         return False
 
 
-def _usable(subnet: Subnet, ip: str, margin: int) -> bool:
-    """In the range, and `margin` addresses clear of its ends, where routers and broadcasts usually are."""
+def _in_range(subnet: Subnet, ip: str) -> bool:
     try:
-        address, cidr = ipaddress.ip_address(ip), subnet.cidr
+        return ipaddress.ip_address(ip) in subnet.cidr
     except ValueError:
         return False
-    return address in cidr and margin <= int(address) - int(cidr.network_address) < cidr.num_addresses - margin
+
+
+def _random(vm: str) -> bool:
+    try:
+        return uuid.UUID(vm).version == 4
+    except ValueError:
+        return False

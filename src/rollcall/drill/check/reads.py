@@ -6,11 +6,13 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from rollcall.drill.check.files import Record, canonical, well_formed
-from rollcall.drill.check.fleet import NEVER, View
+from rollcall.drill.check.fleet import NEVER
 from rollcall.drill.check.rules import Rules
 from rollcall.drill.check.scopes import Scopes
+from rollcall.drill.check.spread import judge_each
 from rollcall.drill.check.truth import Life, Resource, first_gap
 from rollcall.drill.check.verdicts import Finding, Promise, Tally
+from rollcall.drill.check.view import View
 
 _CHECKED_BY_STATE = {"live": Promise.TRUE, "unknown": Promise.DECIDED, "complete": Promise.COMPLETE}
 
@@ -48,11 +50,10 @@ class Reads:
     def check(self) -> None:
         requests = self.rules.truth.files.requests
         seen: dict[Resource, list[Record]] = defaultdict(list)
-        for request in requests:
-            if "read" in request:
-                self._check_one(request)
-                if request["state"] and "scope" not in request["read"]:
-                    seen[_resource(request["read"])].append(request)
+        judge_each(reads := [request for request in requests if "read" in request], self._check_one, self.tally)
+        for request in reads:
+            if request["state"] and "scope" not in request["read"]:
+                seen[_resource(request["read"])].append(request)
         for request in requests:
             if request.get("outcome") == "created":
                 wish = request["provision"]
@@ -66,6 +67,8 @@ class Reads:
         for resource, answers in seen.items():
             for history in self._histories(answers):
                 self._check_order(resource, history)
+                if resource[0] == "vms":
+                    self._check_hosts(resource, history)
         for history in self._histories([each for each in requests if each.get("state") and each.get("index")]):
             _in_order(history, self._check_index)
 
@@ -119,6 +122,24 @@ class Reads:
             if mark > -NEVER:
                 self.tally.fail(promise, f"{_said(request)}, although earlier {_said(witness)}")
             return mark
+
+        _in_order(answers, step)
+
+    def _check_hosts(self, resource: Resource, answers: list[Record]) -> None:
+        """Rule 6: once a read has shown a VM on some host, even as unknown, none shows one that it had left by then."""
+        lives = self.rules.truth.lives(*resource)
+        if any(life.host.vouched for life in lives):
+            return
+        believed = {row["host"] for row in self.rules.truth.files.backup["vms"].find(resource[1])}
+
+        def step(request: Record, mark: float, witness: Record) -> float:
+            there = [life for life in lives if life.host.name == request.get("host")]
+            if request["state"] == "absent" or not there:
+                return mark
+            later = [life.born for life in there if life.left >= mark]
+            self.tally.require(Promise.MONOTONIC, later, f"{_said(request)}, although earlier {_said(witness)}")
+            reported = request["state"] == "live" or request["host"] not in believed
+            return max(mark, min(later)) if later and reported else mark
 
         _in_order(answers, step)
 

@@ -2,13 +2,16 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field
-from itertools import combinations
+from functools import cached_property
 
+from rollcall.drill.check.clashes import Clashes, Rivals
 from rollcall.drill.check.files import Key, Row
-from rollcall.drill.check.fleet import NEVER, Host, Span, View
+from rollcall.drill.check.fleet import NEVER, Host, Span, one_of_each_fate
+from rollcall.drill.check.flights import Flights
 from rollcall.drill.check.subnets import Subnets
 from rollcall.drill.check.truth import Life, Resource, Truth, first_gap
 from rollcall.drill.check.verdicts import Finding, Promise
+from rollcall.drill.check.view import View
 
 MIGRATION_PAIR = {"migrating-in", "migrating-out"}
 UNSEEN = {"unconfirmed", "unreachable"}  # The documents allow either for what a silent agent has never reported.
@@ -25,12 +28,25 @@ class Allowed:
     live: list[Life] = field(default_factory=list)  # Those that it may show as live.
     reasons: set[str] = field(default_factory=set)  # For which it may say unknown.
 
+    @cached_property
+    def live_holders(self) -> set[tuple[str, str | None]]:
+        return {(life.row["host"], port) for life in self.live for port in (None, life.row.get("port"))}
+
+    @cached_property
+    def by_port(self) -> dict[str, list[Life]]:
+        """The claims on an address that may be shown as live."""
+        found = defaultdict(list)
+        for life in self.live:
+            found[life.row["port"]].append(life)
+        return dict(found)
+
 
 class Rules:
     def __init__(self, truth: Truth, subnets: Subnets) -> None:
         self.truth, self.subnets, self.fleet = truth, subnets, truth.fleet
         # While a provision that names it is unsettled, a resource that is not there yet may read as anything but live.
         self.pending: dict[Resource, list[Span]] = defaultdict(list)
+        self.clashes, self.flights, self.places = Clashes(truth, subnets), Flights(truth, subnets), subnets.places
         self._view: View | None = None
         self._known: dict[Resource, Allowed] = {}
 
@@ -43,6 +59,24 @@ class Rules:
 
     def judge(self, table: str, key: Key, view: View, state: str, reason: str, holder: Row) -> Finding | None:
         """`holder` has the columns of the answer that say who holds the resource, if any."""
+        finding = self._judge(table, key, view, state, reason, holder)
+        if table != "ips":
+            return finding
+        # Overlapping ranges on one network are one address space, so the answer may be about any row of the address.
+        kin = [other for other in self.subnets.keys_on_network(*key)[1:] if self._named(other)]
+        findings = [self._judge(table, other, view, state, reason, holder) for other in kin]
+        if state in ("absent", "reserved"):
+            held = (each for each, other in zip(findings, kin, strict=True) if self.allowed(table, other, view).sure)
+            return next(filter(None, held), None if state == "reserved" and None in findings else finding)
+        elsewhere = (
+            any(self.allowed(table, other, view).held for other in kin) and not self.allowed(table, key, view).sure
+        )
+        return None if None in findings or (elsewhere and state == "unknown") else finding
+
+    def _named(self, address: Key) -> bool:
+        return bool(self.truth.lives("ips", address) or self.truth.files.backup["ips"].find(address))
+
+    def _judge(self, table: str, key: Key, view: View, state: str, reason: str, holder: Row) -> Finding | None:
         allowed = self.allowed(table, key, view)
         if state == "live":
             return self._judge_live(allowed, view, holder)
@@ -70,53 +104,19 @@ class Rules:
             held=[life for life in claims if life.may_be_held(view)],
             sure=[life for life in claims if life.surely_held(view)],
         )
-        rivals = self._rivals(table, key, allowed)
-        certain = [life for life in rivals if life.surely_held(view)]
+        certain = self.clashes.rivals(table, key, view, surely=True)
         for claim in claims:
-            if claim.may_be_current(view) and not any(self._clash(table, claim, other, view) for other in certain):
+            clashes = (self.clashes.clash(table, claim, other, view) for other in certain.of(claim))
+            if claim.may_be_current(view) and not any(clashes):
                 parent = self._parent(table, claim, view)
                 if not parent or parent.live or not parent.sure:
                     allowed.live.append(claim)
         if table == "hosts" and view.horizon > 0 and any(life.host.cloned and not life.host.down for life in claims):
             allowed.live = []
-        if table == "volumes" and self._doubly_attached(key[0], view, surely=True):
+        if table == "volumes" and self.clashes.doubly_attached(key[0], view, surely=True):
             allowed.live = []
-        allowed.reasons = self._reasons(table, key, allowed, [life for life in rivals if life.may_be_held(view)], view)
+        allowed.reasons = self._reasons(table, key, allowed, self.clashes.rivals(table, key, view, surely=False), view)
         return allowed
-
-    def _rivals(self, table: str, key: Key, allowed: Allowed) -> list[Life]:
-        return self.truth.attachments(key[0]) if table == "attachments" else allowed.claims + allowed.bindings
-
-    def _multiattach(self, volume: str, view: View) -> set[str]:
-        """Every value that the store may believe."""
-        lives = self.truth.lives("volumes", (volume,))
-        values = {life.row["multiattach"] for life in lives if life.may_be_seen(view)}
-        return values if any(life.surely_held(view) for life in lives) else values | {"true", "false"}
-
-    def _clash(self, table: str, claim: Life, other: Life, view: View, surely: bool = True) -> bool:
-        """Whether two rows contradict each other. Where the documents leave it open, only if not `surely`."""
-        a, b = claim.row, other.row
-        if claim.host is other.host and (claim.died <= other.born or other.died <= claim.born):
-            return False  # One report cannot hold both.
-        if table == "attachments" and a["vm"] != b["vm"]:
-            believed = self._multiattach(a["volume"], view)
-            return believed == {"false"} if surely else "false" in believed
-        if table != "ips":
-            return claim.host is not other.host
-        shared = a["shared"] == b["shared"] == "true"
-        if other.host is not self.subnets.get(a["subnet"]).registrar:
-            return claim.host is not other.host if a["port"] == b["port"] else not shared
-        if a["port"] == b["port"] or shared:
-            return False
-        return not surely or (b["port"] != "" and a["shared"] == "false")
-
-    def _doubly_attached(self, volume: str, view: View, surely: bool) -> bool:
-        lives = self.truth.attachments(volume)
-        held = [life for life in lives if (life.surely_held(view) if surely else life.may_be_held(view))]
-        return any(
-            self._clash("attachments", a, b, view, surely) and not (surely and a.row["vm"] == b.row["vm"])
-            for a, b in combinations(held, 2)
-        )
 
     def _parent(self, table: str, life: Life, view: View) -> Allowed | None:
         if table not in _PARENT or not life.row[_PARENT[table][1]]:
@@ -124,13 +124,14 @@ class Rules:
         parent, column = _PARENT[table]
         return self.allowed(parent, (life.row[column],), view)
 
-    def _reasons(self, table: str, key: Key, allowed: Allowed, rivals: list[Life], view: View) -> set[str]:
+    def _reasons(self, table: str, key: Key, allowed: Allowed, rivals: Rivals, view: View) -> set[str]:
         reasons: set[str] = set()
         for claim in allowed.held:
-            for other in rivals:
+            for other in rivals.of(claim) if "conflict" not in reasons else ():
                 pair = {claim.row.get("power"), other.row.get("power")} == MIGRATION_PAIR
-                if other is not claim and not pair and self._clash(table, claim, other, view, surely=False):
+                if other is not claim and not pair and self.clashes.clash(table, claim, other, view, surely=False):
                     reasons.add("conflict")
+                    break
             if claim.host.cloned:
                 reasons.add("conflict")
             if claim.row.get("power") in MIGRATION_PAIR:
@@ -139,7 +140,7 @@ class Rules:
                 reasons.add("unreachable")
             if parent := self._parent(table, claim, view):
                 reasons |= parent.reasons
-        if table == "volumes" and self._doubly_attached(key[0], view, surely=False):
+        if table == "volumes" and self.clashes.doubly_attached(key[0], view, surely=False):
             reasons |= {"conflict", "moving"}
         if len({life.row["port"] for life in allowed.bindings if life.may_be_held(view)}) > 1 and not allowed.sure:
             reasons.add("conflict")
@@ -153,13 +154,29 @@ class Rules:
         left = [life for life in ended if life.may_be_seen(view)]
         if allowed.sure or self._held_throughout(allowed, view):
             # A departure that the store has not yet matched with this arrival may still show.
-            recent = any(life.why == "migrated" and life.gone >= view.horizon for life in left)
-            return {"moving"} if recent else reasons
+            recent = any(life.departs and life.gone >= view.horizon for life in left)
+            # Rule 6: once it was seen elsewhere, this host's row counts only after a later roll call.
+            hosts = {life.host for life in allowed.held}
+            # A host that was silent tells of that only once it is back.
+            news = (life for life in left if view.may_reach(life.host) and view.fresh(life.host) < life.gone)
+            told = [*news, *(life for life in left if life.gone >= view.horizon)]
+            elsewhere = any(hosts - {life.host} for life in told)
+            return {"moving", *UNSEEN} if elsewhere else {"moving"} if recent else reasons
         for life in left:
-            if life.why == "migrated" or life.row.get("power") in MIGRATION_PAIR:
+            # Rule 6 again, for a host that is slow or silent, and so may not have answered since.
+            if any(held.host is not life.host and view.fresh(held.host) < life.gone for held in allowed.held):
+                reasons.add("moving")
+            in_pair = life.row.get("power") in MIGRATION_PAIR and not life.departs
+            followed = self.flights.owners(table, life.row) and life.arrived > -NEVER
+            if in_pair or (life.departs and (life.gone >= view.horizon or not followed)):
                 reasons.add("moving")
             if life.why not in ("deleted", "detached") and (parent := self._parent(table, life, view)):
                 reasons |= parent.reasons
+        rows = [life.row for life in left + allowed.bindings] + allowed.backup
+        for vm in {vm for row in rows for vm in self.flights.owners(table, row)}:
+            gone = table == "vms" or not self.allowed("vms", (vm,), view).sure or self.flights.may_be_a_copy(vm, view)
+            if self.flights.may_be_open(vm, view) or (gone and self.flights.may_have_trace(vm, view)):
+                reasons |= {"moving", *UNSEEN}
         # Proving absence takes a roll call after the last report of it, so that may lag too.
         lagging = view.horizon < 0 or any(
             life.gone >= view.horizon for life in allowed.claims + allowed.bindings if life.gone < NEVER
@@ -180,39 +197,71 @@ class Rules:
 
     def _volume_parties(self, volume: str, view: View, surely: bool) -> list[Host]:
         """The volume's storage node and its clients."""
-        exports = self.truth.lives("exports", (volume,))
-        exports = [life for life in exports if (life.surely_held(view) if surely else life.may_be_held(view))]
-        servers = self.truth.lives("volumes", (volume,))
-        return [life.host for life in servers] + [self.fleet.host(life.row["client"]) for life in exports]
+        if (asked := ("parties", volume, surely)) not in view.memo:
+            exports = self.truth.lives("exports", (volume,))
+            exports = [life for life in exports if (life.surely_held(view) if surely else life.may_be_held(view))]
+            clients = [self.fleet.host(life.row["client"]) for life in exports]
+            view.memo[asked] = one_of_each_fate(
+                [life.host for life in self.truth.lives("volumes", (volume,))] + clients
+            )
+        return list(view.memo[asked])
 
     def _surely_proven(self, table: str, key: Key, allowed: Allowed, view: View) -> bool:
         """Everyone who could hold it has surely answered."""
         holders = self.subnets.everyone
         if table == "ips" and (subnet := self.subnets.get(key[0])).surely_known(view):
             unbound = not any(life.row["port"] and life.may_be_held(view) for life in allowed.bindings)
-            if subnet.registrar and unbound and subnet.surely_has_proof(view):
+            homes = self._homes(table, allowed)
+            if not all(map(view.surely_reaches, homes)):
+                return False
+            # Rule 5: it may have moved, with no cause, to any host in reach.
+            seen = [life for life in allowed.claims if life.may_be_seen(view)]
+            had = allowed.backup + [life.row for life in allowed.bindings if life.may_be_seen(view)]
+            ports = {row["port"] for row in had} - {"", *(life.row["port"] for life in seen)}
+            slipped = ports or not all(self._surely_saw_end(life, view) for life in seen)
+            if subnet.registrar and unbound and not slipped and subnet.surely_has_proof(view):
                 return True
-            return subnet.surely_covered(view) and (not subnet.registrar or view.surely_reaches(subnet.registrar))
+            return subnet.surely_covered(view)
         if table == "hosts":
-            holders = [self.fleet.host(key[0])]
-        elif table == "volumes":
+            return view.surely_reaches(self.fleet.host(key[0]))
+        if table == "attachments" and any(life.surely_held(view) for life in self.truth.lives("volumes", key[:1])):
+            parties = self._volume_parties(key[0], view, surely=False) + self._homes(table, allowed)
+            return all(map(view.surely_reaches, parties))
+        if table == "volumes":
             holders = [host for host in holders if host.kind in ("storage", "")]
-        elif table == "attachments" and any(life.surely_held(view) for life in self.truth.lives("volumes", key[:1])):
-            holders = self._volume_parties(key[0], view, surely=False)
-        return all(view.surely_reaches(host) for host in holders)
+        return all(map(view.surely_reaches, holders)) and self.places.surely_accounted(frozenset(), view)
+
+    def _surely_saw_end(self, life: Life, view: View) -> bool:
+        """And its cause."""
+        missed = any(start <= life.gone and life.died <= end for start, end in life.host.lapses)
+        return bool(life.why) and not missed and life.surely_seen(view) and view.fresh(life.host) >= life.gone
+
+    def _homes(self, table: str, allowed: Allowed) -> list[Host]:
+        """Where the backup puts it."""
+        rows = allowed.backup
+        if table == "ips":
+            ports = {row["port"] for row in rows + [life.row for life in allowed.bindings]}
+            rows = [row for port in ports for row in self.truth.files.backup["ports"].find((port,))]
+        vms = [vm for row in rows if table != "vms" for vm in self.truth.files.backup["vms"].find((row.get("vm", ""),))]
+        return [self.fleet.host(row["host"]) for row in rows + vms if row["host"]]
 
     def _registrar_may_clear(self, key: Key, allowed: Allowed, view: View) -> bool:
         registrar = self.subnets.get(key[0]).registrar
         bound = any(life.row["port"] and life.surely_held(view) for life in allowed.bindings)
         return registrar is not None and not view.surely_misses(registrar) and not bound
 
-    def _silent_holder(self, table: str, key: Key, allowed: Allowed, view: View) -> Host | None:
-        """Someone who could hold it and surely has not answered."""
+    def _lacking_proof(self, table: str, key: Key, allowed: Allowed, view: View) -> str | None:
+        """Says what surely keeps the store from knowing that nobody holds it."""
         if any(life.why in ("deleted", "detached") and life.may_be_seen(view) for life in allowed.claims):
             return None  # An agent saw it end.
+        if table == "vms" and (trace := self.flights.trace(key[0], view, surely=True)):
+            return f"nobody saw it deleted, and {trace.host.name} still has a binding or export for it"
+        if off := self._put_on_silent_host(table, allowed, view):
+            return f"it was last known to be on {off.name}, which is silent and not retired"
         if table == "ips":
-            cleared = self._registrar_may_clear(key, allowed, view)
-            return None if cleared else self.subnets.get(key[0]).silent_holder(view)
+            subnet = self.subnets.get(key[0])
+            cleared = self._registrar_may_clear(key, allowed, view) or (subnet.doubtful and subnet.declares_registrar)
+            return None if cleared else subnet.lacks(view)
         if table in ("vms", "ports"):
             holders = [host for host in self.subnets.everyone if host.kind == "hypervisor"]
         elif table == "attachments":
@@ -220,13 +269,29 @@ class Rules:
             holders = [host for host in parties if host.kind != "storage"]
         else:
             holders = [self.fleet.host(row["host"]) for row in allowed.backup if not allowed.claims]
-        return next((host for host in holders if view.surely_misses(host)), None)
+        for host in holders:
+            if view.surely_misses(host, anywhere=True) or (table in host.unsure and not host.retired):
+                return f"{host.name} could hold it and has not answered"
+        return self.places.unaccounted(frozenset(), view) if table in ("vms", "ports") else None
+
+    def _put_on_silent_host(self, table: str, allowed: Allowed, view: View) -> Host | None:
+        """Rule 5: the backup or its last report puts it there, and no agent has shown it, or its owner, since."""
+        if table == "hosts":
+            return None
+        hosts = [life.host for life in allowed.sure]
+        owners = {vm for row in allowed.backup for vm in self.flights.owners(table, row)}
+        since = allowed.claims + [life for vm in owners for life in self.truth.lives("vms", (vm,))]
+        if table == "ips":
+            since += [life for row in allowed.backup for life in self.truth.lives("ports", (row["port"],))]
+        if allowed.backup and not any(life.may_be_seen(view) for life in since):
+            hosts += [host for host in self._homes(table, allowed)[:1] if not host.up_during(0, view.done)]
+        return next((host for host in hosts if view.is_off(host)), None)
 
     def _judge_live(self, allowed: Allowed, view: View, holder: Row) -> Finding | None:
         def matching(lives: list[Life]) -> list[Life]:
             return [life for life in lives if holder.items() <= life.row.items()]
 
-        if matching(allowed.live):
+        if (holder["host"], holder.get("port")) in allowed.live_holders if holder else allowed.live:
             return None
         there = [life for life in matching(allowed.claims) if life.born <= view.done and life.gone >= view.horizon]
         if not there:
@@ -236,19 +301,33 @@ class Rules:
         return Promise.UNKNOWN, f"{there[0].host.name} could not be heard"
 
     def _judge_unheld(self, table: str, key: Key, allowed: Allowed, view: View, state: str) -> Finding | None:
-        lives = [life for life in allowed.claims if view.surely_reaches(life.host) or not view.excuses(life.host)]
+        # Attesting a host excuses only what nothing names.
+        named = allowed.backup or any(life.surely_seen(view) for life in allowed.claims)
+        named = named or any(life.row["port"] and life.surely_held(view) for life in allowed.bindings)
+        lives = [
+            life
+            for life in allowed.claims
+            if view.surely_reaches(life.host)
+            or not view.excuses(life.host, anywhere=table != "ips")
+            or (named and view.may_be_vouched(life.host) and view.is_off(life.host))
+        ]
         if table == "ips" and self._registrar_may_clear(key, allowed, view) and self.subnets.get(key[0]).doubtful:
-            lives = [life for life in lives if view.may_reach(life.host)]  # Nothing could tell the store of others.
+            # Nothing could tell the store of an address that was never bound, unless the backup puts it there.
+            homes = self._homes(table, allowed)
+            bound = any(life.surely_seen(view) for life in allowed.bindings)
+            lives = [life for life in lives if view.may_reach(life.host) or life.host in homes or bound]
         if first_gap(lives, max(view.horizon - max((life.host.delay for life in lives), default=0), 0)) > view.done:
-            return Promise.TRUE, f"it was on {lives[-1].host.name}, or on its way"
+            last = max(lives, key=lambda life: (life.sure <= view.done, life.died))
+            return Promise.TRUE, f"it was on {last.host.name}, or on its way"
         pending = self.is_pending(table, key, view)
-        if (silent := self._silent_holder(table, key, allowed, view)) and not (pending and state == "reserved"):
-            return Promise.PROOF, f"{silent.name} could hold it and has not answered"
+        if (lacking := self._lacking_proof(table, key, allowed, view)) and not (pending and state == "reserved"):
+            return Promise.PROOF, lacking
         if table != "ips" or pending:
             return None
         everything = allowed.claims + allowed.bindings
         if state == "reserved":
             named = allowed.backup or any(life.may_be_seen(view) for life in everything)
+            named = named or key[1] in self.subnets.get(key[0]).gateways
             return None if named or self.is_pending("subnets", key[:1], view) else (Promise.TRUE, "nothing ever had it")
         kept = allowed.backup or any(life.surely_seen(view) for life in allowed.claims)
         released = self.fleet.acted("release", view.done) or self.fleet.acted("apply", view.done)

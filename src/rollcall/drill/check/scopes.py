@@ -5,16 +5,20 @@ from collections.abc import Callable
 
 import numpy as np
 
-from rollcall.drill.check.files import Mask, Table, key_of
-from rollcall.drill.check.fleet import NEVER, Host, View
+from rollcall.drill.check.files import Mask, Table, among, distinct, key_of
+from rollcall.drill.check.fleet import NEVER, Host, one_of_each_fate
 from rollcall.drill.check.rules import MIGRATION_PAIR, Rules
-from rollcall.drill.check.subnets import one_of_each_fate
 from rollcall.drill.check.truth import Resource
 from rollcall.drill.check.verdicts import Finding, Promise, Tally
+from rollcall.drill.check.view import View
 
 CONTENTS = ("vms", "ports", "ips", "volumes", "attachments")
 # Names something unknown in the scope: one that surely is if the argument is true, else one that may be.
 FindUnknown = Callable[[bool], str | None]
+
+
+def scopes_of(table: str, host: Host) -> list[str]:
+    return [f"rack:{host.rack}", *([f"storage:{host.name}"] if table == "volumes" else [])]
 
 
 class Scopes:
@@ -32,9 +36,33 @@ class Scopes:
             return self._racks.get(name, [])
         return [self.fleet.host(name)] if kind == "storage" else self.subnets.everyone
 
-    def _racks_of(self, scope: str) -> set[str]:
+    def _lacks(self, scope: str, view: View) -> str | None:
+        """Says why it surely cannot be complete, whatever it holds."""
         kind, _, name = scope.partition(":")
-        return {name} if kind == "rack" else self.subnets.get(name).racks if kind == "subnet" else set()
+        racks = frozenset([name] if kind == "rack" else ())
+        if kind == "subnet":
+            subnet = self.subnets.get(name)
+            if subnet.doubtful:
+                return None
+            racks = subnet.believed_racks(view, surely=True)
+            if lacking := subnet.lacks(view):
+                return lacking
+        for host in self._members(scope):
+            if view.surely_misses(host, anywhere=not racks) or (host.unsure and kind in ("rack", "cloud")):
+                return f"{host.name}, or a host like it, has not answered"
+        return None if kind in ("storage", "subnet") else self.rules.places.unaccounted(racks, view)
+
+    def _surely_answered(self, scope: str, view: View) -> bool:
+        kind, _, name = scope.partition(":")
+        if kind == "subnet":
+            return self.subnets.get(name).surely_known(view) and self.subnets.get(name).surely_covered(view)
+        if kind == "cloud" and any(subnet.doubtful for subnet in self.subnets.by_id.values()):
+            return False
+        racks, places = frozenset([name] if kind == "rack" else ()), self.rules.places
+        # A host whose rack nobody knows could be in any.
+        awaited = self._members(scope) + self._racks.get("", []) + places.outsiders(racks, view)
+        whole = kind == "storage" or (places.surely_accounted(racks, view) and not view.unplaced(surely=False))
+        return whole and all(map(view.surely_reaches, awaited))
 
     def _opens(self, scope: str, view: View, surely: bool) -> bool:
         kind, _, name = scope.partition(":")
@@ -50,10 +78,9 @@ class Scopes:
 
     def judge(self, scope: str, state: str, view: View, unknown: FindUnknown) -> Finding | None:
         members = self._members(scope)
-        doubtful = scope.startswith("subnet:") and self.subnets.get(scope[7:]).doubtful
         if state == "complete":
-            if not doubtful and (silent := next((host for host in members if view.surely_misses(host)), None)):
-                return Promise.COMPLETE, f"{silent.name}, or a host like it, has not answered"
+            if lacking := self._lacks(scope, view):
+                return Promise.COMPLETE, lacking
             return (Promise.COMPLETE, f"{found} is unknown") if (found := unknown(True)) else None
         if state not in ("open", "blocked"):
             return Promise.OUTPUT, "that is not a state"
@@ -62,16 +89,7 @@ class Scopes:
             return Promise.PROOF, "nothing can be provisioned there"
         if state == "blocked" and self._opens(scope, view, surely=True):
             return Promise.OPENED, "the evidence opens it"
-        if scope == "cloud":
-            doubtful = any(subnet.doubtful for subnet in self.subnets.by_id.values())
-        elif scope.startswith("subnet:"):
-            doubtful |= not self.subnets.get(scope[7:]).surely_known(view)
-        # A host whose rack nobody knows could be in any.
-        awaited = members + self._racks.get("", []) + self.subnets.cables.outsiders(self._racks_of(scope), view)
-        answered = all(map(view.surely_reaches, awaited))
-        outsiders = view.may_be_in_any_reach() if scope.startswith("subnet:") else view.unplaced(surely=False)
-        answered = answered and (scope.startswith("storage:") or not outsiders)
-        if members and answered and not doubtful and not unknown(False):
+        if members and self._surely_answered(scope, view) and not unknown(False):
             return Promise.OPENED, "everyone in it has answered and nothing in it is unknown"
         return None
 
@@ -93,9 +111,6 @@ class Scopes:
         for scope in sorted(wanted - set(listed)):
             tally.fail(Promise.OUTPUT, f"scopes.csv lacks {scope}")
 
-    def _scopes_of(self, table: str, host: Host) -> list[str]:
-        return [f"rack:{host.rack}", *([f"storage:{host.name}"] if table == "volumes" else [])]
-
     def _unknown_in_export(self) -> tuple[dict[str, str], dict[str, str]]:
         surely: dict[str, str] = {}
         by_binding: dict[str, str] = {}  # Whether a binding puts an address in its registrar's rack is left open.
@@ -111,14 +126,16 @@ class Scopes:
             for _, name in one_for_each(export, unknown, "state"):
                 surely["cloud"] = name
             if table == "ips":
-                surely |= {f"subnet:{subnet}": name for subnet, name in one_for_each(export, unknown, "subnet")}
-            reported = np.isin(after.keys, export.keys[unknown])
+                for subnet, name in one_for_each(export, unknown, "subnet"):
+                    surely[f"subnet:{subnet}"] = name
+                    by_binding |= {f"subnet:{each.row['subnet']}": name for each in self.subnets.get(subnet).kin}
+            reported = among(after.keys, export.keys[unknown])
             bound = self.subnets.bindings(after) if table == "ips" else np.zeros(after.length, bool)
             for found, chosen in ((surely, reported & ~bound), (by_binding, reported & bound)):
                 for name, resource in one_for_each(after, chosen, "host"):
                     host = self.fleet.host(name)
                     heard = host.up_during(NEVER, NEVER)
-                    (found if heard else by_binding).update(dict.fromkeys(self._scopes_of(table, host), resource))
+                    (found if heard else by_binding).update(dict.fromkeys(scopes_of(table, host), resource))
         return surely, by_binding | surely
 
     def judge_read(self, scope: str, state: str, view: View) -> Finding | None:
@@ -127,9 +144,13 @@ class Scopes:
                 allowed = self.rules.allowed(table, key, view)
                 lives = allowed.sure if surely else allowed.held + allowed.bindings
                 by_host = scope.startswith(("rack:", "storage:"))
-                inside = any(scope in self._scopes_of(table, life.host) for life in lives) if by_host else True
+                inside = any(scope in scopes_of(table, life.host) for life in lives) if by_host else True
                 vouched = any(view.may_be_vouched(life.host) for life in lives)
                 if inside and ((lives and not allowed.live and not vouched) if surely else allowed.reasons):
+                    return f"{table} {' '.join(key)}"
+                # A VM that is on its way, or has left a trace, is in no rack but is still in the cloud.
+                nowhere = surely and (scope, table) == ("cloud", "vms") and not (allowed.live or allowed.held)
+                if nowhere and self.rules.judge(table, key, view, "absent", "", {}):
                     return f"{table} {' '.join(key)}"
             return None
 
@@ -141,8 +162,9 @@ class Scopes:
             self._eventful = defaultdict(list)
             for table, key in dict.fromkeys(self._contested()):
                 lives = self.rules.truth.lives(table, key)
-                scopes = {"cloud", *(name for life in lives for name in self._scopes_of(table, life.host))}
-                for name in scopes | ({f"subnet:{key[0]}"} if table == "ips" else set()):
+                scopes = {"cloud", *(name for life in lives for name in scopes_of(table, life.host))}
+                kin = self.subnets.keys_on_network(*key) if table == "ips" else []
+                for name in scopes | {f"subnet:{subnet}" for subnet, _ in kin}:
                     self._eventful[name].append((table, key))
         return self._eventful[scope]
 
@@ -156,10 +178,16 @@ class Scopes:
             lasting = export.holds("state", "unknown") & ~export.holds("reason", "unconfirmed")
             lasting &= ~export.holds("reason", "unreachable")
             found += [
-                (table, live.key_text(code)) for code in np.union1d(keys[counts > 1], export.keys[lasting]).tolist()
+                (table, live.key_text(code)) for code in distinct(keys[counts > 1], export.keys[lasting]).tolist()
             ]
+        traced = np.flatnonzero(self.rules.flights.trace_marks)
+        found += [("vms", self.files.live["vms"].key_text(code)) for code in traced.tolist()]
+        ips = self.files.live["ips"]
+        orphans = self.subnets.bindings(ips) & ~among(ips.columns["port"], self.files.live["ports"].keys)
+        orphans &= among(ips.columns["port"], self.files.backup["ports"].keys)
+        found += [("ips", ips.key_text(code)) for code in ips.keys[orphans].tolist()]
         volumes, attached = self.files.live["volumes"], self.files.live["attachments"].columns["volume"]
-        twice = np.isin(volumes.keys, np.flatnonzero(np.bincount(attached) > 1)) & volumes.holds("multiattach", "false")
+        twice = among(volumes.keys, np.flatnonzero(np.bincount(attached) > 1)) & volumes.holds("multiattach", "false")
         found += [("volumes", volumes.key_text(code)) for code in volumes.keys[twice].tolist()]
         for (table, key), lives in self.rules.truth.changed.items():
             quiet = all(life.provisioned and life.row.get("power") not in MIGRATION_PAIR for life in lives)

@@ -22,9 +22,14 @@ from rollcall.drill.generate.stage import Event, Rows, Stage
 from rollcall.drill.generate.tables import Piece, Tables
 from rollcall.drill.generate.text import Mask
 
-__all__ = ["PRESETS", "SCRIPTS", "write", "write_control", "write_part"]
+__all__ = ["PRESETS", "SCRIPTS", "options", "write", "write_control", "write_part"]
 
 BACKUP_EPOCH = 7
+
+
+def options(preset: str, seed: int, scale: float, script: str) -> str:
+    """Those of `rollcall drill` that generate this estate."""
+    return f"--preset {preset} --scale {scale:g} --seed {seed} --script {script}"
 
 
 def write(directory: Path, preset: str, seed: int, scale: float = 1.0, script: str = "default") -> None:
@@ -64,14 +69,14 @@ def _share(cloud: Cloud, part: int, parts: int) -> Mask:
 
 class _Estate:
     def __init__(self, directory: Path, preset: str, seed: int, scale: float, script: str) -> None:
-        name, _, options = script.partition(":")
+        name, _, settings = script.partition(":")
         if name not in SCRIPTS:
             raise ValueError(f"{name!r} is not a script. Choose from {', '.join(SCRIPTS)}.")
         self.directory = directory
         self.cloud = Cloud(Size.of(preset, scale), seed, hidden_hosts=name == "chaos")
         self.stage = Stage(self.cloud, seed)
         self.planted = Planted(self.stage)
-        SCRIPTS[name](self.stage, self.planted, Options.parse(options))
+        SCRIPTS[name](self.stage, self.planted, Options.parse(settings))
         self.events = sorted(self.stage.events, key=lambda event: event["at"])
         self.everyone = np.ones(len(self.cloud.host_rack), bool)
         self._numbers = {host: number for number, host in enumerate(self.stage.tables.host_names)}

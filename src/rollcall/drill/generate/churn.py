@@ -15,16 +15,20 @@ def migrate(stage: Stage, guest: Guest, at: float, step: float) -> None:
     exports = guest.exports_to(stage.name(host))
     stage.change(at, add={"exports": exports})
     style = stage.random.choice(("pair", "pair", "gap", "gap", "copies"))
+    # Some machines know a migration's id, some also where it leads, and some neither.
+    known = stage.random.randrange(3)
+    named = {"migration": stage.new_id()} if known else {}
+    aimed = named | ({"destination": stage.name(host)} if known == 2 else {})
     if style == "pair":
         leaving, arriving = _powered(old, "migrating-out"), _powered(new, "migrating-in")
         stage.change(at, remove={"vms": old["vms"]}, add=leaving)
-        stage.change(at + step, add=new | arriving)
-        stage.change(at + 2 * step, remove=old | leaving, why="migrated")
+        stage.change(at + step, add=new | arriving, flight=named)
+        stage.change(at + 2 * step, remove=old | leaving, why="migrated", flight=aimed)
         stage.change(at + 3 * step, remove=arriving, add={"vms": new["vms"]})
     else:
         leaves, arrives = (1, 3) if style == "gap" else (3, 1)
-        stage.change(at + leaves * step, remove=old, why="migrated")
-        stage.change(at + arrives * step, add=new)
+        stage.change(at + leaves * step, remove=old, why="migrated", flight=aimed)
+        stage.change(at + arrives * step, add=new, flight=named)
     stage.change(at + 4 * step, remove={"exports": guest.exports})
     guest.host, guest.exports = host, exports
     guest.rows.update(new)

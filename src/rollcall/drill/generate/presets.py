@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, fields, replace
 
 PRESETS = {"small": 200, "larkspur": 4000}  # Hypervisors. Every other count is in proportion.
-MAX_SCALE = 10
+MAX_SCALE = 25
 RACK_SIZE = 40
 
 

@@ -112,7 +112,9 @@ class Stage:
     def emit(self, at: float, **fields: Any) -> None:
         self.events.append({"at": round(at, 4), **fields})
 
-    def change(self, at: float, remove: Rows | None = None, add: Rows | None = None, why: str = "") -> None:
+    def change(
+        self, at: float, remove: Rows | None = None, add: Rows | None = None, why: str = "", flight: Row | None = None
+    ) -> None:
         """One event for each host that the rows name."""
         by_host: dict[str, dict[str, Rows]] = {}
         for verb, tables in (("remove", remove), ("add", add)):
@@ -120,4 +122,4 @@ class Stage:
                 for row in rows:
                     by_host.setdefault(row["host"], {}).setdefault(verb, {}).setdefault(table, []).append(row)
         for host, change in by_host.items():
-            self.emit(at, host=host, **change, **({"why": why} if why else {}))
+            self.emit(at, host=host, **change, **({"why": why} if why else {}), **(flight or {}))

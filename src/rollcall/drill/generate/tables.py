@@ -40,7 +40,8 @@ class Tables:
         self._host_column = pa.array([*self.host_names, ""])
         self._vm_host = cloud.vm_old_host if backup else cloud.vm_host
         subnets = np.arange(len(cloud.registrar))
-        self._prefixes = pa.array([f"fd42:{n + 1:x}:1:1::" if cloud.subnet_ipv6[n] else "" for n in subnets])
+        self._prefix_texts = [f"fd42:{n + 1:x}:1:1::" if cloud.subnet_ipv6[n] else "" for n in subnets]
+        self._prefixes = pa.array(self._prefix_texts)
         # Every rack's IPv4 subnets start at 10.0.0.0, so their ranges overlap.
         ipv4_base = np.where(cloud.subnet_rack < 0, 0x64400000 + (subnets % 4 << 20), 0x0A000000)
         self._base = np.where(cloud.subnet_ipv6, 1 << 24, ipv4_base)
@@ -54,7 +55,8 @@ class Tables:
         return str(self.ids(kind, np.array([index]))[0])
 
     def address(self, subnet: int, offset: int) -> str:
-        return str(self._addresses(np.array([subnet]), np.array([offset]))[0])
+        low_bits = int(self._base[subnet]) + int(offset)
+        return text.address(self._prefix_texts[subnet], low_bits)
 
     def pieces(self, hosts: Mask) -> dict[str, list[Piece]]:
         """Every table's rows for the chosen hosts."""

@@ -1,6 +1,7 @@
 """Whole columns of ids and addresses as text, each a pure function of its index."""
 
 from functools import cache
+from ipaddress import IPv4Address
 
 import numpy as np
 import pyarrow as pa
@@ -62,6 +63,11 @@ def addresses(prefixes: pa.Array, ipv6: Mask, low_bits: Ints) -> pa.Array:
     shift = ipv6 * 65536
     high, low = _halves().take((low_bits >> 16) + shift), _halves().take((low_bits & 65535) + shift)
     return join(prefixes, high, choose([".", ":"], ipv6), low)
+
+
+def address(prefix: str, low_bits: int) -> str:
+    """One of `addresses`, without Arrow's cost for each call."""
+    return f"{prefix}{low_bits >> 16:x}:{low_bits & 65535:x}" if prefix else str(IPv4Address(low_bits))
 
 
 def expand(firsts: Ints, counts: Ints) -> Ints:

@@ -1,0 +1,56 @@
+# Reading OVN, and other large or busy sources
+
+**The problem.** 0.3.0 polled. Each hypervisor sent OVN's southbound server one select for each of its ports, and before Open
+vSwitch 3.6 each select walks the whole table. The `ovn` source read the whole northbound database at every scan. Both
+servers have one thread, which the live network depends on.
+
+`benchmarks/sources.py` fills a real ovsdb-server 3.1 and scans it with default settings. "Before" is 911c35d. Scan figures
+are medians of five, from one run each, on 32 AMD EPYC cores shared with other work (load average about 30).
+
+| Southbound, one host with 75 ports | 30,000 ports, before | after | 300,000 ports, before | after |
+| --- | --- | --- | --- | --- |
+| Server CPU for an idle scan | 0.81 s | under 0.01 s | 2.08 s, and it timed out | under 0.01 s |
+| Server CPU when the host's ports change | 0.83 s | 0.03 s | not measured | 0.57 s |
+
+| Northbound | 30,000 ports, before | after | 300,000 ports, before | after |
+| --- | --- | --- | --- | --- |
+| Until the first whole scan | 5.0 s | 5.7 s | still blind after 63 s, with the server always busy | 112 s, and 16 s of server CPU |
+| An idle scan | 5.3 s; 4 of 5 over the limit | 0.004 s | | 0.018 s |
+| Server CPU for it | 1.14 s | under 0.01 s | | under 0.01 s |
+| A scan after one new port | 5.4 s | 0.022 s | | 0.38 s |
+| Longest wait of another client | 1.5 s | 0.05 s | not measured | 0.37 s |
+| The agent's memory | 223 MiB | 131 MiB | | 760 MiB |
+
+**A connection of our own.** A scan must show everything that happened before it began, or a roll call proves nothing.
+`ovsdb-client monitor` cannot say when it has caught up. On one connection any reply does, since the server flushes its
+monitors before it reads the next request. We did not try the `ovs` library, whose JSON parser is pure Python unless it is
+built against Open vSwitch. The agent may be attached to a follower, which is a moment behind its leader, so a bind is
+checked against the leader and guarded by the switch's version. No test runs a clustered database.
+
+**No initial rows.** The usual monitor starts with one reply that holds every row. We built that too
+(`experiments/ovn-monitor`). At 300,000 ports it kept another client of the northbound server waiting for 19.5 s, far longer
+than a cluster's election timer. So the monitor starts empty, and the existing ports are fetched by UUID, 500 at a time. The
+server's total is about the same (16 s against 14 s), but its longest pause is 0.37 s. On the southbound side, starting empty
+and then widening the condition costs 0.6 s against 0.9 s.
+
+**Turns.** That 0.6 s is one walk of the table, which the server makes for any change of condition. We found no way around
+it. For 4,000 agents that start together it would be 40 minutes of a saturated server. So each waits a random time, up to
+twice the fleet's total, judging the fleet's size by its own tunnels. That schedule is arithmetic, and was not run at size.
+A condition is also never narrowed just because a port has left.
+
+## An `exec` source with a million bindings
+
+Before, every scan parsed and compared every row. It was still blind after 66 s, each scan being over the limit. Now unchanged
+output is not parsed, a changed output parses only its new records, and the difference is taken on the scanning thread. The
+first whole scan comes after 12 s. An idle scan takes 0.21 s, and one after a change 2.2 s.
+
+With a real agent and store we then saw the host read as silent for 4 s. Loading the first scan held the event loop for 11 s,
+of which 6 s were garbage collections. The agent now collects less often, and loads a large scan on a thread while it goes on
+answering pings. In the same run it was then blind, with its reason, until it reported, and never silent.
+
+## A guest that holds libvirt's job lock
+
+`jobStats` queues for that lock. With one QEMU stopped and a `suspend` waiting on it, every scan took 30 s and ended blind.
+Now it takes 0.07 s. `controlInfo` shows the lock without taking it, but it is not enough: during a migration `jobStats` is
+itself the call that hangs. So it also runs on a thread, for half a second at most. A guest that cannot say keeps its last
+direction, and a new migration shows by QEMU's connection.

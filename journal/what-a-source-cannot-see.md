@@ -1,0 +1,42 @@
+# What a source cannot see
+
+**The problem.** In 0.3.0 a source had two answers: rows, or blind. So whatever it did not understand was left out, and the
+ledger read that as proof of absence. A comparison with nova's, neutron's and cinder's source, and public bug reports, gave
+seven such cases. In four of them a provision then took a volume or an address that was in use. Separately, no real source
+named other hosts, so a hypervisor racked after the backup was never waited for, although its neighbour had a tunnel to it.
+
+**Three answers, narrowest first.** Going blind for every odd VM would be right, but one rescued guest would then close its
+whole rack. So a source reports the thing exactly if the machine can tell, else marks the VM `unsure`, and only then the host.
+Most cases turned out to have an exact answer:
+
+| Case | Where the truth was |
+| --- | --- |
+| Rescued VM | nova keeps `unrescue.xml` in the VM's folder |
+| Suspended VM | libvirt gives the saved definition, also on a read-only connection |
+| CloudStack's disk | The serial is the first 20 digits of the image's name |
+| Subport | A patch port whose other end is on the trunk's bridge; under OVN, `parent_port` |
+| Distributed router's floating address | A route in the `fip-` namespace |
+| dnsmasq in a container | Its folder, as seen through `/proc/PID/root`, is the same file as ours |
+| Migration's destination | libvirt does not say, but QEMU holds the connection |
+
+A mark on the VM is not always enough. It protects what the backup gives that VM, but a volume attached since is in no
+list. While the guest has it open, storage shows a client. A stopped or rescued guest has not, so there the host is unsure.
+
+We do not pair passed-through cards with nova's ports by their order, which a hot plug may break. If the counts agree,
+the ports are reported without MACs.
+
+**Stale metadata stays a claim.** With no flows to ask, we considered only holding the address. Every port without port
+security, and every cloud on Linux bridges, would then have no live address at all. Instead the port says `owned_by=metadata`,
+a repair takes no address from another port on that word, and the hybrid firewall's flows are now read too.
+
+**OVN is a witness's name.** A hypervisor can see that its switch is OVN's, but not whether anyone reads OVN. So it names a
+host `ovn`, and every `ovn` source has that alias. The ledger needed no new rule, and the wait clears by itself.
+
+**Not every tunnel.** OVN makes a full mesh, which for 4,000 hosts is 16 million rows, several times the rest of the estate.
+Each host names the 64 peers with the lowest hash of its own name and theirs. In a full mesh a host is then named by 64 others
+on average, and by none with a chance of about e^-64. The cost is in sparse meshes: a host whose only two peers each have
+1,000 tunnels is missed seven times in eight. These figures are arithmetic. Witnesses are the second defence, after the
+cables or the operator's roster.
+
+**Aliases are for the right agent.** A storage or network agent on a machine with guests must not clear that machine's name,
+or its VMs would pass for gone. So there only the hypervisor's agent gives aliases.

@@ -1,0 +1,158 @@
+"""Enrols a host from an unpacked bundle, and starts its agent. Each step is safe to repeat."""
+
+import os
+import re
+import shlex
+import signal
+import socket
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from importlib import import_module
+from pathlib import Path
+
+import msgspec
+
+from rollcall.agent.bundle.manifest import Manifest
+from rollcall.agent.bundle.run import plain_failures
+from rollcall.agent.machines import processes
+from rollcall.client import enrolment
+from rollcall.common import config
+from rollcall.common.config import AgentConfig
+from rollcall.common.display import plain
+from rollcall.common.net import pki, tls
+from rollcall.model import commands
+from rollcall.model.errors import BadInput, Refused, RollcallError
+
+STATE = Path("/var/lib/rollcall-agent")
+UNIT = Path("/etc/systemd/system/rollcall-agent.service")
+RENEW_S = 30 * 86_400
+STOP_S = 30
+
+
+def main(packed: bytes, code: Path, hosts: list[str], *, background: bool, stop: bool) -> None:
+    with plain_failures():
+        manifest = msgspec.json.decode(packed, type=Manifest)
+        hosts = list(dict.fromkeys(hosts)) or [socket.gethostname()]
+        if not stop:
+            _check(manifest, hosts)
+        files = {
+            host: (code.parent / "hosts" / enrolment.folder_name(host) if background else STATE) / "agent.toml"
+            for host in hosts
+        }
+        if stop:
+            for host, file in files.items():
+                _stop(file)
+                print(plain(f"Stopped: {host}"))
+            return
+        # All enrol before any starts, since agents that are starting would take the processor.
+        for host, file in files.items():
+            _configure(manifest, host, file)
+        _run("sync", "-f", str(files[hosts[0]]))
+        for host, file in files.items():
+            command = [sys.executable, "-IS", str(code), str(file)]
+            started = _start_in_background(command, file) if background else _start_service(command, file)
+            _stale_mark(file).unlink(missing_ok=True)
+            print(plain(f"{'Started' if started else 'Already running'}: {host}, with {file}"))
+
+
+def _check(manifest: Manifest, hosts: list[str]) -> None:
+    for host in hosts:
+        if host not in manifest.hosts:
+            again = commands.command("enroll", "bundle", *manifest.options, "--add", host, "KIND", "RACK")
+            raise Refused(
+                f"the host {host!r} is not in this bundle's roster",
+                code="wrong-host",
+                next_step="If the roster has it under another name, add --host NAME. If it is newer than the roster, "
+                f"make a bundle for it: {again} --out new.run",
+            )
+    if manifest.needs_libvirt(hosts):
+        try:
+            import_module("libvirt")
+        except ImportError as error:
+            next_step = (
+                "Install libvirt here, or make a bundle on a machine whose libvirt is no newer than this host's."
+            )
+            message = f"this host cannot load libvirt: {error}"
+            raise Refused(message, code="unfit-host", next_step=next_step) from error
+
+
+def _stale_mark(file: Path) -> Path:
+    """It exists from before a change until the restart, so a run that is cut short is finished by the next."""
+    return file.with_name("restart-needed")
+
+
+def _configure(manifest: Manifest, host: str, file: Path) -> None:
+    ticket = enrolment.read_token(manifest.token, None)
+    known = config.load(file, AgentConfig).host if file.exists() and file.stat().st_size else host
+    if known != host:
+        raise BadInput(f"{file} is for the host {known!r}, not {host!r}")
+    file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    fresh = file.with_suffix(".new")
+    config.save(AgentConfig(host=host, gateways=ticket.gateways, machine=manifest.machine(host)), fresh)
+    if not _is_enrolled(file.with_name("credentials"), ticket.root):
+        _stale_mark(file).touch()
+        enrolment.get_credentials(manifest.token, host, file.with_name("credentials"))
+    if file.exists() and file.read_bytes() == fresh.read_bytes():
+        return fresh.unlink()
+    _stale_mark(file).touch()
+    if file.exists():
+        file.with_suffix(".old").write_bytes(file.read_bytes())
+    fresh.replace(file)
+
+
+def _is_enrolled(credentials: Path, root: str) -> bool:
+    try:
+        tls.context(credentials, server=False)
+        tls.operator_public_key(credentials)
+        lasts = pki.load_certificate(credentials / "cert.pem").not_valid_after_utc.timestamp() > time.time() + RENEW_S
+        return lasts and (credentials / "ca.pem").read_text() == root
+    except (RollcallError, OSError, ValueError):
+        return False
+
+
+def _running(file: Path) -> list[processes.Process]:
+    return list(processes.find(lambda each: each.arguments[1:2] == ["-IS"] and each.arguments[3:] == [str(file)]))
+
+
+def _stop(file: Path) -> None:
+    deadline = time.monotonic() + STOP_S
+    for process in _running(file):
+        with suppress(ProcessLookupError):
+            os.kill(process.pid, signal.SIGTERM)
+            os.kill(process.pid, signal.SIGCONT)
+        while processes.arguments_of(process.pid) == process.arguments:
+            if time.monotonic() > deadline:
+                raise Refused(f"the agent in process {process.pid} has not stopped after {STOP_S} s")
+            time.sleep(0.02)
+
+
+def _start_in_background(command: list[str], file: Path) -> bool:
+    if not _stale_mark(file).exists() and any(each.arguments == command for each in _running(file)):
+        return False
+    _stop(file)
+    with file.with_suffix(".log").open("ab") as log:
+        subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/", start_new_session=True)
+    return True
+
+
+def _start_service(command: list[str], file: Path) -> bool:
+    model = Path(__file__).with_name(UNIT.name).read_text()
+    unit = re.sub(r"(?m)^ExecStart=.*", lambda _: f"ExecStart={shlex.join(command)}", model)
+    if not UNIT.exists() or UNIT.read_text() != unit:
+        _stale_mark(file).touch()
+        UNIT.write_text(unit)
+    stale = _stale_mark(file).exists()
+    if stale:
+        _run("systemctl", "daemon-reload")
+    _run("systemctl", "enable", UNIT.name)
+    if not stale and subprocess.call(["systemctl", "is-active", "--quiet", UNIT.name]) == 0:
+        return False
+    _run("systemctl", "restart", UNIT.name)
+    return True
+
+
+def _run(*command: str) -> None:
+    if status := subprocess.call(command):
+        raise RollcallError(f"`{shlex.join(command)}` ended with status {status}")

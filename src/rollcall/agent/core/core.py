@@ -1,0 +1,385 @@
+"""The agent's state machine. Call an input method, then perform `take_effects()` in order; call `tick` at `wake_at`."""
+
+from math import inf
+from random import Random
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from rollcall.agent.core.audit import Audit
+from rollcall.agent.core.commands import Commands
+from rollcall.agent.core.effects import Effect, HangUp, Look, Now, Save, Send, StopDialling
+from rollcall.agent.core.fence import Admit, AskAgain, Decline, Fence, Trust
+from rollcall.agent.core.inventory import Inventory
+from rollcall.agent.core.line import Line
+from rollcall.agent.core.memory import Memory
+from rollcall.agent.core.orders import Approvals
+from rollcall.agent.core.session import Session
+from rollcall.model import blocks
+from rollcall.model.errors import BadInput
+from rollcall.model.machine import Scan
+from rollcall.model.protocol import agent as wire
+from rollcall.model.protocol.gateway import LEASE_S
+
+TICK_S = 1.0
+TICK_SLACK_S = 0.1  # So that a ping comes first, if one is coming, and the driver can tick then.
+REST_S = TICK_S + TICK_SLACK_S
+TIDY_EVERY_S = 10.0  # While it rests, only this often is a tick a whole one.
+SCAN_DEADLINE_S = 5.0
+ACT_DEADLINE_S = 30.0
+RETRY_AFTER_S = 0.5
+SAVE_EVERY_S = 60.0
+AUDIT_SPREADS = 20  # A zombie visits everyone, and their reports of it reach a gateway at some 100 a second.
+
+
+class AgentCore:
+    def __init__(
+        self, host: str, boot: str, memory: Memory | None, operator: Ed25519PublicKey, random: Random, now: Now
+    ) -> None:
+        self.host, self.boot = host, boot
+        self.fence = Fence(memory, operator)
+        self.inventory = Inventory()
+        self.lines: dict[int, Line] = {}
+        self.blind = ""  # Why, if it is.
+        self.scan_deadline_s = SCAN_DEADLINE_S
+        self._random = random
+        self._effects: list[Effect] = []
+        self._audit, self._audit_share = Audit(), AUDIT_SPREADS * random.random()
+        self._commands = Commands(host, self.fence, Approvals(host, boot, operator), self._audit, self._effects)
+        self._links = self._attempts = 0
+        self._ticked_at = self._tidied_at = now.steady
+        self._scan_at = now.steady
+        self._scans = 0
+        self._needs_whole = True
+        self._busy = False  # With a `Look` or an `Act`.
+        self._hung_at, self._hung_reason = inf, ""
+        self._saving: int | None = None
+        self._save_at = now.steady + SAVE_EVERY_S * random.uniform(0.5, 1.0)
+        self._save_retry_at = -inf
+        self._acknowledged = 0  # The version of the inventory that the store it obeys has saved.
+
+    def take_effects(self) -> list[Effect]:
+        effects = self._effects.copy()
+        self._effects.clear()
+        return effects
+
+    @property
+    def wake_at(self) -> float:
+        at = min(self._ticked_at + REST_S, self._hung_at, self._scan_at if self._may_scan else inf)
+        for line in self.lines.values():
+            at = min(at, line.wake_at)
+        return at
+
+    def add_link(self, addresses: list[str], now: Now) -> int:
+        line = self.lines[self._links] = Line(self._links, addresses, self._random, now.steady)
+        self._links += 1
+        self._proceed(now)
+        return line.number
+
+    def remove_link(self, link: int, now: Now) -> None:
+        if line := self.lines.pop(link, None):
+            self._stop_dialling(line)
+            self._hang_up(line, "the link was removed", now)
+
+    def tick(self, now: Now) -> None:
+        # After a pause of its own, what the gateway sent meanwhile is still unread.
+        overslept = now.steady - self._ticked_at > 1.5 * TICK_S
+        self._ticked_at = now.steady
+        first = self.lines.get(0)
+        if first and not overslept and first.silent_at > now.steady and self._is_idle(first, now.steady):
+            return
+        self._tidied_at = now.steady
+        for line in self.lines.values():
+            if overslept:
+                line.silent_at = max(line.silent_at, now.steady + TICK_S / 2)
+            if line.silent_at <= now.steady and line.doubted:
+                self._hang_up(line, "the gateway is silent", now)
+            elif line.silent_at <= now.steady:
+                line.doubt(now.steady)
+            elif line.leave_at <= now.steady and len(line.addresses) > 1:
+                self._hang_up(line, "its store was declined", now)
+            elif line.leave_at <= now.steady:
+                line.leave_at, line.hello_at = inf, now.steady
+        if self._hung_at <= now.steady:
+            self._hung_at = inf
+            self._go_blind(self._hung_reason, now)
+        self._forget(now)
+        self._proceed(now)
+
+    def rest(self, link: int, ping: wire.Ping, now: Now) -> bool:
+        """A short cut for `received` and `tick`, when nothing else is due before the next tick.
+
+        If it says True there are no effects: send a `Pong`, and tick in `REST_S`.
+        """
+        line = self.lines[link]
+        if ping.stamp > now.steady or not self._is_idle(line, now.steady):
+            return False
+        line.pinged(ping, now.steady)
+        self._ticked_at = now.steady
+        if (session := line.session) and session.number == ping.session and session.obeys:
+            self._renew(session, ping, now)
+        return True
+
+    def machine_changed(self, now: Now) -> None:
+        """The collector says that a scan is due."""
+        if not self.blind:
+            self._scan_at = now.steady
+            self._proceed(now)
+
+    def connected(self, link: int, peer: str, now: Now) -> None:
+        line = self.lines[link]
+        self._end_session(line, now)
+        line.up(peer, now.steady)
+        self._hello(line, now)
+
+    def dial_failed(self, link: int, now: Now, *, stalled: bool = False) -> None:
+        """`stalled`: the gateway accepted it, but the handshake timed out."""
+        self.lines[link].dial_failed(stalled, now.steady)
+
+    def disconnected(self, link: int, now: Now) -> None:
+        line = self.lines[link]
+        self._end_session(line, now)
+        line.down(now.steady)
+
+    def receiving(self, link: int, now: Now) -> None:
+        """At least part of a message has arrived, so the gateway is not silent."""
+        self._stop_dialling(line := self.lines[link])
+        line.heard(now.steady)
+
+    def received(self, link: int, message: wire.ToAgent, now: Now) -> None:
+        self.receiving(link, now)
+        line = self.lines[link]
+        match message:
+            case wire.Ping():
+                return self._ping(line, message, now)
+            case wire.Welcome():
+                self._welcome(line, message, now)
+            case wire.Command():
+                self._commands.receive(link, line.peer, line.session, message, now)
+            case wire.Challenge():
+                self._send(line, wire.Proof(message.challenge))
+            case wire.Reset():
+                self._ask_again(line, now, at_fault=bool(message.error))
+            case _ if line.session and line.session.number == message.session:
+                self._in_session(line, line.session, message, now)
+        return self._proceed(now)
+
+    def saved(self, now: Now, error: str = "") -> None:
+        revision, self._saving = self._saving, None
+        if error:
+            self._save_retry_at = now.steady + RETRY_AFTER_S
+            self._commands.fail_unsynced(f"cannot-save: {error}", now)
+            if not self.fence.generation_synced:
+                self._go_blind(f"cannot save the new generation: {error}", now)
+        elif revision is not None:
+            self.fence.synced = revision
+        self._proceed(now)
+
+    def scanned(self, scan: Scan, now: Now) -> None:
+        late = self._hung_at == inf
+        self._busy, self._hung_at = False, inf
+        # Even a scan that proves nothing is applied: the collector's next one may be a difference from it.
+        self.inventory.apply(scan, now.steady)
+        self._forget(now)
+        self._needs_whole &= scan.whole is None
+        if late:
+            self._go_blind(self._hung_reason, now)
+        elif self._needs_whole:
+            self._go_blind("the collector gave a difference where a whole scan was needed", now)
+        elif not self.inventory.rows.find("hosts", 0, self.host):
+            self._go_blind("the scan does not show this host itself", now)
+        else:
+            self._saw(scan, now)
+        self._proceed(now)
+
+    def scan_failed(self, reason: str, now: Now) -> None:
+        self._busy, self._hung_at, self._needs_whole = False, inf, True
+        self._go_blind(reason or "the scan failed", now)
+        self._proceed(now)
+
+    def acted(self, now: Now, error: str = "", *, certain: bool = True) -> None:
+        """`certain` is false if the actuator raised anything but `ActionFailed`."""
+        self._busy, self._hung_at, self._scan_at = False, inf, now.steady
+        self._commands.acted(error, certain)
+        self._proceed(now)
+
+    def _is_idle(self, line: Line, now: float) -> bool:
+        """It has only this line, and nothing to do before the next tick."""
+        scan_at = self._scan_at if self._scan_at == inf or self._may_scan else inf
+        due_at = min(self._hung_at, scan_at, line.dial_at, line.hello_at, line.leave_at, self._audit.due_at)
+        if len(self.lines) > 1 or line.doubted or due_at <= now + REST_S or self._tidied_at + TIDY_EVERY_S <= now:
+            return False
+        may_save = self._save_at <= now or self._save_retry_at >= self._tidied_at
+        return not may_save or self.fence.synced == self.fence.revision
+
+    def _ping(self, line: Line, ping: wire.Ping, now: Now) -> None:
+        line.pinged(ping, now.steady)
+        self._send(line, wire.Pong(now.steady))
+        session = line.session
+        if not (session and session.obeys and session.number == ping.session):
+            return
+        if ping.stamp > now.steady:  # A new connection makes the gateway forget the stamps from before.
+            self._hang_up(line, "this machine's clock has stood still", now)
+        else:
+            self._renew(session, ping, now)
+
+    def _renew(self, session: Session, ping: wire.Ping, now: Now) -> None:
+        session.renew(ping.stamp + min(ping.lease_s, LEASE_S), now.steady)
+        self.fence.advance(ping.term, ping.position)
+        self._audit.extra_s = self._audit_share * self.lines[session.link].spread_s
+
+    def _welcome(self, line: Line, welcome: wire.Welcome, now: Now) -> None:
+        if not line.attempt or welcome.attempt != line.attempt or welcome.session <= line.welcomed:
+            return
+        line.welcomed = welcome.session
+        self._end_session(line, now)
+        match self.fence.judge(welcome, line.asked, now.unix):
+            case Decline(code):
+                self._send(line, wire.Declined(welcome.session, code, self.fence.generation))
+                line.declined(now.steady)
+            case AskAgain():
+                self._ask_again(line, now)
+            case Admit() as admit:
+                self._admit(line, welcome, admit, now)
+
+    def _admit(self, line: Line, welcome: wire.Welcome, admit: Admit, now: Now) -> None:
+        # A new generation may be how a store goes on after a rollback, in which it lost what it had acknowledged.
+        store, generation, version = line.acknowledged
+        same = (store, generation) == (admit.store, admit.generation)
+        session = Session(line.number, welcome, admit, version if same else 0, line.in_doubt)
+        if session.obeys:
+            self.fence.adopt(admit, welcome)
+            for other in self.lines.values():
+                if other.session and other.session.store == admit.store:
+                    self._end_session(other, now)
+                elif other.session and other.session.trust is not Trust.OBSERVER:
+                    self._ask_again(other, now)
+            self._commands.begin(session)
+        line.session, line.leave_at = session, inf
+        self._scan_at = now.steady
+
+    def _in_session(
+        self, line: Line, session: Session, message: wire.Saved | wire.Call | wire.Slot | wire.Held, now: Now
+    ) -> None:
+        match message:
+            case wire.Call() if message.round > session.called:
+                session.called, self._scan_at = message.round, now.steady
+            case wire.Saved() if session.saved(message.sequence):
+                line.acknowledged = (session.store, session.generation, session.version)
+                line.in_doubt = None
+                line.made_progress()
+                if session.obeys:
+                    self.inventory.drop_prepared()
+            case wire.Slot() if report := session.use_slot():
+                self._send(line, report)
+            case wire.Held() if session.awaits_held:
+                try:
+                    session.hold(message.digest, blocks.decode(message.blocks))
+                except (BadInput, LookupError, TypeError, ValueError) as error:
+                    self._hang_up(line, f"the rows that the store holds are damaged: {error}", now)
+
+    def _saw(self, scan: Scan, now: Now) -> None:
+        was_blind, self.blind = self.blind, ""
+        unsettled = self._commands.settle(self.inventory.rows)
+        for line in self.lines.values():
+            session = line.session
+            if was_blind and line.is_up:
+                line.ask_later(now.steady)
+            elif session and (session is unsettled or (scan.lost_events and session.sequence)):
+                self._ask_again(line, now)
+            elif session:
+                session.scan_ended()
+        self._scans += 1
+        if self._scans == 1 and not any(line.session for line in self.lines.values()):
+            self.inventory.prepare()
+        if act := self._commands.start_next(self.inventory.rows, now):
+            self._occupy(act, ACT_DEADLINE_S, f"the action {act.action}", now)
+
+    def _go_blind(self, reason: str, now: Now) -> None:
+        self.blind = reason[:500]
+        self._scan_at = now.steady + RETRY_AFTER_S * self._random.uniform(1.0, 2.0)
+        for line in self.lines.values():
+            self._end_session(line, now)
+            if line.attempt:
+                line.attempt = 0
+                self._send(line, wire.Blinded(self.blind))
+
+    def _hello(self, line: Line, now: Now) -> None:
+        self._attempts += 1
+        memory = self.fence.memory
+        line.attempt, line.asked, line.welcomed, line.hello_at = self._attempts, memory, 0, inf
+        index = memory.position.index if memory else 0
+        self._send(line, wire.Hello(self.host, self.boot, line.attempt, self.fence.generation, index))
+        self._send(line, wire.Pong(now.steady))
+        if self.blind:  # It wants no session, but the operator should learn why.
+            line.attempt = 0
+            self._send(line, wire.Blinded(self.blind))
+
+    def _ask_again(self, line: Line, now: Now, *, at_fault: bool = False) -> None:
+        self._end_session(line, now)
+        line.ask_later(now.steady, at_fault=at_fault)
+
+    def _end_session(self, line: Line, now: Now) -> None:
+        if line.session:
+            if line.session.unsaved:
+                line.in_doubt = line.session.unsaved.report.digest
+            self._commands.end(line.session, now)
+            line.session = None
+
+    def _hang_up(self, line: Line, reason: str, now: Now) -> None:
+        self._effects.append(HangUp(line.number, reason))
+        self._end_session(line, now)
+        line.down(now.steady)
+
+    def _stop_dialling(self, line: Line) -> None:
+        if line.is_dialling:
+            line.is_dialling = False
+            self._effects.append(StopDialling(line.number))
+
+    def _forget(self, now: Now) -> None:
+        reporting = [line for line in self.lines.values() if line.session and line.session.sequence]
+        for line in reporting:
+            if line.session and line.session.obeys:
+                self._acknowledged = line.session.version
+        self.inventory.forget(self._acknowledged, now.steady)
+        for line in reporting:
+            if (session := line.session) and (session.unsaved or session).version < self.inventory.oldest:
+                self._ask_again(line, now)
+
+    @property
+    def _may_scan(self) -> bool:
+        return not self._busy and self.fence.generation_synced
+
+    def _proceed(self, now: Now) -> None:
+        """Start whatever has become possible."""
+        for line in self.lines.values():
+            if line.dial_at <= now.steady:
+                self._effects.append(line.dial(now.steady))
+            elif line.hello_at <= now.steady:
+                self._hello(line, now)
+            elif line.session and (message := line.session.next_message(self.inventory, self._audit, now.steady)):
+                self._send(line, message)
+        self._save_if_due(now)
+        if self._may_scan and (self._scan_at <= now.steady or self._commands.needs_scan):
+            self._scan_at = inf
+            self._commands.scan_begins()
+            for line in self.lines.values():
+                if line.session:
+                    line.session.scan_begins()
+            self._occupy(Look(), self.scan_deadline_s, "the scan", now)
+
+    def _save_if_due(self, now: Now) -> None:
+        fence = self.fence
+        if fence.memory is None or fence.synced == fence.revision or self._saving is not None:
+            return
+        wanted = not fence.generation_synced or self._commands.needs_save or self._save_at <= now.steady
+        if wanted and self._save_retry_at <= now.steady:
+            self._saving, self._save_at = fence.revision, now.steady + SAVE_EVERY_S * self._random.uniform(0.5, 1.0)
+            self._effects.append(Save(fence.memory))
+
+    def _occupy(self, effect: Effect, deadline_s: float, name: str, now: Now) -> None:
+        self._busy, self._hung_at = True, now.steady + deadline_s
+        self._hung_reason = f"{name} has taken over {deadline_s:g} s"
+        self._effects.append(effect)
+
+    def _send(self, line: Line, message: wire.FromAgent) -> None:
+        self._effects.append(Send(line.number, message))

@@ -1,0 +1,71 @@
+"""What the agent's state machine asks its driver to do, and the time that it is told."""
+
+import msgspec
+
+from rollcall.agent.core.memory import Memory
+from rollcall.model.protocol.agent import FromAgent, Order
+from rollcall.model.signed import Action
+from rollcall.model.tables import Tables
+
+
+class Now(msgspec.Struct, frozen=True):
+    steady: float  # Never goes back. Leases and timeouts use it.
+    unix: float  # Only ages signatures and dates the audit log.
+
+
+class Dial(msgspec.Struct, frozen=True):
+    """Answer with `connected`, or with `dial_failed` if it fails or takes longer than `timeout_s`.
+
+    A connection that the link still has stays in use meanwhile. Close it before you call `connected`.
+    """
+
+    link: int
+    address: str
+    timeout_s: float
+
+
+class StopDialling(msgspec.Struct, frozen=True):
+    """Give up the link's dial, and tell the state machine nothing more about it."""
+
+    link: int
+
+
+class HangUp(msgspec.Struct, frozen=True):
+    """Close the link's connection, and tell the state machine nothing more about it."""
+
+    link: int
+    reason: str
+
+
+class Send(msgspec.Struct, frozen=True):
+    link: int
+    message: FromAgent
+
+
+class Save(msgspec.Struct, frozen=True):
+    """Replace the state file and fsync it, then answer with `saved`. At most one is outstanding."""
+
+    memory: Memory
+
+
+class Look(msgspec.Struct, frozen=True):
+    """Scan the machine, then answer with `scanned` or `scan_failed`. At most one `Look` or `Act` is outstanding."""
+
+
+class Act(msgspec.Struct, frozen=True):
+    """Run the actuator, then answer with `acted`."""
+
+    action: Action
+    rows: Tables
+
+
+class Judged(msgspec.Struct, frozen=True):
+    """The verdict on one command, for the log. It needs no answer."""
+
+    link: int
+    order: Order
+    accepted: bool
+    reason: str
+
+
+Effect = Dial | StopDialling | HangUp | Send | Save | Look | Act | Judged

@@ -1,0 +1,111 @@
+"""The first two guards, epoch and continuity: whom the agent may obey, given what it remembers."""
+
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from rollcall.agent.core.memory import Memory
+from rollcall.model.errors import Forbidden
+from rollcall.model.protocol.agent import Position, Welcome
+from rollcall.model.signed import FRESH_FOR_S, Generation, sign, verify
+
+
+class Trust(Enum):
+    OBEY = auto()
+    UNPROVEN = auto()  # No memory, and an old signature: it may be a zombie's. Report only.
+    OBSERVER = auto()  # The store asks for no obedience. Report only.
+
+
+@dataclass(frozen=True, slots=True)
+class Admit:
+    trust: Trust
+    generation: int = 0
+    store: str = ""
+
+
+@dataclass(frozen=True, slots=True)
+class Decline:
+    code: str
+
+
+@dataclass(frozen=True, slots=True)
+class AskAgain:
+    """The memory has moved on since the Hello, so the answer proves too little. That is no fault of the store's."""
+
+
+class Fence:
+    def __init__(self, memory: Memory | None, operator: Ed25519PublicKey) -> None:
+        self.memory = memory
+        self.revision = 0  # Counts changes of `memory`.
+        self.synced = 0  # The revision on disk.
+        self._generation_revision = 0
+        self._latest_session = 0  # Of the remembered generation.
+        self._operator = operator
+
+    @property
+    def generation(self) -> int:
+        return self.memory.generation if self.memory else 0
+
+    @property
+    def generation_synced(self) -> bool:
+        return self.synced >= self._generation_revision
+
+    def judge(self, welcome: Welcome, asked: Memory | None, unix: float) -> Admit | Decline | AskAgain:
+        """`asked` is the memory at the time of the Hello that this answers."""
+        memory = self.memory
+        if welcome.generation is None:
+            rolled_back = asked is not None and _precedes(welcome.position, asked.position)
+            return Decline("continuity") if rolled_back else Admit(Trust.OBSERVER)
+        try:
+            offered = verify(welcome.generation, Generation, self._operator)
+        except Forbidden:
+            return Decline("bad-signature")
+        if memory is None:
+            # A signature from the far future means that this clock is wrong, and then it cannot tell old from new.
+            fresh = abs(unix - offered.signed_at) <= FRESH_FOR_S
+            return Admit(Trust.OBEY if fresh else Trust.UNPROVEN, offered.number, offered.store)
+        if offered.number < memory.generation:
+            return Decline("older-generation")
+        if offered.number == memory.generation:
+            if offered.store != memory.store:
+                return Decline("other-store")
+            if objection := self._check_continuity(welcome, asked, memory):
+                return objection
+        return Admit(Trust.OBEY, offered.number, offered.store)
+
+    def adopt(self, admit: Admit, welcome: Welcome) -> None:
+        if self.memory is None or admit.generation > self.memory.generation:
+            self._remember(Memory(admit.generation, admit.store, welcome.position, welcome.term))
+            self._generation_revision = self.revision
+        self._latest_session = welcome.session
+        self.advance(welcome.term, welcome.position)
+
+    def advance(self, term: int, position: Position) -> None:
+        """Only for what was said in the session that the agent obeys."""
+        if (memory := self.memory) and (term > memory.term or position.index > memory.position.index):
+            latest = position if position.index > memory.position.index else memory.position
+            self._remember(Memory(memory.generation, memory.store, latest, max(term, memory.term)))
+
+    def _remember(self, memory: Memory) -> None:
+        self.memory = memory
+        self.revision += 1
+
+    def _check_continuity(self, welcome: Welcome, asked: Memory | None, memory: Memory) -> Decline | AskAgain | None:
+        named = asked is not None and asked.generation == memory.generation
+        if asked is not None and named and welcome.proof != asked.position.nonce:
+            return Decline("continuity")
+        proven = asked is not None and named and asked.position == memory.position
+        # One term has one leader, so a later index under the same nonce implies the earlier one.
+        implied = welcome.position == memory.position or _precedes(memory.position, welcome.position)
+        return None if (proven or implied) and welcome.session > self._latest_session else AskAgain()
+
+
+def rehearse() -> None:
+    """A process's first check of a signature sets up the libraries. Do that while nobody waits."""
+    key = Ed25519PrivateKey.from_private_bytes(bytes(32))
+    verify(sign(Generation(0, "", 0), key), Generation, key.public_key())
+
+
+def _precedes(first: Position, second: Position) -> bool:
+    return bool(first.nonce) and first.nonce == second.nonce and first.index < second.index

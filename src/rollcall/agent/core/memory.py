@@ -1,0 +1,66 @@
+"""All that an agent keeps on disk.
+
+Format 2 is two slots, each of which holds one page twice. A page is a header line with the number of the save, JSON
+padded with spaces, and an XXH3-64 checksum of both. A save overwrites the older slot, and syncs once. So a torn write
+spoils nothing that the agent has acted on, and neither does one bad page. Format 1 was a single slot with no number.
+"""
+
+import re
+from typing import NamedTuple
+
+import msgspec
+from xxhash import xxh3_64_digest
+
+from rollcall.model.errors import BadInput
+from rollcall.model.protocol.agent import Position
+
+PAGE_BYTES = 4096
+SLOT_BYTES = 2 * PAGE_BYTES
+_HEADER = re.compile(rb"rollcall-agent/(?:1|2 ([0-9]{1,19}))\n")
+_CHECKSUM_BYTES = 8
+
+
+class Memory(msgspec.Struct, frozen=True):
+    generation: int  # The highest that it has obeyed.
+    store: str  # The one store that this generation is bound to.
+    position: Position  # The latest that this store acknowledged.
+    term: int = 0  # The highest heard from this store.
+
+
+class Page(NamedTuple):
+    save: int
+    memory: Memory
+
+
+def offset(save: int) -> int:
+    return save % 2 * SLOT_BYTES
+
+
+def encode(save: int, memory: Memory) -> bytes:
+    """One slot."""
+    body = b"rollcall-agent/2 %d\n%b" % (save, msgspec.json.encode(memory))
+    body = body.ljust(PAGE_BYTES - _CHECKSUM_BYTES)
+    if len(body) + _CHECKSUM_BYTES > PAGE_BYTES:
+        raise BadInput("the store's id or nonce is too long to remember")
+    return 2 * (body + xxh3_64_digest(body))
+
+
+def decode(data: bytes) -> Page | None:
+    """The latest sound page; of format 1, the first. A file with none, or of another format, is no memory."""
+    pages = (_decode_page(data[start : start + PAGE_BYTES]) for start in range(0, 2 * SLOT_BYTES, PAGE_BYTES))
+    return max(filter(None, pages), key=lambda page: page.save, default=None)
+
+
+def is_whole(data: bytes, page: Page) -> bool:
+    """Whether both copies of this page are where they belong, so that the other slot is free."""
+    return len(data) == 2 * SLOT_BYTES and data.startswith(encode(*page), offset(page.save))
+
+
+def _decode_page(page: bytes) -> Page | None:
+    body, checksum = page[:-_CHECKSUM_BYTES], page[-_CHECKSUM_BYTES:]
+    if not (header := _HEADER.match(body)) or xxh3_64_digest(body) != checksum:
+        return None
+    try:
+        return Page(int(header[1] or 0), msgspec.json.decode(body[header.end() :], type=Memory))
+    except msgspec.DecodeError:
+        return None

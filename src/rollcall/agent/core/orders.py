@@ -1,0 +1,152 @@
+"""What an order may do to the machine as just scanned: the third guard (approval), and "creating never replaces"."""
+
+from typing import get_args
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from rollcall.agent.core.rows import Rows
+from rollcall.model.actions import subject
+from rollcall.model.errors import BadInput, Refused
+from rollcall.model.protocol.agent import Order
+from rollcall.model.signed import Approval, Creating, verify
+from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields
+
+# Each action adds exactly one row of its first table.
+_MAY_ADD = {"create": ("vms", "ports", "ips", "attachments"), "bind": ("ips",), "export": ("exports",)}
+
+
+def is_creating(order: Order) -> bool:
+    return order.action in get_args(Creating)
+
+
+class Approvals:
+    def __init__(self, host: str, boot: str, operator: Ed25519PublicKey) -> None:
+        self._host, self._boot, self._operator = host, boot, operator
+        # Never pruned: a clock that is set back would revive an expired one. They die with the boot nonce.
+        self._used: set[tuple[str, int, str, str]] = set()
+
+    def spend(self, order: Order, generation: int, rows: Rows, unix: float) -> Tables:
+        """Use up the order's approval and return the rows to act on, or raise the reason why not."""
+        if order.approval is None:
+            raise Refused(f"{order.action} needs an operator's approval", code="not-approved")
+        approval = verify(order.approval, Approval, self._operator)
+        for field, signed, actual in (
+            ("host", approval.host, self._host),
+            ("boot", approval.boot, self._boot),
+            ("action", approval.action, order.action),
+            ("resource", approval.resource, order.resource),
+            ("generation", approval.generation, generation),
+        ):
+            if signed != actual:
+                raise Refused(f"the approval is for {field} {signed}, not {actual}", code=f"wrong-{field}")
+        if unix >= approval.expires_at:
+            raise Refused("the approval has expired", code="approval-expired")
+        key = (approval.plan, approval.step, approval.action, approval.resource)
+        if key in self._used:
+            raise Refused("the approval was used before", code="approval-used")
+        _check_shape(approval.rows)
+        # The target comes from the signed rows, so nothing unsigned can steer the action.
+        seen = {table: sorted(found) for table, found in approval.rows.items() if found}
+        if subject(approval.action, seen, rows.find) != seen:
+            raise Refused(f"{order.resource} is no longer as the operator saw it", code="changed-since-approval")
+        self._used.add(key)
+        return seen
+
+
+def check_creating(order: Order, host: str, rows: Rows) -> Tables:
+    """Return the rows that are still to be added (none if all are there), or raise the reason why they may not be."""
+    wanted = {table: found for table, found in order.rows.items() if found}
+    _check_shape(wanted)
+    # A hypervisor cannot see whether a volume may be shared, so `create` may quote the volume's row. It is not added.
+    quoted = wanted.pop("volumes", []) if order.action == "create" else []
+    _check_own(order.action, wanted, host)
+    missing = {table: [row for row in found if not rows.has(table, row)] for table, found in wanted.items()}
+    if not any(missing.values()):
+        return {}
+    if order.action == "create":
+        _check_create(wanted, rows, quoted)
+    elif order.action == "bind":
+        _check_bind(wanted["ips"][0], host, rows)
+    else:
+        _check_export(wanted["exports"][0], rows)
+    return {table: found for table, found in missing.items() if found}
+
+
+def _check_shape(tables: Tables) -> None:
+    for table, found in tables.items():
+        if table not in COLUMNS or any(len(row) != len(COLUMNS[table]) + 1 for row in found):
+            raise BadInput(f"table {table[:40]!r} is unknown, or a row of it has the wrong width", code="bad-order")
+
+
+def _check_own(action: str, wanted: Tables, host: str) -> None:
+    allowed = _MAY_ADD[action]
+    if len(wanted.get(allowed[0], ())) != 1 or not wanted.keys() <= set(allowed):
+        raise BadInput(f"{action} adds one row of {allowed[0]}, and only to {', '.join(allowed)}", code="bad-order")
+    for table, found in wanted.items():
+        for row in found:
+            fields = row_fields(table, row)
+            if fields["host"] != host:
+                raise Refused(f"a row of {table} is for host {fields['host']}", code="wrong-host")
+            if make_row(table, fields) != row:
+                raise BadInput(f"a row of {table} is not in its canonical spelling", code="bad-order")
+
+
+def _check_create(wanted: Tables, rows: Rows, quoted: list[Row]) -> None:
+    vm = wanted["vms"][0][0]
+    ports, ips, attachments = (wanted.get(table, []) for table in ("ports", "ips", "attachments"))
+    port_ids = {port[0] for port in ports}
+    # Without this, a create could hang a port, address or volume on a live VM with no approval.
+    if (
+        any(port[2] != vm for port in ports)
+        or any(ip[2] not in port_ids for ip in ips)
+        or any(attachment[1] != vm for attachment in attachments)
+        or len(port_ids) != len(ports)
+        or len({ip[:2] for ip in ips}) != len(ips)
+    ):
+        raise BadInput(f"every row must belong to VM {vm}, and be listed once", code="bad-order")
+    if rows.find("vms", 0, vm):
+        raise Refused(f"VM {vm} exists", code="vm-exists")
+    for port in ports:
+        if rows.find("ports", 0, port[0]):
+            raise Refused(f"port {port[0]} exists", code="port-exists")
+    for ip in ips:
+        _check_address(ip, rows)
+    for volume, *_ in attachments:
+        known = rows.find("volumes", 0, volume) or [row for row in quoted if row[0] == volume]
+        if not _is_multiattach(known):
+            _check_unattached(volume, rows)
+
+
+def _check_bind(ip: Row, host: str, rows: Rows) -> None:
+    subnet, _, port, *_ = ip
+    if any(row[4] != host for row in rows.find("subnets", 0, subnet)):
+        raise Refused(f"{host} is not the registrar of subnet {subnet}", code="not-registrar")
+    if rows.find("ports", 0, port):
+        raise Refused(f"port {port} is live here, and a bind may not change it", code="port-exists")
+    _check_address(ip, rows)
+
+
+def _check_address(ip: Row, rows: Rows) -> None:
+    for other in rows.find("ips", 1, ip[1]):
+        if other[0] == ip[0] and other != ip:
+            holder = f"held by port {other[2]}" if other[2] else "reserved"
+            raise Refused(f"{ip[1]} in subnet {ip[0]} is {holder}", code="address-taken")
+
+
+def _check_export(export: Row, rows: Rows) -> None:
+    volume = export[0]
+    if not (known := rows.find("volumes", 0, volume)):
+        raise Refused(f"volume {volume} is not on this host", code="no-volume")
+    if not _is_multiattach(known):
+        if others := rows.find("exports", 0, volume):
+            raise Refused(f"volume {volume} is exported to {others[0][2]}", code="volume-in-use")
+        _check_unattached(volume, rows)
+
+
+def _check_unattached(volume: str, rows: Rows) -> None:
+    if others := rows.find("attachments", 0, volume):
+        raise Refused(f"volume {volume} is attached to VM {others[0][1]}", code="volume-in-use")
+
+
+def _is_multiattach(volumes: list[Row]) -> bool:
+    return bool(volumes) and all(row[4] == "true" for row in volumes)

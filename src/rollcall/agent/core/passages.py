@@ -1,0 +1,53 @@
+"""Tells, step by step, how VMs and ports of their own come and go. A difference of rows would hide a round trip."""
+
+from rollcall.model.machine import Change
+from rollcall.model.protocol.agent import Passage
+from rollcall.model.tables import Tables, unpack_attributes
+from rollcall.model.travellers import Traveller, travellers
+
+
+class Doorway:
+    def __init__(self) -> None:
+        self._here: dict[Traveller, str] = {}  # With their power.
+        self._known = False  # A scan has shown the machine.
+        self._aliases: list[str] = []
+
+    def prepare(self, whole: Tables | None) -> None:
+        """Before a scan's changes."""
+        for row in (whole or {}).get("hosts", ()):
+            self._aliases = unpack_attributes(row[-1]).get("aliases", "").split()
+
+    def follow(self, change: Change, version: int) -> list[Passage]:
+        removed, added = travellers(change.removed), travellers(change.added)
+        passages = []
+        for thing in removed | added:
+            before, after = self._here.pop(thing, removed.get(thing)), added.get(thing)
+            if after is not None:
+                self._here[thing] = after
+            if before != after:
+                passages.append(
+                    Passage(
+                        *thing,
+                        before,
+                        after,
+                        change.why,
+                        change.migration,
+                        change.destination,
+                        self._aliases,
+                        change.serial,
+                        version,
+                    )
+                )
+        return passages
+
+    def find(self, whole: Tables, version: int) -> list[Passage]:
+        """What a whole scan shows beyond its changes. Nobody saw what the first one finds come."""
+        if not any(whole.values()):
+            return []  # It does not even show the host.
+        before, now = self._here, travellers(whole)
+        known, self._here, self._known = self._known, now, True
+        return [
+            Passage(*thing, before.get(thing), now.get(thing), aliases=self._aliases, version=version)
+            for thing in (before | now if known and before != now else ())
+            if before.get(thing) != now.get(thing)
+        ]

@@ -1,0 +1,159 @@
+"""One session: what its store holds, what it has been told, and what to tell it next."""
+
+from dataclasses import dataclass
+from math import inf
+
+import msgspec
+
+from rollcall.agent.core.audit import Audit
+from rollcall.agent.core.fence import Admit, Trust
+from rollcall.agent.core.inventory import Difference, Inventory
+from rollcall.model.protocol.agent import (
+    EMPTY_DIGEST,
+    SLOT_BYTES,
+    Answer,
+    FromAgent,
+    Offer,
+    Outcome,
+    Passage,
+    Recall,
+    Report,
+    Waiting,
+    Welcome,
+)
+from rollcall.model.tables import Tables
+
+MAX_OUTCOMES = 256  # In one report.
+
+
+@dataclass(frozen=True, slots=True)
+class Unsaved:
+    report: Report
+    version: int
+
+
+class Session:
+    def __init__(self, link: int, welcome: Welcome, admit: Admit, acknowledged: int, in_doubt: bytes | None) -> None:
+        self.link = link
+        self.number = welcome.session
+        self.trust, self.generation, self.store = admit.trust, admit.generation, admit.store
+        self.lease_until = -inf
+        self.lapsed_renewals = 0  # In a row, that had run out when they arrived.
+        self.sequence = 0  # Of the last report built.
+        # The store has heard of every step before this one. If it was rolled back, that is less than it acknowledged.
+        self.version = acknowledged if welcome.heard is None else min(acknowledged, welcome.heard)
+        self.unsaved: Unsaved | None = None
+        self.called = 0
+        self.outcomes: dict[str, Outcome] = {}  # Shown by the latest scan, and in no report yet.
+        self._base = welcome.digest
+        self._in_doubt = in_doubt
+        self._held: Tables | None = None
+        self._recalled = False
+        self._awaits_slot = False
+        self._legacy: list[str] = []
+        self._called_before_scan: int | None = None  # None until a scan begins within this session.
+        self._scanned_round: int | None = None
+        self._answered = 0
+        self._waited_for = 0
+
+    @property
+    def obeys(self) -> bool:
+        return self.trust is Trust.OBEY
+
+    def renew(self, until: float, now: float) -> None:
+        self.lease_until = max(self.lease_until, until)
+        self.lapsed_renewals = self.lapsed_renewals + 1 if self.lease_until <= now else 0
+
+    def scan_begins(self) -> None:
+        self._called_before_scan = self.called
+
+    def scan_ended(self) -> None:
+        self._scanned_round = self._called_before_scan
+
+    def is_telling(self, command: str) -> bool:
+        sent = self.unsaved.report.outcomes if self.unsaved else ()
+        return command in self.outcomes or any(outcome.command == command for outcome in sent)
+
+    @property
+    def awaits_held(self) -> bool:
+        return self._recalled and self._held is None and not self.sequence
+
+    def hold(self, digest: bytes, rows: Tables) -> None:
+        self._base, self._held = digest, rows
+
+    def use_slot(self) -> Report | None:
+        granted, self._awaits_slot = self._awaits_slot, False
+        return self.unsaved.report if granted and self.unsaved else None
+
+    def saved(self, sequence: int) -> bool:
+        if self.unsaved is None or sequence != self.sequence:
+            return False
+        self._base, self.version = self.unsaved.report.digest, self.unsaved.version
+        self.unsaved = None
+        return True
+
+    def next_message(self, inventory: Inventory, audit: Audit, now: float) -> FromAgent | None:
+        """What the latest scan gives reason to say. It says each thing once."""
+        if self.unsaved:
+            changed = inventory.version != self.unsaved.version or inventory.legacy != self._legacy
+            if changed and self._waited_for < self.sequence:
+                self._waited_for = self.sequence
+                return Waiting(self.number, self.sequence)
+            return None
+        if self._scanned_round is None or self.awaits_held:
+            return None
+        news = self.outcomes or inventory.legacy != self._legacy or (audit.due_at <= now and self.obeys)
+        if self.sequence and self.version == inventory.version and not news:
+            return self._answer(self._scanned_round)
+        difference = inventory.since(self.version) if self.sequence else self._baseline(inventory)
+        if difference is None:
+            self._recalled = True
+            return Recall(self.number)
+        passages = inventory.passages(self.version if self.sequence else inventory.oldest)
+        if news or difference or passages or not self.sequence:
+            return self._report(difference, passages, self._scanned_round, inventory, audit)
+        self.version = inventory.version
+        return self._answer(self._scanned_round)
+
+    def _answer(self, round: int) -> Answer | None:
+        if round <= self._answered:
+            return None
+        self._answered = round
+        return Answer(self.number, round)
+
+    def _baseline(self, inventory: Inventory) -> Difference | None:
+        if self._held is not None:
+            held, self._held = self._held, None
+            return inventory.against(held)
+        if self._base == EMPTY_DIGEST:
+            return inventory.everything()
+        version = inventory.locate(self._base, self.version)
+        if version not in (None, self.version) and self._base != self._in_doubt:
+            version = inventory.locate(self._base, 0)  # The store may have been rolled back to the same rows.
+        return None if version is None else inventory.since(version)
+
+    def _report(
+        self, difference: Difference, passages: list[Passage], round: int, inventory: Inventory, audit: Audit
+    ) -> Report | Offer:
+        self.sequence += 1
+        self._answered, self._legacy = round, inventory.legacy
+        report = Report(
+            self.number,
+            self.sequence,
+            self._base,
+            inventory.digest,
+            round,
+            difference.added,
+            difference.removed,
+            difference.departures,
+            [self.outcomes.pop(command) for command in list(self.outcomes)[:MAX_OUTCOMES]],
+            audit.take() if self.obeys else [],
+            self.trust is not Trust.UNPROVEN,
+            inventory.legacy,
+            inventory.version,
+            passages,
+        )
+        self.unsaved = Unsaved(report, inventory.version)
+        size = len(msgspec.msgpack.encode(report))
+        self._awaits_slot = size > SLOT_BYTES
+        return Offer(self.number, size) if self._awaits_slot else report

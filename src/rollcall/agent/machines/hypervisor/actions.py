@@ -1,0 +1,72 @@
+"""Prepares a change to a domain, and has `calls` make it under a keeper."""
+
+import contextlib
+import sys
+from xml.etree.ElementTree import fromstring
+
+import libvirt
+import msgspec
+
+from rollcall.agent.machines import programs, settings
+from rollcall.agent.machines.hypervisor import calls
+from rollcall.agent.machines.hypervisor.surroundings import Surveyor
+from rollcall.agent.machines.hypervisor.template import Wiring, domain_xml
+from rollcall.agent.machines.hypervisor.watch import start_events
+from rollcall.model.ids import as_uuid
+from rollcall.model.machine import ActionFailed
+from rollcall.model.signed import Action
+from rollcall.model.tables import Tables
+
+ACTIONS: tuple[Action, ...] = ("create", "stop", "delete", "detach", "unplug")
+_CALL_WITHIN_S = 3600  # Long, since killing the caller would not recall the call.
+_PROGRAM = f"import sys; sys.path[:] = sys.argv[1:]; from {calls.__name__} import main; main()"
+
+
+class Actions:
+    def __init__(self, described: settings.Libvirt, surveyor: Surveyor) -> None:
+        self._described = described
+        self._surveyor = surveyor
+        self.withdrawn: set[str] = set()  # Domains that we defined, could not start, and undefined. They never were.
+
+    def act(self, action: Action, rows: Tables) -> None:
+        call = calls.Call(self._described.uri, action, rows, self._described.shutdown_s)
+        if action == "create":
+            call.xml = self._definition(rows)
+            self.withdrawn.discard(as_uuid(rows["vms"][0][0]))
+        command = [sys.executable, "-Ic", _PROGRAM, *sys.path]
+        answer = programs.run(command, _CALL_WITHIN_S + call.shutdown_s, msgspec.json.encode(call))
+        failure, why = msgspec.json.decode(answer, type=tuple[str, str])
+        if failure == "failed" and action == "create":
+            self.withdrawn.add(as_uuid(rows["vms"][0][0]))
+        if failure:
+            raise calls.FAILURES[failure](why)
+
+    def _definition(self, rows: Tables) -> str:
+        start_events()
+        with calls.preparing(), contextlib.closing(libvirt.openReadOnly(self._described.uri)) as connection:
+            if calls.find(connection, vm := rows["vms"][0][0]):
+                raise ActionFailed(f"a domain for VM {vm} exists already")
+            engine = _engine(connection)
+            return domain_xml(rows, engine, lambda network: self._wire(connection, network), self._described.volumes)
+
+    def _wire(self, connection: libvirt.virConnect, network: str) -> Wiring:
+        """Never an untagged port on neutron's bridge, which would see every tenant's traffic."""
+        switch = self._surveyor.switch()
+        if vlan := switch.vlan_of(network):
+            return Wiring("openvswitch", *vlan)
+        for name, carried in self._described.networks.items():
+            if carried == network:
+                if any(plug.bridge == name and plug.network for plug in switch.plugs):
+                    raise ActionFailed(f"`networks` names {name}, which carries neutron's networks on VLANs")
+                if name in switch.bridges:
+                    return Wiring("openvswitch", name)
+                is_libvirts = name in connection.listNetworks()
+                return Wiring("network" if is_libvirts else "bridge", name)
+        if self._described.ovs and self._described.ovs.southbound and "br-int" in switch.bridges:
+            return Wiring("openvswitch", "br-int")  # OVN drops the traffic of a port until it knows the port's id.
+        raise ActionFailed(f"no port here is on network {network}, and the `networks` table names no bridge for it")
+
+
+def _engine(connection: libvirt.virConnect) -> str:
+    offered = {each.get("type", "") for each in fromstring(connection.getCapabilities()).iterfind("guest/arch/domain")}
+    return "kvm" if "kvm" in offered else connection.getType().lower()

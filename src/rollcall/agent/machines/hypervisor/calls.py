@@ -1,0 +1,171 @@
+"""The calls that change a domain. Only this module opens libvirt for writing, and it runs as a program of its own.
+
+libvirt finishes a call whose caller has died. So the caller is a process that outlives the agent, and that the next
+agent waits for. `ActionFailed` is raised only while nothing has been changed. No action removes or writes to a disk.
+"""
+
+import contextlib
+import sys
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from xml.etree.ElementTree import fromstring, tostring
+
+import libvirt
+import msgspec
+
+from rollcall.agent.machines.hypervisor.domain import parse
+from rollcall.agent.machines.source import fields_of
+from rollcall.model.ids import as_uuid, mac_for
+from rollcall.model.machine import ActionFailed, Blind
+from rollcall.model.signed import Action
+from rollcall.model.tables import Tables
+
+FAILURES: dict[str, type[Exception]] = {"failed": ActionFailed, "pending": TimeoutError, "broke off": RuntimeError}
+_UNPLUG_WITHIN_S = 5  # libvirt has by then waited as long itself.
+_UNDEFINE = (
+    libvirt.VIR_DOMAIN_UNDEFINE_MANAGED_SAVE
+    | libvirt.VIR_DOMAIN_UNDEFINE_SNAPSHOTS_METADATA
+    | libvirt.VIR_DOMAIN_UNDEFINE_CHECKPOINTS_METADATA
+    | libvirt.VIR_DOMAIN_UNDEFINE_KEEP_NVRAM
+)
+
+
+@contextlib.contextmanager
+def preparing() -> Iterator[None]:
+    """For steps that only read, so that their failure is certain to have changed nothing."""
+    try:
+        yield
+    except (libvirt.libvirtError, Blind) as error:
+        raise ActionFailed(str(error)) from error
+
+
+class Call(msgspec.Struct):
+    uri: str
+    action: Action
+    rows: Tables
+    shutdown_s: float
+    xml: str = ""  # Of the domain to create.
+
+
+def main() -> None:
+    """Reads a `Call`. Prints the kind of failure, if any, and its text."""
+    libvirt.registerErrorHandler(lambda *_: None, None)
+    answer = "", ""
+    try:
+        _carry_out(msgspec.json.decode(sys.stdin.buffer.read(), type=Call))
+    except Exception as error:
+        answer = next((name for name, kind in FAILURES.items() if isinstance(error, kind)), "broke off"), str(error)
+    sys.stdout.buffer.write(msgspec.json.encode(answer))
+
+
+def _carry_out(call: Call) -> None:
+    action, rows = call.action, call.rows
+    with preparing():
+        connection = libvirt.open(call.uri)
+    with contextlib.closing(connection):
+        if action == "create":
+            _create(connection, rows["vms"][0][0], call.xml)
+        elif action == "detach":
+            for attachment in fields_of(rows, "attachments"):
+                volume = attachment["volume"]
+                _remove(_existing(connection, attachment["vm"]), f"volume {volume}", partial(_disk_xml, volume))
+        elif action == "unplug":
+            for port in fields_of(rows, "ports"):
+                interface_in = partial(_interface_xml, port["mac"] or mac_for(port["port"]))
+                _remove(_existing(connection, port["vm"]), f"port {port['port']}", interface_in)
+        else:
+            end = partial(_stop, call.shutdown_s) if action == "stop" else _delete
+            for vm, *_ in rows.get("vms", ()):
+                end(_existing(connection, vm))
+
+
+def _create(connection: libvirt.virConnect, vm: str, xml: str) -> None:
+    try:
+        connection.defineXML(xml).create()
+    except libvirt.libvirtError as error:
+        if handle := find(connection, vm):
+            if handle.isActive():
+                raise
+            handle.undefine()
+        raise ActionFailed(f"libvirt could not start VM {vm}: {error}") from error
+
+
+def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
+    if not handle.isActive():
+        return
+    if not handle.isPersistent():  # It would vanish.
+        handle.connect().defineXML(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_SECURE))
+    if shutdown_s and handle.state()[0] == libvirt.VIR_DOMAIN_RUNNING:
+        with contextlib.suppress(libvirt.libvirtError):  # A guest without ACPI cannot be asked.
+            handle.shutdown()
+            _wait_until(lambda: not handle.isActive(), shutdown_s)
+    _power_off(handle)
+
+
+def find(connection: libvirt.virConnect, vm: str) -> libvirt.virDomain | None:
+    try:
+        return connection.lookupByUUIDString(as_uuid(vm))
+    except libvirt.libvirtError as error:
+        if error.get_error_code() == libvirt.VIR_ERR_NO_DOMAIN:
+            return None
+        raise
+
+
+def _existing(connection: libvirt.virConnect, vm: str) -> libvirt.virDomain:
+    with preparing():
+        handle = find(connection, vm)
+    if handle is None:
+        raise ActionFailed(f"libvirt has no domain for VM {vm}")
+    return handle
+
+
+def _power_off(handle: libvirt.virDomain) -> None:
+    try:
+        handle.destroy()
+    except libvirt.libvirtError:
+        if handle.isActive():
+            raise
+
+
+def _delete(handle: libvirt.virDomain) -> None:
+    is_persistent = handle.isPersistent()
+    _power_off(handle)
+    if is_persistent:
+        handle.undefineFlags(_UNDEFINE)
+
+
+def _remove(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str]) -> None:
+    """Once the guest has been asked, the definition must lose it too. Or else a device that the guest released late
+    would read as gone, and come back at the next start."""
+    if device := handle.isActive() and device_in(handle.XMLDesc()):
+        handle.detachDeviceFlags(device, libvirt.VIR_DOMAIN_AFFECT_LIVE)
+    if device := handle.isPersistent() and device_in(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)):
+        handle.detachDeviceFlags(device, libvirt.VIR_DOMAIN_AFFECT_CONFIG)
+    if not _wait_until(lambda: not device_in(handle.XMLDesc()), _UNPLUG_WITHIN_S):
+        raise TimeoutError(f"the guest was asked to release {what}; it goes when the guest agrees, or is stopped")
+
+
+def _disk_xml(volume: str, xml: str) -> str:
+    device = next((disk.device for disk in parse(xml, "").disks if volume in (disk.volume, disk.stored_as)), None)
+    return _parent_xml(xml, "disk", "target", "dev", device)
+
+
+def _interface_xml(mac: str, xml: str) -> str:
+    return _parent_xml(xml, "interface", "mac", "address", mac.lower())
+
+
+def _parent_xml(xml: str, kind: str, child: str, attribute: str, value: str | None) -> str:
+    for device in fromstring(xml).iterfind(f"devices/{kind}"):
+        if any(each.get(attribute, "") == value for each in device.iterfind(child)):
+            return tostring(device, encoding="unicode")
+    return ""
+
+
+def _wait_until(condition: Callable[[], bool], seconds: float) -> bool:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.1)
+    return True

@@ -1,0 +1,67 @@
+"""Which volume each disk is, and the volumes that a rescued or suspended VM will get back."""
+
+import os
+import re
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from rollcall.agent.machines.source import Fields
+from rollcall.model.ids import UUID
+
+_SHARED_FILESYSTEMS = ("nfs", "cifs", "smb", "ceph", "glusterfs", "gfs", "ocfs", "lustre", "gpfs", "fuse", "autofs")
+_NOVAS_OWN = re.compile(rf"({UUID}_)?disk(\.\w+)*")  # Root, swap, ephemeral and rescue disks, and the config drive.
+
+
+@dataclass
+class Disk:
+    device: str = ""
+    bus: str = ""
+    kind: str = "disk"
+    protocol: str = ""
+    source: str = ""
+    volume: str = ""
+    access: Fields = field(default_factory=dict)
+    serial: str = ""
+
+    @property
+    def name(self) -> str:
+        return self.source.rpartition("/")[2]
+
+    @property
+    def stored_as(self) -> str:
+        """The id in its image's name. A volume that cinder has migrated keeps its own id, but gets another image."""
+        named = re.search(f"volume-({UUID})", self.source)
+        named = named or (re.search("/volume-([^/]+)$", self.source) if self.protocol == "rbd" else None)
+        return named[1] if named else ""
+
+    def identify(self) -> str:
+        """Nova gives the volume's id as the serial. CloudStack gives its first 20 digits, and names the image by it."""
+        if re.fullmatch(UUID, self.serial):
+            return self.serial
+        is_abridged = re.fullmatch(UUID, self.name) and self.serial == self.name.replace("-", "")[:20]
+        return self.name if is_abridged else self.stored_as
+
+
+def unmatched(disks: Iterable[Disk], is_novas: bool) -> list[Disk]:
+    """Those that may be a volume, though nothing tells which."""
+    nameless = [disk for disk in disks if not disk.volume and disk.kind in ("disk", "lun")]
+    return [disk for disk in nameless if not (is_novas and _NOVAS_OWN.fullmatch(disk.name)) and not _is_local(disk)]
+
+
+def _is_local(disk: Disk) -> bool:
+    return disk.protocol == "file" and not disk.serial and is_local_file(disk.source)
+
+
+def mounts_of(pid: str) -> list[tuple[str, str]]:
+    """Each mount point and its type. The kernel writes spaces and the like in octal."""
+    with open(f"/proc/{pid}/mounts", encoding="utf-8", errors="replace") as file:
+        lines = [line.split(" ") for line in file]
+    return [(re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), line[1]), line[2]) for line in lines]
+
+
+def is_local_file(path: str, pid: str = "self") -> bool:
+    """By that process's mount table alone: to touch the file could hang on a dead file server."""
+    path = os.path.normpath(path)
+    above = [each for each in mounts_of(pid) if path.startswith(each[0].rstrip("/") + "/")]
+    mount = max(reversed(above), key=lambda each: len(each[0]), default=None)
+    return mount is not None and not mount[1].startswith(_SHARED_FILESYSTEMS)

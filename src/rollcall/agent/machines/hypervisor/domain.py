@@ -1,0 +1,171 @@
+"""What a domain's XML says, with nova's metadata or our own where there is some."""
+
+import json
+from dataclasses import dataclass, field
+from xml.etree.ElementTree import Element, fromstring
+
+from rollcall.agent.machines.hypervisor import features
+from rollcall.agent.machines.hypervisor.disks import Disk
+from rollcall.agent.machines.network.addresses import addresses_in
+from rollcall.agent.machines.source import Fields, flag
+from rollcall.model.ids import as_uuid
+
+OUR_NAMESPACE = "urn:rollcall:created:1"
+_NOVA_NAMESPACE = "{http://openstack.org/xmlns/libvirt/nova/"  # Then 1.0, or 1.1 since nova 23.
+
+
+@dataclass
+class Nic:
+    mac: str
+    device: str = ""
+    bridge: str = ""  # Or the libvirt network.
+    leased: bool = False  # It is on a libvirt network, which may know its address.
+    tagged: bool = False  # It is on a VLAN of its bridge.
+    port: str = ""
+    mtu: str = ""
+    model: str = ""
+    pinned: list[str] = field(default_factory=list)  # Addresses that its traffic filter names.
+    kind: str = ""
+    features: str = ""
+
+
+@dataclass
+class Domain:
+    uuid: str
+    power: str
+    fields: Fields = field(default_factory=dict)  # Of its `vms` row.
+    nics: list[Nic] = field(default_factory=list)
+    disks: list[Disk] = field(default_factory=list)
+    # Port -> fixed addresses, as nova last wrote them. It is a cache: a later change to the port does not show.
+    listed: dict[str, list[str]] = field(default_factory=dict)
+    created: dict[str, list[Fields]] = field(default_factory=dict)  # The rows that Rollcall created it from.
+    leases: dict[str, list[str]] = field(default_factory=dict)  # MAC -> addresses.
+    # A rescued or suspended VM has another definition, which it will return to. These are its disks, once read.
+    dormant: list[Disk] | None = None
+    destination: str = ""  # The address that it is migrating to.
+    console_log: str = ""  # Nova keeps it in the VM's folder.
+
+    @property
+    def vm(self) -> str:
+        return self.fields.get("vm", self.uuid)
+
+    @property
+    def is_active(self) -> bool:
+        return self.power != "stopped" and "leftover" not in self.fields
+
+    @property
+    def has_another_definition(self) -> bool:
+        return bool(self.fields.get("rescued") or self.fields.get("saved"))
+
+    @property
+    def manager(self) -> str:
+        return self.fields.get("manager", "none")
+
+
+def parse(xml: str, power: str) -> Domain:
+    root = fromstring(xml)
+    name = root.findtext("name", "")
+    domain = Domain(root.findtext("uuid", ""), power, {"name": name, "manager": "none"})
+    domain.nics = [_nic(element) for element in root.iterfind("devices/interface")]
+    domain.disks = [disk for element in root.iterfind("devices/disk") if (disk := _disk(element)).source]
+    for element in root.iterfind("metadata/*"):
+        if element.tag.startswith(_NOVA_NAMESPACE):
+            _read_nova(domain, element)
+        elif element.tag.startswith(f"{{{OUR_NAMESPACE}}}"):
+            _read_ours(domain, element)
+    is_uefi = _attribute(root, "os", "firmware") == "efi" or _attribute(root, "os/loader", "type") == "pflash"
+    is_rescued = domain.manager == "nova" and any(disk.name.endswith("disk.rescue") for disk in domain.disks)
+    domain.console_log = _attribute(root, "devices/*/log", "file") or _attribute(root, "devices/serial/source", "path")
+    domain.fields |= {
+        "domain": name,
+        "features": features.beyond(features.DOMAIN, root),
+        "scsi_model": _attribute(root, "devices/controller[@type='scsi']", "model"),
+        "rescued": flag(is_rescued),
+        "machine_type": _attribute(root, "os/type", "machine"),
+        "firmware": "uefi" if is_uefi else "",
+        "vcpus": _attribute(root, "vcpu", "current") or root.findtext("vcpu", ""),
+        # Always in KiB when libvirt prints it. `currentMemory` would move with the balloon.
+        "ram_mb": str(-(-int(root.findtext("memory", "0")) // 1024)),
+    }
+    return domain
+
+
+def _attribute(parent: Element, path: str, name: str) -> str:
+    element = parent.find(path)
+    return "" if element is None else element.get(name, "")
+
+
+def _nic(element: Element) -> Nic:
+    socket = _attribute(element, "source", "path").rpartition("/")[2]  # A vhost-user port has no tap.
+    return Nic(
+        mac=_attribute(element, "mac", "address").lower(),
+        device=_attribute(element, "target", "dev") or socket,
+        bridge=_attribute(element, "source", "network") or _attribute(element, "source", "bridge"),
+        leased=bool(_attribute(element, "source", "network")),
+        tagged=element.find("vlan") is not None,
+        port=_attribute(element, "virtualport/parameters", "interfaceid"),
+        mtu=_attribute(element, "mtu", "size"),
+        model=_attribute(element, "model", "type"),
+        pinned=list(addresses_in(each.get("value", "") for each in element.iterfind(".//parameter[@name='IP']"))),
+        kind=element.get("type", ""),
+        features=features.beyond(features.INTERFACE, element),
+    )
+
+
+def _disk(element: Element) -> Disk:
+    protocol = _attribute(element, "source", "protocol") or element.get("type", "")
+    source = next(filter(None, (_attribute(element, "source", key) for key in ("name", "file", "dev", "volume"))), "")
+    servers = (":".join(filter(None, (host.get("name"), host.get("port")))) for host in element.iterfind("source/host"))
+    disk = Disk(
+        device=_attribute(element, "target", "dev"),
+        bus=_attribute(element, "target", "bus"),
+        kind=element.get("device", "disk"),
+        protocol=protocol,
+        source=source,
+        serial=element.findtext("serial", ""),
+        access={
+            "servers": " ".join(servers),
+            "auth_user": _attribute(element, ".//auth", "username"),
+            "secret_uuid": _attribute(element, ".//auth/secret", "uuid"),
+            "shareable": flag(element.find("shareable") is not None),
+            "readonly": flag(element.find("readonly") is not None),
+            "encryption": next((each.get("format", "unknown") for each in element.iter("encryption")), ""),
+            "features": features.beyond(features.DISK, element),
+        },
+    )
+    disk.volume = disk.identify()
+    return disk
+
+
+def _read_nova(domain: Domain, nova: Element) -> None:
+    is_image = _attribute(nova, "{*}root", "type") == "image"
+    domain.fields |= {
+        "manager": "nova",
+        "name": nova.findtext("{*}name", ""),
+        "created": nova.findtext("{*}creationTime", ""),
+        "project": _attribute(nova, "{*}owner/{*}project", "uuid"),
+        "project_name": nova.findtext("{*}owner/{*}project", ""),
+        "user": _attribute(nova, "{*}owner/{*}user", "uuid"),
+        "user_name": nova.findtext("{*}owner/{*}user", ""),
+        "flavor": _attribute(nova, "{*}flavor", "name"),
+        "flavor_id": _attribute(nova, "{*}flavor", "id"),
+        "root_gb": nova.findtext("{*}flavor/{*}disk", ""),
+        "ephemeral_gb": nova.findtext("{*}flavor/{*}ephemeral", ""),
+        "swap_mb": nova.findtext("{*}flavor/{*}swap", ""),
+        "image": _attribute(nova, "{*}root", "uuid") if is_image else "",
+    }
+    for port in nova.iterfind("{*}ports/{*}port[@uuid]"):
+        listed = (ip.get("address", "") for ip in port.iterfind("{*}ip[@type='fixed']"))
+        domain.listed[port.attrib["uuid"]] = list(addresses_in(listed))
+
+
+def _read_ours(domain: Domain, ours: Element) -> None:
+    """Rollcall's ids are any text, and libvirt has room for UUIDs only."""
+    created = json.loads(ours.text or "")
+    if as_uuid(created["vms"][0]["vm"]) != domain.uuid:
+        return  # A copy of a domain of ours, with the metadata of the original.
+    domain.created = created
+    domain.fields = domain.created["vms"][0] | {"manager": "rollcall"}
+    volumes = {as_uuid(attachment["volume"]): attachment["volume"] for attachment in domain.created["attachments"]}
+    for disk in domain.disks:
+        disk.volume = volumes.get(disk.volume, disk.volume)

@@ -1,0 +1,87 @@
+"""Lifecycle events, kept until a scan can say what came and went, and why."""
+
+import threading
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from rollcall.agent.machines.hypervisor.domain import Domain
+from rollcall.model.machine import Why
+
+MAX_SIGHTINGS = 10_000  # Between two scans. A blind agent may not scan for a long time.
+
+
+@dataclass
+class Trace:
+    """What the events have said of one domain."""
+
+    running: bool | None = None
+    why: Why = ""  # The cause, should the domain turn out to be gone.
+    destination: str = ""  # Of its latest migration, if that was seen.
+    sightings: list[Domain] = field(default_factory=list)  # Its XML at the events since the last scan.
+
+
+class History:
+    """libvirt's event thread writes, and the scanning thread reads."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._traces: dict[str, Trace] = {}
+        self._room = MAX_SIGHTINGS
+        self.has_news = False
+
+    def started(self, uuid: str) -> None:
+        """An incoming migration starts too, and may yet fail: this proves no move."""
+        with self._lock:
+            trace = self._trace(uuid)
+            trace.running, trace.why, trace.destination = True, "", ""
+
+    def leaving(self, uuid: str, destination: str) -> None:
+        with self._lock:
+            self._trace(uuid).destination = destination
+
+    def stopped(self, uuid: str, why: Why) -> None:
+        with self._lock:
+            trace = self._trace(uuid)
+            trace.running, trace.why = False, why
+
+    def undefined(self, uuid: str) -> None:
+        """It may run on as a transient domain. If it has migrated, this only clears away what it left."""
+        with self._lock:
+            trace = self._trace(uuid)
+            trace.why = trace.why or "deleted"
+
+    def touched(self, uuid: str, sighting: Domain | None = None) -> None:
+        with self._lock:
+            trace = self._trace(uuid)
+            self._room -= 1
+            if sighting and self._room >= 0:
+                trace.sightings.append(sighting)
+
+    def mark(self) -> set[str]:
+        """Call before listing. One of these domains that the listing lacks has gone; any other is yet to come."""
+        with self._lock:
+            self.has_news = False
+            return set(self._traces)
+
+    def unexplained(self, gone: Collection[str]) -> bool:
+        """Whether the event that ended one of these is still on its way."""
+        with self._lock:
+            return any(self._traces[uuid].running for uuid in gone)
+
+    def settle(self, present: Collection[Domain], gone: Collection[str]) -> tuple[dict[str, Trace], bool]:
+        """The traces of all these domains since the last call, and whether any sighting was dropped."""
+        with self._lock:
+            taken = {uuid: self._traces.pop(uuid) for uuid in gone}
+            for domain in present:
+                trace = self._traces.setdefault(domain.uuid, Trace())
+                if trace.running is None:  # Otherwise the events know best: they may be newer than the listing.
+                    trace.running = domain.is_active
+                    trace.why = "migrated" if "leftover" in domain.fields else trace.why
+                trace.destination = domain.destination or trace.destination
+                taken[domain.uuid], trace.sightings = Trace(sightings=trace.sightings), []
+            overflowed, self._room = self._room < 0, MAX_SIGHTINGS
+            return taken, overflowed
+
+    def _trace(self, uuid: str) -> Trace:
+        self.has_news = True
+        return self._traces.setdefault(uuid, Trace())

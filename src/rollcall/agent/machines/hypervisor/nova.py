@@ -1,0 +1,48 @@
+"""The files as nova-compute sees them, which may be from inside a container."""
+
+import configparser
+from dataclasses import dataclass
+from itertools import pairwise
+from pathlib import Path
+from string import Template
+
+from rollcall.agent.machines import legacy, processes
+from rollcall.agent.machines.hypervisor.disks import is_local_file
+
+DAEMON = "nova-compute"
+INSTANCES = Path("/var/lib/nova/instances")
+_DEFAULTS = {"state_path": str(INSTANCES.parent), "instances_path": "$state_path/instances"}  # As packages have them.
+_USUAL = [f"/etc/nova/{name}.conf{folder}" for folder in ("", ".d") for name in ("nova", DAEMON)]
+
+
+@dataclass(frozen=True)
+class View:
+    pid: str = "self"
+    instances: Path | None = INSTANCES  # None if its configuration cannot be read.
+
+    def path(self, path: Path | str) -> Path:
+        return Path(f"/proc/{self.pid}/root{path}" if Path(path).is_absolute() else f"/proc/{self.pid}/cwd/{path}")
+
+    def is_local(self, folder: Path) -> bool:
+        return is_local_file(str(folder / "disk"), self.pid)
+
+
+def views() -> list[View]:
+    """One for each nova-compute here, or else the agent's own."""
+    return [view_of(each) for each in processes.find(lambda each: legacy.daemon_name(each) == DAEMON)] or [View()]
+
+
+def view_of(process: processes.Process) -> View:
+    """Later files win, as with oslo.config."""
+    files = View(str(process.pid))
+    words = [word for argument in process.arguments for word in argument.split("=", 1)]
+    named = [value for option, value in pairwise(words) if option in ("--config-file", "--config-dir")]
+    parser = configparser.ConfigParser(_DEFAULTS, strict=False, interpolation=None)
+    try:
+        for path in map(files.path, named or _USUAL):
+            parser.read(sorted(path.glob("*.conf")) if path.is_dir() else path, "utf-8")
+        values = {name: value.strip("\"'") for name, value in parser.defaults().items()}
+        instances = Template(values["instances_path"]).safe_substitute(values)
+    except (configparser.Error, UnicodeError):
+        return View(files.pid, None)
+    return View(files.pid, Path(instances) if instances.startswith("/") and "$" not in instances else None)

@@ -1,0 +1,275 @@
+"""Turns a domain, and what the machine knows of its network, into rows."""
+
+import json
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
+
+from rollcall.agent.machines.hypervisor import disks
+from rollcall.agent.machines.hypervisor.domain import Domain, Nic
+from rollcall.agent.machines.network.ovs import DEAD_VLAN, TRUNK_BRIDGE, Plug, SwitchView
+from rollcall.agent.machines.network.southbound import Binding
+from rollcall.agent.machines.source import Fields, Reading, flag
+from rollcall.model.ids import as_uuid, subnet_id
+from rollcall.model.tables import ANY_SUBNET
+
+_PORT_IN_DEVICE = slice(3, 14)  # `tap`, `qvo` or `vhu`, then the first 11 characters of the port's UUID.
+_MAX_NEIGHBOURS = 64  # For one port. A guest that is a router may answer for a whole range.
+
+
+@dataclass
+class Surroundings:
+    switch: SwitchView = field(default_factory=SwitchView)
+    bindings: Mapping[str, Binding] = field(default_factory=dict)
+    neighbours: Mapping[str, list[str]] = field(default_factory=dict)  # MAC -> addresses in the ARP cache.
+    hidden_ports: str = ""  # Why a trunk's subports would not show.
+
+
+@dataclass
+class _Learned:
+    """Kept while a port stays, since stopping its VM takes the switch port and the flows away."""
+
+    network: str = ""
+    segment: Fields = field(default_factory=dict)
+    allowed: set[tuple[str, str]] = field(default_factory=set)
+    bound: list[str] | None = None
+    heard: set[str] = field(default_factory=set)
+    about: Fields = field(default_factory=dict)
+
+
+def plug_of(domain: Domain, nic: Nic, switch: SwitchView) -> Plug | None:
+    """The tap itself, or the `qvo` device of a port that has a Linux bridge in between."""
+    for plug in switch.plugs:
+        if plug.name == nic.device or (plug.vm == domain.uuid and plug.mac == nic.mac):
+            return plug
+    stem = nic.device[_PORT_IN_DEVICE]
+    return next((plug for plug in switch.plugs if plug.name == f"qvo{stem}"), None)
+
+
+def port_of(domain: Domain, nic: Nic, plug: Plug | None) -> str:
+    stem = nic.device[_PORT_IN_DEVICE]
+    known = (
+        *(port["port"] for port in domain.created.get("ports", ()) if as_uuid(port["port"])[:11] == stem),
+        plug.port if plug else "",
+        nic.port,
+        *(port for port in domain.listed if len(stem) == 11 and port.startswith(stem)),
+        # A passed-through card has no device to join by.
+        *(domain.listed if len(domain.listed) == len(domain.nics) == 1 and not nic.device else ()),
+    )
+    return next(filter(None, known), _made_up(domain, nic))
+
+
+def _made_up(domain: Domain, nic: Nic) -> str:
+    return f"{domain.vm}-{nic.mac.replace(':', '')}"
+
+
+def _subports(port: str, plug: Plug | None, around: Surroundings) -> list[tuple[str, Nic, Plug | None]]:
+    """A trunk's further ports are in neither the domain nor nova's metadata."""
+    found: list[tuple[str, Nic, Plug | None]] = []
+    if plug and plug.bridge.startswith(TRUNK_BRIDGE):
+        plugs = around.switch.plugs
+        trunks = {each.name.replace("spt-", "spi-", 1): each.bridge for each in plugs if each.name.startswith("spt-")}
+        is_only_trunk = all(each.bridge == plug.bridge for each in plugs if each.bridge.startswith(TRUNK_BRIDGE))
+        for each in plugs:
+            trunk = trunks.get(each.name, plug.bridge if is_only_trunk else "")
+            if each.name.startswith("spi-") and each.port and trunk == plug.bridge:
+                found.append((each.port, Nic(each.mac), each))
+    return found + [(name, Nic(each.mac), None) for name, each in around.bindings.items() if each.parent == port]
+
+
+def _on_integration_bridge(plug: Plug, switch: SwitchView) -> Plug:
+    """The network and the firewall of a trunk's parent are on its patch port."""
+    patch = next((each for each in switch.plugs if each.name.startswith("tpi-") and each.port == plug.port), None)
+    return replace(patch, bridge=plug.bridge) if patch else plug
+
+
+class Describer:
+    def __init__(self, host: str, networks: Mapping[str, str]) -> None:
+        self._host = host
+        self._networks = networks
+        self._learned: dict[str, _Learned] = {}
+
+    def describe(self, domain: Domain, around: Surroundings) -> Reading:
+        reading = Reading(self._host)
+        doubts = self._add_ports(reading, domain, around) | _doubts_of_disks(reading, domain)
+        if domain.created:
+            _add_created_vm(reading, domain)
+        else:
+            _add_vm(reading, domain, {"unsure": " ".join(sorted(doubts)), "unsure_why": "; ".join(doubts.values())})
+        return reading
+
+    def forget_all_but(self, ports: Iterable[str]) -> None:
+        self._learned = {port: self._learned[port] for port in ports if port in self._learned}
+
+    def _add_ports(self, reading: Reading, domain: Domain, around: Surroundings) -> Fields:
+        """Returns why the VM may have ports that are not reported, if it may."""
+        plugs = [plug_of(domain, nic, around.switch) for nic in domain.nics]
+        cards = [(port_of(domain, nic, plug), nic, plug) for nic, plug in zip(domain.nics, plugs, strict=True)]
+        nameless = {port: nic for port, nic, _ in cards if port == _made_up(domain, nic)}
+        unplaced = sorted(domain.listed.keys() - {port for port, _, _ in cards})
+        why = f"nothing tells which port card {next(iter(nameless.values())).mac} is" if nameless else ""
+        if unplaced:
+            is_whole = len(unplaced) == len(nameless)  # Which card is which is not known, but all are there.
+            why = "" if is_whole else f"nova's metadata lists port {unplaced[0]}, which matches no card"
+            reading.about_host["needs_witness"] = unplaced[0]
+            _add_listed(reading, domain, unplaced, list(nameless.values()) if is_whole else [])
+            cards = [card for card in cards if card[0] not in nameless or len(nameless) > len(unplaced)]
+        for port, nic, plug in cards:
+            subports = _subports(port, plug, around)
+            is_bridged = (plug.bridge if plug else nic.bridge).startswith(TRUNK_BRIDGE)
+            wired = _on_integration_bridge(plug, around.switch) if plug and is_bridged else plug
+            if is_bridged and wired is plug:
+                why = f"port {port} is a trunk that is not wired now, so its subports cannot be seen"
+            marks = f"{nic.features} trunk" if subports or is_bridged else nic.features
+            about = {"index": str(domain.nics.index(nic)), "features": " ".join(sorted(marks.split()))}
+            self._add_port(reading, domain, nic, port, wired, around, about)
+            for subport, card, patch in subports:
+                about = {"features": "subport", "trunk_parent": port}
+                self._add_port(reading, domain, card, subport, patch, around, about)
+        return {"ports": why} if why else {}
+
+    def _add_port(
+        self,
+        reading: Reading,
+        domain: Domain,
+        nic: Nic,
+        port: str,
+        plug: Plug | None,
+        around: Surroundings,
+        about: Fields,
+    ) -> None:
+        learned = self._learn(domain, nic, port, plug, around)
+        fields = {"port": port, "vm": domain.vm, "network": learned.network, "mac": nic.mac, "mtu": nic.mtu}
+        fields |= learned.about | learned.segment | about
+        fields |= {
+            "device": "" if nic.device.startswith("vnet") else nic.device,  # libvirt numbers these anew at each start.
+            "vif": nic.kind,
+            "model": nic.model,
+            "bridge": plug.bridge if plug else nic.bridge,
+            "cut_off": flag(plug and plug.tag == DEAD_VLAN),
+        }
+        ordered = next((each for each in domain.created.get("ports", ()) if each["port"] == port), None)
+        if ordered is None:
+            reading.add("ports", fields | _add_addresses(reading, domain, nic, port, learned))
+            is_shown = port in around.bindings or (plug and any(mac == nic.mac for mac, _ in plug.allowed))
+            if domain.manager == "nova" and not is_shown:
+                reading.about_host["needs_witness"] = port
+        else:
+            reading.add("ports", ordered)
+            for address in domain.created["ips"]:
+                if address["port"] == port:
+                    reading.add("ips", address)
+
+    def _learn(self, domain: Domain, nic: Nic, port: str, plug: Plug | None, around: Surroundings) -> _Learned:
+        learned = self._learned.setdefault(port, _Learned())
+        is_tagged = nic.tagged or (plug is not None and plug.tag is not None)
+        network = "" if is_tagged else self._networks.get(nic.bridge, "")
+        if plug:
+            # A cloud's port may still wear the tag that an earlier run of neutron's agent gave it.
+            by_tag = around.switch.network_tagged(plug.bridge, plug.tag) if domain.manager == "none" else ""
+            network = plug.network or by_tag or network
+            learned.segment = plug.segment if plug.network else learned.segment
+            if any(mac == nic.mac for mac, _ in plug.allowed):  # Or else they are left from the number's last user.
+                learned.allowed = plug.allowed
+            if plug.firewall == "off" or (plug.firewall and learned.allowed is plug.allowed):
+                learned.about = {"firewall": plug.firewall}
+        if binding := around.bindings.get(port):
+            network, learned.bound, learned.about = binding.network, binding.addresses, binding.about
+        learned.network = network or learned.network
+        if domain.manager == "none" and len(learned.heard) < _MAX_NEIGHBOURS:
+            heard = [*domain.leases.get(nic.mac, ()), *around.neighbours.get(nic.mac, ())]
+            learned.heard.update(heard[:_MAX_NEIGHBOURS])
+        return learned
+
+
+def _add_created_vm(reading: Reading, domain: Domain) -> None:
+    """With no further attributes: the agent recognises a repeated order by finding exactly its rows."""
+    live = {name: domain.fields.get(name, "") for name in ("vcpus", "ram_mb", "leftover")}
+    reading.add("vms", domain.created["vms"][0] | live | {"power": domain.power})
+    ordered = {attachment["volume"]: attachment for attachment in domain.created["attachments"]}
+    for disk in domain.disks:
+        if disk.volume:
+            reading.add("attachments", ordered.get(disk.volume, {"volume": disk.volume, "vm": domain.vm}))
+
+
+def _add_listed(reading: Reading, domain: Domain, ports: list[str], cards: list[Nic]) -> None:
+    """Ports that only nova's metadata names. They are reported if `cards` are theirs, in some order."""
+    for port in ports:
+        if cards:
+            about = {"vif": " ".join(sorted({nic.kind for nic in cards})), "features": "unmatched"}
+            reading.add("ports", {"port": port, "vm": domain.vm, "unseen": "mac network"} | about)
+        for ip in domain.listed[port]:
+            reading.hold(ANY_SUBNET, ip, port=port, seen="metadata")
+
+
+def _doubts_of_disks(reading: Reading, domain: Domain) -> Fields:
+    """Storage shows who has a volume open. One that is not open could be any volume, so the whole host is unsure."""
+    if domain.created:
+        return {}
+    is_novas = domain.manager == "nova"
+    dormant, present = disks.unmatched(domain.dormant or (), is_novas), disks.unmatched(domain.disks, is_novas)
+    if is_hidden := domain.has_another_definition and domain.dormant is None:
+        why = f"it is {'rescued' if domain.fields['rescued'] else 'suspended'}, and its saved definition cannot be read"
+    elif dormant or present:
+        why = f"nothing tells which volume, if any, its disk {(dormant or present)[0].source} is"
+    else:
+        return {}
+    if is_hidden or dormant or not domain.is_active:
+        reading.doubt("attachments", f"VM {domain.vm} may have any volume: {why}.")
+    return {"attachments": why}
+
+
+def _add_vm(reading: Reading, domain: Domain, doubts: Fields) -> None:
+    shown = ("device", "bus", "kind", "protocol", "source", "volume")
+    listed = [{name: getattr(disk, name) for name in shown} for disk in domain.disks]
+    listing = json.dumps(listed, separators=(",", ":")) if listed else ""
+    reading.add("vms", domain.fields | doubts | {"vm": domain.vm, "power": domain.power, "disks": listing})
+    boots_from_volume = domain.manager == "nova" and not domain.fields["image"]
+    first = next(iter(domain.dormant or domain.disks), None)
+    for volume, disk in {disk.volume: disk for disk in domain.disks + (domain.dormant or []) if disk.volume}.items():
+        image = disk.stored_as if disk.stored_as != volume else ""
+        about = {"device": disk.device, "bus": disk.bus, "protocol": disk.protocol, "source": disk.source}
+        about |= {"boot": flag(boots_from_volume and disk is first), "backend_id": image}
+        reading.add("attachments", {"volume": volume, "vm": domain.vm} | about | disk.access)
+        if image:  # Storage knows it by this id alone, and would take it for a volume that nobody has.
+            reading.add("attachments", {"volume": image, "vm": domain.vm, "alias_of": volume})
+
+
+def _add_addresses(reading: Reading, domain: Domain, nic: Nic, port: str, learned: _Learned) -> Fields:
+    """Claim the addresses that are surely the port's own, and hold all others that it may use.
+
+    Returns what the port's row says of them.
+    """
+    listed = domain.listed.get(port, nic.pinned or None)
+    seen = dict.fromkeys(learned.heard, "neighbours") | dict.fromkeys(listed or (), "metadata")
+    seen |= {ip: "flows" for _, ip in learned.allowed} | dict.fromkeys(learned.bound or (), "ovn")
+    allowed = {ip for mac, ip in learned.allowed if mac == nic.mac}
+    own = _own_addresses(listed, allowed) if learned.bound is None else set(learned.bound)
+    other_macs = {ip: mac for mac, ip in sorted(learned.allowed) if ip not in allowed}
+    unclaimed = []
+    for ip, where in sorted(seen.items()):
+        subnet, mac = subnet_id(learned.network, ip) if learned.network else ANY_SUBNET, other_macs.get(ip, nic.mac)
+        if learned.network and ip in own:
+            reading.add("ips", {"subnet": subnet, "ip": ip, "port": port})
+        else:
+            reading.hold(subnet, ip, port=port, mac=mac, seen=where)
+            unclaimed.append(f"{ip},{mac},{where}")
+    is_known = seen or listed is not None or learned.bound is not None
+    basis = "ovn" if learned.bound is not None else "flows" if allowed else "metadata"
+    return {
+        "addresses": "" if is_known else "unknown",
+        "unclaimed": " ".join(unclaimed),
+        "owned_by": basis if own else "",
+    }
+
+
+def _own_addresses(listed: list[str] | None, allowed: set[str]) -> set[str]:
+    """The metadata may be stale. The flows are fresh, but show a shared address just like a fixed one."""
+    if not allowed:
+        return set(listed or ())
+    own = allowed.intersection(listed or ())
+    for is_v6 in (False, True):
+        candidates = [ip for ip in allowed if (":" in ip) == is_v6]
+        should_have_one = listed is None or any((":" in ip) == is_v6 for ip in listed)
+        if should_have_one and len(candidates) == 1:
+            own.update(candidates)
+    return own

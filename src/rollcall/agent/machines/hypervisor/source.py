@@ -1,0 +1,165 @@
+"""The `libvirt` source."""
+
+from collections.abc import Collection
+
+import libvirt
+
+from rollcall.agent.machines import settings
+from rollcall.agent.machines.hypervisor import departures, nova, qemu
+from rollcall.agent.machines.hypervisor.actions import ACTIONS, Actions
+from rollcall.agent.machines.hypervisor.domain import Domain
+from rollcall.agent.machines.hypervisor.folders import REBOOT_WITHIN_S, Folders
+from rollcall.agent.machines.hypervisor.history import MAX_SIGHTINGS, Trace
+from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings, plug_of
+from rollcall.agent.machines.hypervisor.surroundings import Surveyor
+from rollcall.agent.machines.hypervisor.watch import Look, Watch
+from rollcall.agent.machines.network.service_ports import add_switch
+from rollcall.agent.machines.network.witnesses import add_links
+from rollcall.agent.machines.source import Reading, Source, fields_of
+from rollcall.model.machine import Blind
+from rollcall.model.signed import Action
+from rollcall.model.tables import Tables, make_row
+
+
+class Hypervisor(Source):
+    actions = ACTIONS
+
+    def __init__(self, host: str, described: settings.Libvirt) -> None:
+        self._host = host
+        self._described = described
+        self._surveyor = Surveyor(described)
+        self._describer = Describer(host, described.networks)
+        self._actions = Actions(described, self._surveyor)
+        self._folders = Folders()
+        self._watch: Watch | None = None
+        self._previous: dict[str, Tables] | None = None  # By domain UUID.
+        self._is_migrating = False  # A migration changes phase without an event.
+        # What the events have said stays here until a reading has told it, since the reading may yet fail.
+        self._traces: dict[str, Trace] = {}
+        self._lost_events = False
+
+    def stale(self) -> bool:
+        return self._is_migrating or (self._watch is not None and self._watch.history.has_news)
+
+    def offers(self, action: Action, rows: Tables) -> bool:
+        of_no_vm = action == "unplug" and not any(port["vm"] for port in fields_of(rows, "ports"))
+        return action in ACTIONS and not of_no_vm
+
+    def act(self, action: Action, rows: Tables) -> None:
+        self._actions.act(action, rows)
+
+    def read(self) -> Reading:
+        reading = Reading(self._host)
+        look = self._look(reading)
+        domains = look.domains + [qemu.as_domain(guest, self._host) for guest in look.strays]
+        around = self._surveyor.survey(domains)
+        current: dict[str, Tables] = {}
+        for domain in sorted(domains, key=lambda domain: domain.uuid):
+            seen = self._describer.describe(domain, around)
+            rows = seen.tables
+            self._check_addresses(reading, domain, rows)
+            for table in seen.about_host.get("unsure", "").split():
+                reading.doubt(table, seen.about_host["unsure_why"])
+            if (port := seen.about_host.get("needs_witness")) and self._described.unlisted_addresses == "blind":
+                reading.about_host.setdefault("needs_witness", port)
+            current.setdefault(domain.uuid, rows)
+            for table in rows:
+                reading.tables.setdefault(table, []).extend(rows[table])
+        self._add_departures(reading, around, current)
+        departed = {vm: change.why for change in reading.changes for vm, *_ in change.removed.get("vms", ())}
+        self._folders.note(domains, departed)
+        self._describer.forget_all_but(port for port, *_ in reading.tables.get("ports", ()))
+        reading.about_host["ghost_ports"] = " ".join(_ghosts(domains, around))
+        add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)
+        add_links(reading, "migration", (domain.destination for domain in domains))
+        if around.hidden_ports and any(domain.manager == "nova" for domain in domains):
+            reading.doubt("ports", around.hidden_ports)
+        reading.lost_events |= self._lost_events
+        if reading.lost_events:
+            self._folders.lost_events()
+        self._previous, self._traces, self._lost_events = current, {}, False
+        self._is_migrating = any(domain.is_active and domain.power.startswith("migrating") for domain in domains)
+        return reading
+
+    def add_unfinished(self, reading: Reading, held: Collection[str]) -> None:
+        minutes = f"{REBOOT_WITHIN_S // 60 + 1} minutes"
+        views = nova.views()
+        if folder := next((folder for view in views for folder in self._folders.without_domain(view)), None):
+            why = (
+                f"VM {folder.name} has a folder but no domain, as in a hard reboot. Let nova finish: unhold, and hold "
+                f"again. If nova has left {folder} behind, move it away. If it is another host's, unhold for {minutes}."
+            )
+        elif nova.DAEMON in held and any(map(self._folders.may_miss_one, views)):
+            why = (
+                "nova may have been held in a hard reboot that this agent did not see begin, and no folder shows which "
+                f"VMs are this host's. Unhold for {minutes} with this agent running, and hold again."
+            )
+        else:
+            return
+        for table in ("vms", "ports", "ips", "attachments"):
+            reading.doubt(table, why)
+
+    def _look(self, reading: Reading) -> Look:
+        try:
+            if self._watch and not self._watch.is_alive():
+                self._disconnect()
+            if self._watch is None:
+                self._watch = Watch(self._described.uri)
+                self._lost_events |= self._previous is not None
+            reading.about_host |= self._watch.about_host
+            look = self._watch.look()
+        except libvirt.libvirtError as error:
+            self._disconnect()
+            raise Blind(f"libvirt at {self._described.uri}: {error}") from error
+        self._lost_events |= look.lost_events
+        for uuid, trace in look.traces.items():
+            trace.sightings[:0] = self._traces.get(uuid, Trace()).sightings
+            self._traces[uuid] = trace
+        if sum(1 + len(trace.sightings) for trace in self._traces.values()) > MAX_SIGHTINGS:
+            self._traces, self._lost_events = look.traces, True
+            for trace in look.traces.values():
+                trace.sightings.clear()
+        return look
+
+    def _disconnect(self) -> None:
+        watch, self._watch = self._watch, None
+        if watch:
+            watch.close()
+
+    def _check_addresses(self, reading: Reading, domain: Domain, rows: Tables) -> None:
+        """A cloud's port has an address. If nothing here names it, this host cannot vouch that any address is free."""
+        if domain.manager != "nova" or self._described.unlisted_addresses == "witnessed":
+            return
+        for port in fields_of(rows, "ports"):
+            if "addresses" in port:
+                why = (
+                    f"neither nova's metadata nor the switch gives the addresses of port {port['port']} of VM "
+                    f"{domain.vm}; if a dnsmasq or OVN agent lists every address of its network, set "
+                    'unlisted_addresses = "witnessed"'
+                )
+                if "trunk_parent" not in port:
+                    raise Blind(why)
+                reading.doubt("ips", why)
+
+    def _add_departures(self, reading: Reading, around: Surroundings, now: dict[str, Tables]) -> None:
+        previous = self._previous or {}
+        # One that left while we were blind, or between two connections, has no trace.
+        untraced = {uuid: Trace(running=True) for uuid in previous if uuid not in now}
+        for uuid, trace in (untraced | self._traces).items():
+            before = previous.get(uuid, {})
+            if uuid in self._actions.withdrawn and not before:
+                continue
+            between = [self._describer.describe(sighting, around).tables for sighting in trace.sightings]
+            if not (before or between or uuid in now):
+                # It came and went before its XML could be read, so its addresses are not known.
+                reading.lost_events = True
+                between = [{"vms": [make_row("vms", {"vm": uuid, "host": self._host})]}]
+            was_leaving = any(vm["power"] == "migrating-out" for vm in fields_of(before, "vms"))
+            why = "migrated" if trace.running and was_leaving else trace.why
+            reading.changes += departures.changes(before, between, now.get(uuid), why, trace.destination)
+
+
+def _ghosts(domains: list[Domain], around: Surroundings) -> list[str]:
+    """Switch ports of VMs that are not here. A nova-compute with a stale database makes these."""
+    real = {plug.name for domain in domains for nic in domain.nics if (plug := plug_of(domain, nic, around.switch))}
+    return sorted(plug.port for plug in around.switch.plugs if plug.port and plug.vm and plug.name not in real)

@@ -1,0 +1,218 @@
+"""A read-only connection to libvirt, which listens for events and checks each listing against QEMU."""
+
+import contextlib
+import functools
+import threading
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from xml.etree.ElementTree import ParseError
+
+import libvirt
+
+from rollcall.agent.machines.hypervisor import qemu
+from rollcall.agent.machines.hypervisor.domain import Domain, parse
+from rollcall.agent.machines.hypervisor.history import History, Trace
+from rollcall.agent.machines.hypervisor.jobs import Jobs
+from rollcall.agent.machines.network.addresses import addresses_in
+from rollcall.agent.machines.source import Fields
+from rollcall.model.machine import Blind, Why
+
+_AGREE_WITHIN_S = 2  # A domain that starts or ends during a look makes libvirt, its events and QEMU differ briefly.
+_KEEPALIVE = (2, 2)  # Seconds and tries, after which a call to a hung daemon fails.
+_STOP_CAUSES: dict[int, Why] = {
+    libvirt.VIR_DOMAIN_EVENT_STOPPED_MIGRATED: "migrated",
+    libvirt.VIR_DOMAIN_EVENT_STOPPED_DESTROYED: "deleted",
+}
+_PAUSED_BY_MIGRATION = (
+    libvirt.VIR_DOMAIN_PAUSED_MIGRATION,
+    libvirt.VIR_DOMAIN_PAUSED_POSTCOPY,
+    libvirt.VIR_DOMAIN_PAUSED_POSTCOPY_FAILED,
+)
+_RUNNING = (libvirt.VIR_DOMAIN_RUNNING, libvirt.VIR_DOMAIN_BLOCKED, libvirt.VIR_DOMAIN_SHUTDOWN)
+
+
+@functools.cache
+def start_events() -> None:
+    """Once for the process, and before any connection is opened."""
+
+    def loop() -> None:
+        while True:
+            libvirt.virEventRunDefaultImpl()
+
+    libvirt.registerErrorHandler(lambda *_: None, None)  # Errors are raised too. Without this, they are also printed.
+    libvirt.virEventRegisterDefaultImpl()
+    threading.Thread(target=loop, name="libvirt-events", daemon=True).start()
+
+
+@dataclass
+class Look:
+    domains: list[Domain]
+    strays: list[qemu.Guest]  # Started without libvirt.
+    traces: dict[str, Trace]  # Of the domains that are here, and of those that have gone.
+    lost_events: bool
+
+
+class Watch:
+    """Good for one connection. Events are missed between two."""
+
+    def __init__(self, uri: str) -> None:
+        start_events()
+        self.history = History()
+        self._jobs = Jobs()
+        self._powers: dict[str, str] = {}  # At the last listing.
+        self._connection = connection = libvirt.openReadOnly(uri)
+        self._callbacks: list[int] = []
+        try:
+            self._runs_qemu = connection.getType() == "QEMU"
+            if self._runs_qemu:
+                connection.setKeepAlive(*_KEEPALIVE)
+            self._listen()
+            _, ram_mb, cpus, *_ = connection.getInfo()
+            self.about_host: Fields = {"vcpus": str(cpus), "ram_mb": str(ram_mb), "node": connection.getHostname()}
+        except libvirt.libvirtError:
+            self.close()
+            raise
+
+    def is_alive(self) -> bool:
+        return bool(self._connection.isAlive())
+
+    def close(self) -> None:
+        for callback in self._callbacks:
+            with contextlib.suppress(libvirt.libvirtError):
+                self._connection.domainEventDeregisterAny(callback)
+        with contextlib.suppress(libvirt.libvirtError):
+            self._connection.close()
+
+    def look(self) -> Look:
+        deadline = time.monotonic() + _AGREE_WITHIN_S
+        tries = 0
+        while True:
+            tries += 1
+            known = self.history.mark()
+            before = qemu.running()
+            domains, starting = self._list({guest.uuid: guest for guest in before})
+            after = qemu.running()
+            gone = known - {domain.uuid for domain in domains}
+            disagreement = self._compare(domains, starting, before, after)
+            unexplained = self.history.unexplained(gone)
+            if not (disagreement or unexplained) or (tries > 1 and time.monotonic() > deadline):
+                break
+            time.sleep(0.05)
+        if disagreement:
+            raise Blind(disagreement)
+        traces, overflowed = self.history.settle(domains, gone)
+        return Look(domains, [guest for guest in after if not guest.is_libvirts], traces, unexplained or overflowed)
+
+    def _compare(
+        self, domains: list[Domain], starting: set[str], before: list[qemu.Guest], after: list[qemu.Guest]
+    ) -> str:
+        active = {domain.uuid for domain in domains if domain.is_active}
+        for guest in after:
+            if guest.is_libvirts and guest.uuid not in active:
+                return f"QEMU process {guest.pid} runs domain {guest.uuid}, which libvirt does not list as running"
+        missing = active - starting - {guest.uuid for guest in before + after}
+        if missing and self._runs_qemu:
+            return f"libvirt lists domain {min(missing)} as running, but no QEMU process for it can be seen here"
+        return ""
+
+    def _list(self, guests: Mapping[str, qemu.Guest]) -> tuple[list[Domain], set[str]]:
+        """The domains, and which of them may have no process yet."""
+        domains, starting = [], set()
+        for handle in self._connection.listAllDomains():
+            try:
+                state = tuple(handle.state())
+                if state[0] == libvirt.VIR_DOMAIN_SHUTOFF and not handle.isPersistent():
+                    continue  # A transient domain, just before it starts or just after it ends.
+                guest = guests.get(handle.UUIDString())
+                domain = _read(handle, state, self._power(handle, state, guest))
+                domain.destination = guest.destination() if guest and domain.power == "migrating-out" else ""
+                domains.append(domain)
+            except libvirt.libvirtError as error:
+                if error.get_error_code() != libvirt.VIR_ERR_NO_DOMAIN:
+                    raise
+            else:
+                if state == (libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_STARTING_UP):
+                    starting.add(handle.UUIDString())
+        self._powers = {domain.uuid: domain.power for domain in domains if domain.is_active}
+        return domains, starting
+
+    def _power(self, handle: libvirt.virDomain, state: tuple[int, ...], guest: qemu.Guest | None) -> str:
+        phase, reason = state
+        is_paused = phase == libvirt.VIR_DOMAIN_PAUSED
+        if phase == libvirt.VIR_DOMAIN_SHUTOFF:
+            return "stopped"
+        if is_paused and reason == libvirt.VIR_DOMAIN_PAUSED_STARTING_UP:
+            # Asking for its job would wait until the start is over.
+            is_incoming = guest.option("incoming") if guest else not handle.isPersistent()
+            return "migrating-in" if is_incoming else "paused"
+        direction = self._jobs.direction(handle)
+        if direction is None:  # A migration that was under way still is, and a new one shows by its connection.
+            last = self._powers.get(handle.UUIDString(), "")
+            direction = "migrating-out" if guest and guest.destination() else last if "migrating" in last else ""
+        if direction:
+            return direction
+        if is_paused and reason in _PAUSED_BY_MIGRATION:  # The job is over or was lost, and neither side runs.
+            return "migrating-out" if handle.isPersistent() else "migrating-in"
+        return "running" if phase in _RUNNING else "paused"
+
+    def _listen(self) -> None:
+        listeners = {
+            libvirt.VIR_DOMAIN_EVENT_ID_LIFECYCLE: self._on_lifecycle,
+            libvirt.VIR_DOMAIN_EVENT_ID_DEVICE_ADDED: self._on_change,
+            libvirt.VIR_DOMAIN_EVENT_ID_DEVICE_REMOVED: self._on_change,
+            libvirt.VIR_DOMAIN_EVENT_ID_METADATA_CHANGE: self._on_change,
+            libvirt.VIR_DOMAIN_EVENT_ID_MIGRATION_ITERATION: self._on_iteration,
+        }
+        for event, listener in listeners.items():
+            self._callbacks.append(self._connection.domainEventRegisterAny(None, event, listener, None))
+
+    def _on_lifecycle(self, connection: object, handle: libvirt.virDomain, event: int, detail: int, _: object) -> None:
+        uuid = handle.UUIDString()
+        if event == libvirt.VIR_DOMAIN_EVENT_STOPPED:
+            self.history.stopped(uuid, _STOP_CAUSES.get(detail, ""))
+        elif event == libvirt.VIR_DOMAIN_EVENT_UNDEFINED:
+            self.history.undefined(uuid)
+        else:
+            if event == libvirt.VIR_DOMAIN_EVENT_STARTED:
+                self.history.started(uuid)
+            self._on_change(connection, handle)
+
+    def _on_iteration(self, _: object, handle: libvirt.virDomain, iteration: int, *details: object) -> None:
+        """A migration may be over before the next scan, and its connection with it."""
+        if iteration == 1:
+            uuid = handle.UUIDString()
+            self.history.leaving(uuid, next((each.destination() for each in qemu.running() if each.uuid == uuid), ""))
+
+    def _on_change(self, _: object, handle: libvirt.virDomain, *details: object) -> None:
+        """Read the XML at once: by the next scan the domain, or the device, may have gone again."""
+        self.history.touched(handle.UUIDString())
+        with contextlib.suppress(libvirt.libvirtError):
+            self.history.touched(handle.UUIDString(), parse(handle.XMLDesc(), "running"))
+
+
+def _read(handle: libvirt.virDomain, state: tuple[int, ...], power: str) -> Domain:
+    domain = parse(handle.XMLDesc(), power)
+    if state == (libvirt.VIR_DOMAIN_SHUTOFF, libvirt.VIR_DOMAIN_SHUTOFF_MIGRATED):
+        # The guest runs elsewhere. Called stopped, it would read as at home here if its new host were silent.
+        domain.power, domain.fields["leftover"] = "migrating-out", "true"
+    if domain.power == "stopped" and handle.hasManagedSaveImage():
+        domain.fields["saved"] = "true"
+    if domain.has_another_definition:
+        with contextlib.suppress(OSError, ParseError, libvirt.libvirtError):  # The rows then say that it is unsure.
+            saved = _before_rescue(domain) if domain.fields["rescued"] else handle.managedSaveGetXMLDesc()
+            domain.dormant = parse(saved, "").disks
+    if domain.manager == "none" and domain.is_active and any(nic.leased for nic in domain.nics):
+        with contextlib.suppress(libvirt.libvirtError):  # Not every libvirt network has a DHCP server.
+            for nic in handle.interfaceAddresses(libvirt.VIR_DOMAIN_INTERFACE_ADDRESSES_SRC_LEASE).values():
+                domain.leases[nic["hwaddr"]] = list(addresses_in(each["addr"] for each in nic["addrs"] or ()))
+    return domain
+
+
+def _before_rescue(domain: Domain) -> str:
+    """Nova defines a rescued VM without its volumes, and keeps the true definition in the VM's folder."""
+    rescue = next(disk for disk in domain.disks if disk.name.endswith("disk.rescue"))
+    neighbour = rescue.source if rescue.protocol == "file" else domain.console_log
+    folder = Path(neighbour).parent if neighbour else Path("/var/lib/nova/instances", domain.uuid)
+    return (folder / "unrescue.xml").read_text("utf-8")

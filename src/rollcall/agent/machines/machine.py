@@ -1,0 +1,144 @@
+"""Joins a machine's sources into one collector and one actuator."""
+
+import time
+from collections.abc import Sequence
+from itertools import chain
+
+from rollcall.agent.machines import programs, settings
+from rollcall.agent.machines.deltas import Deltas, Parts
+from rollcall.agent.machines.hypervisor import qemu
+from rollcall.agent.machines.legacy import DAEMONS, Legacy
+from rollcall.agent.machines.source import Reading, Source, fields_of
+from rollcall.model.errors import BadInput
+from rollcall.model.machine import ActionFailed, Blind, Change, Scan
+from rollcall.model.signed import Action
+from rollcall.model.tables import COLUMNS, Row, Tables, make_row
+
+_LISTS = ("held", "aliases", "known_as", "unsure")  # Attributes of the `hosts` row to which every source may add.
+_MAX_CHANGES = 100_000
+# What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
+_PLANNED = {
+    "hypervisor": ("delete", "detach", "stop", "unassign", "unplug"),
+    "switch": ("unassign", "unbind", "unplug"),
+    "storage": ("unexport",),
+}
+
+
+class Machine:
+    blocking = True
+
+    def __init__(self, host: str, described: settings.Machine, sources: Sequence[Source]) -> None:
+        self._host = host
+        self._described = described
+        self._sources = sources
+        self._legacy = Legacy(DAEMONS[described.kind] if described.legacy is None else described.legacy)
+        self._deltas = Deltas()
+        self._changes: list[Change] = []  # A source tells each once, and another source may then fail the scan.
+        self._lost_events = False
+        self._due_at = 0.0
+        self._migrating: list[str] = []
+        self._is_first_scan = True
+
+    @property
+    def deadline_s(self) -> float:
+        """For the next scan."""
+        return max(source.timeout_s for source in self._described.sources) + self._deltas.size // 100_000
+
+    def stale(self) -> bool:
+        return time.monotonic() >= self._due_at or any(source.stale() for source in self._sources)
+
+    def scan(self) -> Scan:
+        began = time.monotonic()
+        try:
+            if self._is_first_scan:
+                programs.await_actions(self._host)
+                self._is_first_scan, began = False, time.monotonic()
+            readings = [self._read(source) for source in self._sources]
+            active, held = self._legacy.survey()
+            for source, reading in zip(self._sources, readings, strict=True) if held else ():
+                source.add_unfinished(reading, held)
+            parts = _parts(readings) | {"hosts": [[self._own_row(readings, held)]]}
+            whole, changes = self._deltas.tell(parts, self._changes)
+        except Exception as error:
+            self.start_over()
+            if isinstance(error, OSError | BadInput | ValueError):
+                raise Blind(str(error)) from error
+            raise
+        finally:
+            ended = time.monotonic()
+            self._due_at = ended + max(self._described.poll_s, ended - began)  # A slow system gets its rest.
+        self._migrating = [vm for reading in readings for vm in _managed_migrations(reading.tables)]
+        legacy = sorted({*active, *(name for reading in readings for name in reading.legacy)})
+        scan = Scan(whole=whole, changes=changes, lost_events=self._lost_events, legacy=legacy)
+        self._changes, self._lost_events = [], False
+        return scan
+
+    def start_over(self) -> None:
+        self._deltas.forget()
+
+    def _read(self, source: Source) -> Reading:
+        reading = source.read()
+        self._changes += reading.changes
+        self._lost_events |= reading.lost_events or len(self._changes) > _MAX_CHANGES
+        del self._changes[:-_MAX_CHANGES]
+        return reading
+
+    def act(self, action: Action, rows: Tables) -> None:
+        able = [source for source in self._sources if source.offers(action, rows)]
+        with programs.acting_on(self._host):
+            if action in ("hold", "unhold"):
+                self._act_on_legacy(action, able)
+            elif able:
+                able[0].act(action, rows)
+            else:
+                raise ActionFailed(f"no source configured on {self._host} can {action} this")
+
+    def _act_on_legacy(self, action: Action, scripts: list[Source]) -> None:
+        if action == "hold" and (migrating := self._migrating or self._leaving_unreported()):
+            # Nova and neutron wire the port on the destination once the guest has moved.
+            raise ActionFailed(
+                f"VM {migrating[0]} is migrating, and holding the daemons now would cut it off the network; "
+                "hold them when it has arrived"
+            )
+        for script in scripts:
+            script.act(action, {})
+        if action == "hold":
+            self._legacy.hold()
+        else:
+            self._legacy.unhold()
+
+    def _leaving_unreported(self) -> list[str]:
+        """A storage or network agent holds the hypervisor's daemons too, if the machine has both roles."""
+        if self._described.kind == "hypervisor" or "nova-compute" not in self._legacy.survey()[0]:
+            return []
+        return [guest.uuid for guest in qemu.running() if guest.destination()]
+
+    def _own_row(self, readings: list[Reading], held: list[str]) -> Row:
+        described = self._described
+        configured = {"rack": described.rack or None, "vcpus": described.vcpus, "ram_mb": described.ram_mb}
+        fields = {name: value for reading in readings for name, value in reading.about_host.items()}
+        fields |= {name: str(value) for name, value in configured.items() if value is not None}
+        for name in _LISTS:
+            own = held if name == "held" else ()
+            fields[name] = " ".join(
+                sorted({*own, *(w for each in readings for w in each.about_host.get(name, "").split())})
+            )
+        able = {action for source in self._sources for action in source.actions}
+        fields["cannot"] = " ".join(action for action in _PLANNED[described.kind] if action not in able)
+        return make_row("hosts", fields | {"host": self._host, "kind": described.kind})
+
+
+def _parts(readings: list[Reading]) -> Parts:
+    parts = {table: [reading.tables.get(table, []) for reading in readings] for table in COLUMNS}
+    # One row for each subnet. Where two sources describe it, the one that is its registrar prevails.
+    registrar = COLUMNS["subnets"].index("registrar")
+    ranked = sorted(chain(*parts["subnets"]), key=lambda row: (row[registrar], row))
+    return parts | {"subnets": [list({row[0]: row for row in ranked}.values())]}
+
+
+def _managed_migrations(whole: Tables) -> list[str]:
+    return [
+        vm["vm"]
+        for vm in fields_of(whole, "vms")
+        if vm["power"].startswith("migrating") and vm.get("manager") == "nova" and "leftover" not in vm
+    ]

@@ -1,0 +1,66 @@
+"""Addresses as the network's programs write them."""
+
+import ipaddress
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from rollcall.agent.machines import settings
+from rollcall.agent.machines.source import Reading
+from rollcall.model.addresses import canonical_ip
+from rollcall.model.errors import BadInput
+from rollcall.model.ids import main_cidr, subnet_id
+
+
+def addresses_in(words: Iterable[str]) -> Iterator[str]:
+    """The words that are one address that a subnet could hand out. MACs, names, ranges and link-local ones are not."""
+    for word in words:
+        try:
+            ip = canonical_ip(word.strip("[]").removesuffix("/128" if ":" in word else "/32"))
+        except BadInput:
+            continue
+        if ip not in ("0.0.0.0", "::") and not ip.startswith(("fe80:", "169.254.169.254")):
+            yield ip
+
+
+@dataclass(frozen=True, order=True)
+class Range:
+    """What neutron calls a subnet."""
+
+    cidr: str
+    id: str = ""
+    gateway: str = ""
+
+    def __contains__(self, ip: str) -> bool:
+        return ipaddress.ip_address(ip) in ipaddress.ip_network(self.cidr, strict=False)
+
+
+def canonical_cidr(text: str) -> str:
+    return str(ipaddress.ip_network(text, strict=False))
+
+
+def add_subnets(reading: Reading, described: settings.Witness, network: str, ranges: set[Range], mtu: str) -> None:
+    for subnet in {subnet_id(network, each.cidr) for each in ranges}:
+        own = sorted(each for each in ranges if subnet_id(network, each.cidr) == subnet)
+        fields = {
+            "subnet": subnet,
+            "network": network,
+            "cidr": main_cidr(each.cidr for each in own),
+            "racks": " ".join(described.racks),
+            "registrar": described.registrar_for(reading.host),
+            "cidrs": " ".join(dict.fromkeys(each.cidr for each in own)),
+            "neutron_subnets": " ".join(f"{each.id}={each.cidr}" for each in own if each.id),
+            "gateways": " ".join(dict.fromkeys(each.gateway for each in own if each.gateway)),
+            "mtu": mtu,
+        }
+        reading.add("subnets", fields)
+
+
+def add_witnessed(reading: Reading, described: settings.Witness, subnet: str, ip: str, **attributes: str) -> None:
+    """A binding if the operator made this source the subnet's registrar, and else only a witness's word.
+
+    The subnet's row must be there already: without one, the store would take a binding for a port's claim.
+    """
+    if described.is_registrar(reading.host) and subnet in reading.subnets:
+        reading.add("ips", {"subnet": subnet, "ip": ip} | attributes)
+    else:
+        reading.hold(subnet, ip, **attributes)

@@ -1,0 +1,164 @@
+"""The files that neutron's DHCP agent writes for dnsmasq: one folder for each network.
+
+The `leases` file is never read. The agent makes up a lease for every port when it restarts, so a lease proves nothing.
+"""
+
+import contextlib
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+from rollcall.agent.machines import processes, settings
+from rollcall.agent.machines.network import witnesses
+from rollcall.agent.machines.network.addresses import Range, add_subnets, add_witnessed, addresses_in, canonical_cidr
+from rollcall.agent.machines.processes import Process
+from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
+from rollcall.common import disk
+from rollcall.model.ids import UUID, subnet_id
+from rollcall.model.machine import ActionFailed
+from rollcall.model.signed import Action
+from rollcall.model.tables import Tables
+
+# Our own bindings, in dnsmasq's syntax. They cannot go in `host`, which neutron rewrites.
+BINDINGS = "rollcall-hosts"
+
+_MAC = re.compile(r"([0-9a-f]{2}:){5}[0-9a-f]{2}", re.IGNORECASE)
+_RANGE = re.compile(r"--dhcp-range=set:(?P<tag>[^,]+),(?P<start>[^,]+),[a-z-]+,(?P<mask>[\d.]+),")
+_HOST_FILE = re.compile(r"--dhcp-hostsfile=(?P<folder>.*/(?P<network>[^/]+))/host")
+_ROUTER = re.compile(r"^tag:(?P<tag>[^,]+),option:router,(?P<gateway>[\d.]+)$", re.MULTILINE)
+
+
+class Dnsmasq(Source):
+    def __init__(self, host: str, described: settings.Dnsmasq) -> None:
+        self._host = host
+        self._described = described
+        self.actions = ("bind", "unbind") if described.is_registrar(host) else ()
+        self._directory = Path(described.directory)
+        # Only the command line has a network's ranges, and neutron restarts dnsmasq at will.
+        self._commands: dict[str, list[str]] = {}
+
+    def read(self) -> Reading:
+        reading = Reading(self._host)
+        folders = [folder for folder in self._directory.iterdir() if folder.is_dir()]
+        servers, strangers = _servers(folders)
+        self._commands = {
+            name: servers[name].arguments if name in servers else self._commands.get(name, [])
+            for name in (folder.name for folder in folders)
+        }
+        for path in strangers:
+            reading.doubt("ips", f"A dnsmasq serves {path}, which is not under `directory` ({self._directory}).")
+        for folder in sorted(folders):
+            self._read_network(reading, folder, servers.get(folder.name))
+        witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
+        return reading
+
+    def _read_network(self, reading: Reading, folder: Path, server: Process | None) -> None:
+        network, command = folder.name, self._commands[folder.name]
+        if server is None and (folder / "host").exists():
+            why = f"No dnsmasq can be found for network {network}, so its ranges and its own address are not known."
+            reading.doubt("ips", f"{why} Start it, or remove {folder} if the network is gone.")
+        gateways = dict(_ROUTER.findall(_text(folder / "opts")))
+        ranges = set(_ranges(command, gateways))
+        mtu = next((word.rpartition(",")[2] for word in command if "=option:mtu," in word), "")
+        add_subnets(reading, self._described, network, ranges, mtu)
+        held: dict[str, Fields] = {ip: {"role": "gateway"} for ip in gateways.values()}
+        held |= {ip: {"role": "dhcp"} for ip in _own_addresses(server) if any(ip in each for each in ranges)}
+        for ip, about in host_entries(_text(folder / "host")):
+            held[ip] = held.get(ip, {}) | about
+        for ip, port in _bindings(folder).items():
+            held[ip] = held.get(ip, {}) | {"port": port}
+        for ip, about in held.items():
+            add_witnessed(reading, self._described, subnet_id(network, ip), ip, **about)
+
+    def offers(self, action: Action, rows: Tables) -> bool:
+        wanted = fields_of(rows, "ips") if action in ("bind", "unbind") else []
+        return self._described.is_registrar(self._host) and len(wanted) == 1 and self._folder_of(wanted[0]) is not None
+
+    def act(self, action: Action, rows: Tables) -> None:
+        (wanted,) = fields_of(rows, "ips")
+        ip, port, folder = wanted["ip"], wanted["port"], self._folder_of(wanted)
+        if folder is None:
+            raise ActionFailed(f"dnsmasq does not serve {wanted['subnet']} here")
+        bindings = _bindings(folder)
+        if action == "unbind":
+            if bindings.pop(ip, None) is None:
+                raise ActionFailed(f"{ip} is neutron's entry, not Rollcall's; delete its port in neutron")
+        elif not re.fullmatch(r"[^\s,#]*", port):
+            raise ActionFailed(f"a dnsmasq file cannot hold the port id {port!r}")
+        elif bindings.setdefault(ip, port) != port or ip in dict(host_entries(_text(folder / "host"))):
+            raise ActionFailed(f"{ip} is taken")
+        _save(folder, bindings)
+
+    def _folder_of(self, address: Fields) -> Path | None:
+        served = (name for name in self._commands if subnet_id(name, address["ip"]) == address["subnet"])
+        return next((self._directory / name for name in served), None)
+
+
+def host_entries(text: str) -> Iterator[tuple[str, Fields]]:
+    """A line is `MAC,NAME,ADDRESS`, perhaps with tags, a client id and further IPv6 addresses, or with no address."""
+    for line in text.splitlines():
+        words = [word.strip() for word in line.partition("#")[0].split(",")]
+        about = {
+            "mac": next((word.lower() for word in words if _MAC.fullmatch(word)), ""),
+            "hostname": next((word for word in words if word[:1].isalpha() and ":" not in word), ""),
+        }
+        for ip in addresses_in(words):
+            yield ip, about
+
+
+def _text(path: Path) -> str:
+    try:
+        return path.read_text("utf-8-sig")
+    except FileNotFoundError:
+        return ""  # Neutron makes the folder before its files.
+
+
+def _servers(folders: list[Path]) -> tuple[dict[str, Process], list[str]]:
+    """The process that serves each network, and the host files of this machine's other servers for neutron.
+
+    In a container, dnsmasq has another path for its folder, and another number than its pid file gives. So the folder
+    is looked up as the process sees it.
+    """
+    own, servers, strangers = {folder.name: folder for folder in folders}, {}, []
+    for process in processes.everywhere(lambda process: process.program == "dnsmasq"):
+        for found in filter(None, map(_HOST_FILE.fullmatch, process.arguments)):
+            folder = own.get(found["network"])
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if folder and folder.samefile(f"/proc/{process.pid}/root{found['folder']}"):
+                    servers[folder.name] = process
+                elif re.fullmatch(UUID, found["network"]) and processes.is_here(process.pid):
+                    strangers.append(found["folder"])
+    return servers, sorted(strangers)
+
+
+def _own_addresses(server: Process | None) -> set[str]:
+    """The DHCP port's addresses, which its own host file leaves out: those of the server's network namespace."""
+    if server is None:
+        return set()
+    pid = server.pid
+    routes, devices = _text(Path(f"/proc/{pid}/net/fib_trie")), _text(Path(f"/proc/{pid}/net/if_inet6"))
+    four = re.findall(r"\|-- ([\d.]+)\n\s+/32 host LOCAL", routes)
+    six = [":".join(re.findall("....", line[:32])) for line in devices.splitlines()]
+    return set(addresses_in(four + six))
+
+
+def _ranges(command: list[str], gateways: dict[str, str]) -> Iterator[Range]:
+    for found in filter(None, map(_RANGE.match, command)):
+        tag = found["tag"]
+        uuid = tag.removeprefix("subnet-") if tag.startswith("subnet-") else ""  # Older tags are only numbers.
+        yield Range(canonical_cidr(f"{found['start']}/{found['mask']}"), uuid, gateways.get(tag, ""))
+
+
+def _bindings(folder: Path) -> dict[str, str]:
+    """Address -> port."""
+    lines = (line.removeprefix("id:").partition(",") for line in _text(folder / BINDINGS).splitlines())
+    return {ip: port for port, _, address in lines for ip in addresses_in([address])}
+
+
+def _save(folder: Path, bindings: dict[str, str]) -> None:
+    lines = (f"id:{port},{f'[{ip}]' if ':' in ip else ip}\n" for ip, port in sorted(bindings.items()))
+    fresh = folder / f"{BINDINGS}.new"
+    fresh.write_text("# Rollcall's bindings, format 1\n" + "".join(lines), "utf-8")
+    disk.sync(fresh)
+    fresh.replace(folder / BINDINGS)
+    disk.sync(folder)

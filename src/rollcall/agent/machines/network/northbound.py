@@ -1,0 +1,149 @@
+"""A copy of the parts of OVN's northbound database that hold addresses, kept current by a monitor."""
+
+import time
+from collections.abc import Hashable, Iterator
+from typing import Any
+
+from rollcall.agent.machines.network.addresses import Range, addresses_in, canonical_cidr
+from rollcall.agent.machines.network.monitor import Session
+from rollcall.agent.machines.network.ovsdb import Record, members, plain_row, select
+from rollcall.agent.machines.settings import Database
+from rollcall.agent.machines.source import Fields
+from rollcall.model.machine import Blind
+
+OURS = "rollcall:port"  # In `external_ids`, on the logical ports that we made.
+_PORTS = "Logical_Switch_Port"
+_COLUMNS = {
+    "Logical_Switch": ("name", "ports", "external_ids", "other_config"),
+    _PORTS: ("name", "addresses", "dynamic_addresses", "options", "external_ids", "dhcpv4_options", "dhcpv6_options"),
+    "DHCP_Options": ("cidr", "options", "external_ids"),
+    "Logical_Router": ("ports", "nat"),
+    "Logical_Router_Port": ("name", "mac", "networks"),
+    "NAT": ("external_ip",),
+}
+_PORT_IDS = (OURS, "neutron:cidrs", "neutron:device_id", "neutron:device_owner", "neutron:project_id")
+# The server has one thread, and neutron and ovn-northd wait while it writes a reply. See journal/reading-ovn.md.
+_PORTS_PER_QUERY = 500
+
+
+class Mirror:
+    """Good for one connection. It notes the keys that change, and those that a caller has looked up."""
+
+    def __init__(self, server: Database, timeout_s: float) -> None:
+        self.tables: dict[str, dict[str, Record]] = {table: {} for table in _COLUMNS}
+        self.changed: set[Hashable] = set()
+        self.consulted: set[Hashable] = set()
+        self._wanted: set[str] = set()  # Ports that a switch lists, and that have not been fetched.
+        self._router_ports: dict[str, Record] = {}  # By name.
+        self._router_of: dict[str, str] = {}
+        self.session = Session(server, "OVN_Northbound", timeout_s, self._update)
+        # The ports that exist already are fetched in portions. Each later change brings its whole row.
+        tables = {
+            table: {"columns": names, "select": {"initial": table != _PORTS}} for table, names in _COLUMNS.items()
+        }
+        self.session.ask("monitor", [self.session.schema, None, tables], self._update)
+
+    def catch_up(self, deadline: float) -> None:
+        self.session.catch_up(deadline)
+        while self._wanted:
+            if time.monotonic() > deadline:
+                done = len(self.tables[_PORTS])
+                raise Blind(f"still reading OVN's ports, at {done:,} of {done + len(self._wanted):,}")
+            portion = [self._wanted.pop() for _ in range(min(_PORTS_PER_QUERY, len(self._wanted)))]
+            queries = [select(_PORTS, *_COLUMNS[_PORTS], _uuid=["uuid", port]) for port in portion]
+            self.session.select(queries, self._fetched)
+            self.session.wait(deadline + 1)
+
+    def _fetched(self, ports: list[Record]) -> None:
+        for port in ports:
+            self._keep(_PORTS, port["_uuid"], port)
+
+    def _update(self, tables: Any) -> None:
+        for table in sorted(tables, key=lambda table: table != _PORTS):
+            for uuid, change in tables[table].items():
+                self.changed.add(uuid)
+                if "new" in change:
+                    self._keep(table, uuid, plain_row(change["new"]) | {"_uuid": uuid})
+                else:
+                    self.tables[table].pop(uuid, None)
+        if "Logical_Router_Port" in tables:
+            self._router_ports = {port["name"]: port for port in self.tables["Logical_Router_Port"].values()}
+        if "Logical_Router" in tables:
+            routers = self.tables["Logical_Router"].items()
+            self._router_of = {port: uuid for uuid, router in routers for port in members(router["ports"])}
+
+    def _keep(self, table: str, uuid: str, record: Record) -> None:
+        self.tables[table][uuid] = record
+        if table == _PORTS:
+            ids = record["external_ids"]
+            record["external_ids"] = {key: ids[key] for key in _PORT_IDS if key in ids}
+        elif table == "Logical_Switch":
+            self._wanted.update(port for port in members(record["ports"]) if port not in self.tables[_PORTS])
+        elif table == "Logical_Router":
+            self.changed.update(members(record["ports"]))
+        elif table == "Logical_Router_Port":
+            self.changed.add(("router port", record["name"]))
+
+    def ports(self, switch: Record) -> list[Record]:
+        return self._follow(_PORTS, switch["ports"])
+
+    def ranges(self, switch: Record) -> Iterator[Range]:
+        """A switch does not list its subnets. They show in its ports' DHCP options, or failing that in their masks."""
+        ports = self.ports(switch)
+        served = set()
+        for port in ports:
+            for dhcp in self._follow("DHCP_Options", members(port["dhcpv4_options"]) + members(port["dhcpv6_options"])):
+                served.add(cidr := canonical_cidr(dhcp["cidr"]))
+                gateway = next(addresses_in([dhcp["options"].get("router", "")]), "")
+                yield Range(cidr, dhcp["external_ids"].get("subnet_id", ""), gateway)
+        masks = [switch["other_config"].get("subnet", ""), *(p["external_ids"].get("neutron:cidrs", "") for p in ports)]
+        yield from map(Range, set(map(canonical_cidr, " ".join(masks).split())) - served)
+
+    def addresses(self, switch: Record) -> Iterator[tuple[str, Fields]]:
+        for port in self.ports(switch):
+            ids = port["external_ids"]
+            own = dict(self._own_addresses(port))
+            if OURS in ids:  # With no attributes: the agent recognises a repeated order by finding exactly its row.
+                yield from ((ip, {"port": ids[OURS]}) for ip in own)
+                continue
+            about = {
+                "port": port["name"],
+                "device": ids.get("neutron:device_id", ""),
+                "owner": ids.get("neutron:device_owner", ""),
+                "project": ids.get("neutron:project_id", ""),
+            }
+            yield from ((ip, about | {"mac": mac}) for ip, mac in own.items())
+            yield from ((ip, {"role": "floating"}) for ip in self._floating(port) - own.keys())
+
+    def translated(self) -> set[str]:
+        return set(addresses_in(rule["external_ip"] for rule in self.tables["NAT"].values()))
+
+    def _own_addresses(self, port: Record) -> Iterator[tuple[str, str]]:
+        """Each with its MAC. A port that OVN routes for says only `router`, and one without security `unknown`."""
+        cidrs = [cidr.partition("/")[0] for cidr in port["external_ids"].get("neutron:cidrs", "").split()]
+        yield from ((ip, "") for ip in addresses_in(cidrs))
+        entries = [entry.split() for entry in members(port["addresses"]) + members(port["dynamic_addresses"])]
+        if peer := self._peer(port):
+            entries.append([peer["mac"], *(cidr.partition("/")[0] for cidr in members(peer["networks"]))])
+        for mac, *words in filter(None, entries):
+            yield from ((ip, mac.lower() if mac != "dynamic" else "") for ip in addresses_in(words))
+
+    def _floating(self, port: Record) -> set[str]:
+        """A floating address has no logical port. It is a NAT rule of a router with a port in its range."""
+        if not (peer := self._peer(port)) or peer["_uuid"] not in self._router_of:
+            return set()
+        (router,) = self._follow("Logical_Router", self._router_of[peer["_uuid"]])
+        ranges = [Range(cidr) for cidr in members(peer["networks"])]
+        outside = addresses_in(rule["external_ip"] for rule in self._follow("NAT", router["nat"]))
+        return {ip for ip in outside if any(ip in each for each in ranges)}
+
+    def _peer(self, port: Record) -> Record | None:
+        if not (name := port["options"].get("router-port")):
+            return None
+        peer = self._router_ports.get(name)
+        self.consulted |= {("router port", name), *([peer["_uuid"]] if peer else ())}
+        return peer
+
+    def _follow(self, table: str, references: object) -> list[Record]:
+        self.consulted.update(members(references))
+        return [self.tables[table][uuid] for uuid in members(references)]

@@ -1,0 +1,166 @@
+"""OVN's northbound database: every port's addresses, bound or not, and floating addresses."""
+
+import os
+import time
+from collections.abc import Hashable
+from dataclasses import dataclass
+
+from rollcall.agent.machines import settings
+from rollcall.agent.machines.network import witnesses
+from rollcall.agent.machines.network.addresses import add_subnets, add_witnessed
+from rollcall.agent.machines.network.northbound import OURS, Mirror
+from rollcall.agent.machines.network.ovsdb import Operation, Ovsdb, Record, Rejected, members, select
+from rollcall.agent.machines.network.southbound import Southbound, network_id
+from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
+from rollcall.model.ids import as_uuid, mac_for, subnet_id
+from rollcall.model.machine import ActionFailed, Blind
+from rollcall.model.signed import Action
+from rollcall.model.tables import ANY_SUBNET, Tables
+
+_LOCAL_SOUTHBOUND = "/run/ovn/ovnsb_db.sock"
+_SHARE_OF_TIME = 0.5  # Of a scan's limit. What is not done by then is left for the next scan.
+
+
+@dataclass
+class _Described:
+    """One switch's rows, which stand until something that they were made from changes."""
+
+    reading: Reading
+    made_from: set[Hashable]
+    chassis: set[str]
+
+
+class Northbound(Source):
+    def __init__(self, host: str, described: settings.Ovn) -> None:
+        self._host = host
+        self._described = described
+        self.actions = ("bind", "unbind") if described.is_registrar(host) else ()
+        self._leader = Ovsdb(described.northbound, "OVN_Northbound", described.timeout_s)
+        self._mirror: Mirror | None = None
+        self._southbound = described.southbound and Southbound(described.southbound, "Chassis")
+        self._switches: dict[str, _Described] = {}
+        self._whole: Reading | None = None
+        self._subnets: set[str] = set()
+
+    def read(self) -> Reading:
+        deadline = time.monotonic() + self._described.timeout_s * _SHARE_OF_TIME
+        mirror = self._current(deadline)
+        if mirror.changed or self._whole is None:
+            self._whole = None
+            self._whole = self._describe(mirror, deadline)
+        self._subnets = self._whole.subnets
+        reading = Reading(self._host, self._whole.tables | {"links": list(self._whole.tables.get("links", ()))})
+        if self._southbound is None and os.path.exists(_LOCAL_SOUTHBOUND):
+            self._southbound = Southbound(settings.Database(database=f"unix:{_LOCAL_SOUTHBOUND}"), "Chassis")
+        witnesses.add_links(reading, "chassis", self._southbound.chassis() if self._southbound else ())
+        witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
+        reading.say("aliases", witnesses.OVN)
+        return reading
+
+    def _current(self, deadline: float) -> Mirror:
+        if self._mirror is None or not self._mirror.session.is_open:
+            self._mirror, self._switches, self._whole = None, {}, None
+            self._mirror = Mirror(self._described.northbound, self._described.timeout_s)
+        self._mirror.catch_up(deadline)
+        return self._mirror
+
+    def _describe(self, mirror: Mirror, deadline: float) -> Reading:
+        changed, mirror.changed = mirror.changed, set()
+        self._switches = {uuid: each for uuid, each in self._switches.items() if each.made_from.isdisjoint(changed)}
+        switches = mirror.tables["Logical_Switch"]
+        for done, uuid in enumerate(switches.keys() - self._switches.keys()):
+            if done and time.monotonic() > deadline:
+                raise Blind(f"still reading OVN's switches, at {len(self._switches):,} of {len(switches):,}")
+            self._switches[uuid] = self._describe_switch(mirror, switches[uuid])
+        whole, chassis = Reading(self._host), set()
+        for each in self._switches.values():
+            whole.subnets |= each.reading.subnets
+            chassis |= each.chassis
+            for table, rows in each.reading.tables.items():
+                whole.tables.setdefault(table, []).extend(rows)
+        for ip in sorted(mirror.translated().difference(row[1] for row in whole.tables.get("ips", ()))):
+            whole.hold(ANY_SUBNET, ip, role="floating")
+        witnesses.add_links(whole, "chassis", chassis)
+        return whole
+
+    def _describe_switch(self, mirror: Mirror, switch: Record) -> _Described:
+        reading, mirror.consulted = Reading(self._host), {switch["_uuid"]}
+        network = network_id(switch["name"] or switch["_uuid"])
+        ranges = set(mirror.ranges(switch))
+        add_subnets(reading, self._described, network, ranges, switch["external_ids"].get("neutron:mtu", ""))
+        held = list(mirror.addresses(switch))
+        bare_gateways = {each.gateway for each in ranges if each.gateway} - {ip for ip, _ in held}
+        for ip, about in held + [(ip, {"role": "gateway"}) for ip in bare_gateways]:
+            add_witnessed(reading, self._described, subnet_id(network, ip), ip, **about)
+        wanted = (port["options"].get("requested-chassis", "").split(",") for port in mirror.ports(switch))
+        described = _Described(reading, mirror.consulted, {name for names in wanted for name in names})
+        mirror.consulted = set()
+        return described
+
+    def offers(self, action: Action, rows: Tables) -> bool:
+        subnets = [subnet for subnet, *_ in rows.get("ips", ())]
+        return action in self.actions and len(subnets) == 1 and subnets[0] in self._subnets
+
+    def act(self, action: Action, rows: Tables) -> None:
+        (wanted,) = fields_of(rows, "ips")
+        try:
+            mirror, switch = self._as_the_leader_has_it(wanted)
+        except Blind as error:
+            raise ActionFailed(str(error)) from error
+        change = _bind(mirror, switch, wanted) if action == "bind" else _unbind(mirror, switch, wanted)
+        try:
+            self._leader.transact(_unchanged(switch), *change)
+        except Rejected as error:
+            raise ActionFailed(f"OVN refused, or the switch changed meanwhile: {error}") from error
+        self._as_the_leader_has_it(wanted)
+
+    def _as_the_leader_has_it(self, address: Fields) -> tuple[Mirror, Record]:
+        """The address's switch, with its version. The monitor may be on a follower, which is a moment behind."""
+        deadline = time.monotonic() + self._described.timeout_s
+        switches = self._current(deadline).tables["Logical_Switch"].items()
+        named = {subnet_id(network_id(each["name"] or uuid), address["ip"]): uuid for uuid, each in switches}
+        while (uuid := named.get(address["subnet"])) and time.monotonic() < deadline:
+            (found,) = self._leader.query(select("Logical_Switch", "_version", "ports", _uuid=["uuid", uuid]))
+            mirror = self._current(deadline)
+            if not found or not (switch := mirror.tables["Logical_Switch"].get(uuid)):
+                break
+            if set(members(switch["ports"])) == set(members(found[0]["ports"])):
+                return mirror, switch | found[0]
+        raise Blind(f"OVN has no switch for {address['subnet']}, or it keeps changing")
+
+
+def _unchanged(switch: Record) -> Operation:
+    """Fails the transaction if a port was added since we looked, which might have taken the address."""
+    where = [["_uuid", "==", ["uuid", switch["_uuid"]]]]
+    same = {"columns": ["_version"], "until": "==", "rows": [{"_version": ["uuid", switch["_version"]]}]}
+    return {"op": "wait", "table": "Logical_Switch", "timeout": 0, "where": where} | same
+
+
+def _change_ports(switch: Record, how: str, port: list[str]) -> Operation:
+    where = [["_uuid", "==", ["uuid", switch["_uuid"]]]]
+    return {"op": "mutate", "table": "Logical_Switch", "where": where, "mutations": [["ports", how, port]]}
+
+
+def _bind(mirror: Mirror, switch: Record, wanted: Fields) -> list[Operation]:
+    ip, port = wanted["ip"], wanted["port"]
+    holders = {about.get("port") for held, about in mirror.addresses(switch) if held == ip}
+    if holders == {port}:
+        return []
+    if holders or any(each.gateway == ip for each in mirror.ranges(switch)):
+        raise ActionFailed(f"{ip} is taken")
+    # Named and addressed as the hypervisor will plug it in.
+    row = {
+        "name": as_uuid(port or f"{wanted['subnet']} {ip}"),
+        "addresses": f"{mac_for(port)} {ip}",
+        "external_ids": ["map", [[OURS, port]]],
+    }
+    insert = {"op": "insert", "table": "Logical_Switch_Port", "uuid-name": "new", "row": row}
+    return [insert, _change_ports(switch, "insert", ["named-uuid", "new"])]
+
+
+def _unbind(mirror: Mirror, switch: Record, wanted: Fields) -> list[Operation]:
+    for port in mirror.ports(switch):
+        is_ours = port["external_ids"].get(OURS) == wanted["port"]
+        if is_ours and wanted["ip"] in " ".join(members(port["addresses"])).split():
+            return [_change_ports(switch, "delete", ["uuid", port["_uuid"]])]
+    raise ActionFailed(f"{wanted['ip']} is not Rollcall's binding; delete its port in the system that made it")

@@ -1,0 +1,163 @@
+"""The local Open vSwitch: which cloud port each interface is, its network, and the addresses it may use."""
+
+import os
+import re
+import time
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from rollcall.agent.machines.network.addresses import addresses_in
+from rollcall.agent.machines.network.firewall import rules_by_port
+from rollcall.agent.machines.network.ovsdb import Ovsdb, Record, members, select
+from rollcall.agent.machines.programs import run
+from rollcall.agent.machines.settings import Database
+from rollcall.agent.machines.source import Fields
+
+DEAD_VLAN = 4095  # Neutron's agent parks here the ports that it does not know.
+TRUNK_BRIDGE = "tbr-"  # Each trunk has a bridge of its own, joined to br-int by a pair of patch ports for each port.
+_EGRESS_TABLE = 71  # Neutron's firewall lists here what each local port may send from. Table 82 names other ports.
+_RULE_TABLES, _RULES_EVERY_S = (72, 82), 30
+_ARP_SPOOF_TABLE = 24  # The same under the hybrid firewall, without MACs.
+_ANSWERS_FOR = re.compile(r"\bin_port=(\d+),.*\b(?:arp_spa|nd_target)=([0-9a-f.:/]+)")
+_ALLOWED = re.compile(r"\bin_port=(\d+),.*\bdl_src=([0-9a-f:]{17}),.*\b(?:arp_spa|ipv6_src)=([0-9a-f.:/]+)")
+
+
+@dataclass
+class Plug:
+    """One interface of the switch."""
+
+    name: str
+    bridge: str
+    internal: bool
+    number: int | None  # In OpenFlow.
+    tag: int | None  # A VLAN that means something on this bridge only.
+    port: str
+    vm: str
+    mac: str
+    network: str
+    segment: Fields
+    allowed: set[tuple[str, str]] = field(default_factory=set)  # (MAC, address) pairs that its firewall lets out.
+    firewall: str = ""  # Its rules, or `off`. Empty if they cannot be told.
+
+
+@dataclass
+class SwitchView:
+    bridges: set[str] = field(default_factory=set)
+    plugs: list[Plug] = field(default_factory=list)
+    tunnels: set[str] = field(default_factory=set)  # The addresses of their far ends.
+    known_as: set[str] = field(default_factory=set)  # This machine's names as a chassis, and its tunnels' near ends.
+    under_ovn: bool = False
+
+    def network_tagged(self, bridge: str, tag: int | None) -> str:
+        """The network of a VLAN, if the ports that carry it agree."""
+        found = {plug.network for plug in self.plugs if plug.network and (plug.bridge, plug.tag) == (bridge, tag)}
+        return found.pop() if len(found) == 1 and tag not in (None, DEAD_VLAN) else ""
+
+    def vlan_of(self, network: str) -> tuple[str, int] | None:
+        for plug in self.plugs:
+            if plug.network == network and plug.tag and self.network_tagged(plug.bridge, plug.tag) == network:
+                return plug.bridge, plug.tag
+        return None
+
+
+class Switch:
+    def __init__(self, database: str, timeout_s: float) -> None:
+        self.socket = database.removeprefix("unix:")
+        self._database = Ovsdb(Database(database=database), "Open_vSwitch", timeout_s)
+        self._timeout_s = timeout_s
+        self._firewalls: dict[str, tuple[dict[int, set[tuple[str, str]]], float, dict[int, str]]] = {}
+
+    def read(self) -> SwitchView:
+        switches, bridges, ports, interfaces = self._database.query(
+            select("Open_vSwitch", "external_ids"),
+            select("Bridge", "name", "ports"),
+            select("Port", "interfaces", "tag", "other_config"),
+            select("Interface", "name", "type", "ofport", "external_ids", "options"),
+        )
+        by_id = {record["_uuid"]: record for record in ports + interfaces}
+        plugs = [
+            _plug(bridge["name"], by_id[port], by_id[interface])
+            for bridge in bridges
+            for port in members(bridge["ports"])
+            for interface in members(by_id[port]["interfaces"])
+        ]
+        ids = switches[0]["external_ids"] if switches else {}
+        near = [*ids.get("ovn-encap-ip", "").split(","), *(each["options"].get("local_ip", "") for each in interfaces)]
+        return SwitchView(
+            {bridge["name"] for bridge in bridges},
+            sorted(plugs, key=lambda plug: plug.name),
+            tunnels=set(addresses_in(interface["options"].get("remote_ip", "") for interface in interfaces)),
+            known_as={ids.get("hostname", ""), ids.get("system-id", ""), *addresses_in(near)},
+            under_ovn="ovn-remote" in ids,
+        )
+
+    def read_allowed(self, view: SwitchView) -> None:
+        if view.under_ovn:  # Its tables have other meanings.
+            return
+        for bridge in {plug.bridge for plug in view.plugs if plug.port and not plug.bridge.startswith(TRUNK_BRIDGE)}:
+            plugs = [plug for plug in view.plugs if plug.bridge == bridge and plug.port and plug.number is not None]
+            egress = self._flows(bridge, _EGRESS_TABLE)
+            if has_firewall := f"table={_EGRESS_TABLE}," in egress:
+                allowed = allowed_by_port(egress)
+                rules, filtered = self._rules(bridge, allowed), set(map(int, re.findall(r"\bin_port=(\d+)", egress)))
+            else:
+                allowed, rules, filtered = answered_by_port(self._flows(bridge, _ARP_SPOOF_TABLE), plugs), {}, set()
+            for plug in plugs:
+                number = plug.number or 0
+                is_open = has_firewall and number > 0 and number not in filtered and plug.tag not in (None, DEAD_VLAN)
+                plug.allowed, plug.firewall = allowed.get(number, set()), "off" if is_open else rules.get(number, "")
+
+    def _rules(self, bridge: str, allowed: dict[int, set[tuple[str, str]]]) -> dict[int, str]:
+        """These tables are large, so they are read only when the ports change, and now and then.
+
+        A new port's rules follow its first flows, so a change is read twice.
+        """
+        before, until, rules = self._firewalls.get(bridge, ({}, 0.0, {}))
+        if allowed != before or time.monotonic() >= until:
+            rules = rules_by_port("".join(self._flows(bridge, table) for table in _RULE_TABLES), allowed)
+            self._firewalls[bridge] = allowed, time.monotonic() + (_RULES_EVERY_S if allowed == before else 0), rules
+        return rules
+
+    def _flows(self, bridge: str, table: int) -> str:
+        management = os.path.join(os.path.dirname(self.socket), f"{bridge}.mgmt")
+        options = ["--no-names", "--no-stats", "--protocols=OpenFlow10,OpenFlow13,OpenFlow14,OpenFlow15"]
+        command = ["ovs-ofctl", *options, "dump-flows", f"unix:{management}", f"table={table}"]
+        return run(command, self._timeout_s).decode()
+
+
+def answered_by_port(flows: str, plugs: list[Plug]) -> dict[int, set[tuple[str, str]]]:
+    macs = {plug.number: plug.mac for plug in plugs}
+    allowed: dict[int, set[tuple[str, str]]] = defaultdict(set)
+    for number, source in _ANSWERS_FOR.findall(flows):
+        allowed[int(number)] |= {(macs.get(int(number), ""), ip) for ip in addresses_in([source])}
+    return dict(allowed)
+
+
+def allowed_by_port(flows: str) -> dict[int, set[tuple[str, str]]]:
+    allowed = defaultdict(set)
+    for number, mac, source in _ALLOWED.findall(flows):
+        for ip in addresses_in([source]):
+            allowed[int(number)].add((mac, ip))
+    return dict(allowed)
+
+
+def _plug(bridge: str, port: Record, interface: Record) -> Plug:
+    ids = interface["external_ids"]
+    # Neutron writes Python's None as text.
+    about = {name: value for name, value in port["other_config"].items() if value != "None"}
+    return Plug(
+        name=interface["name"],
+        bridge=bridge,
+        internal=interface["type"] == "internal",
+        number=next(iter(members(interface["ofport"])), None),
+        tag=next(iter(members(port["tag"])), None),
+        port=ids.get("iface-id", ""),
+        vm=ids.get("vm-uuid") or ids.get("vm-id", ""),  # The first is nova's, the second libvirt's.
+        mac=ids.get("attached-mac", "").lower(),
+        network=about.get("net_uuid", ""),
+        segment={
+            "network_type": about.get("network_type", ""),
+            "segment": about.get("segmentation_id", ""),
+            "physical_network": about.get("physical_network", ""),
+        },
+    )

@@ -1,0 +1,60 @@
+"""This machine's processes, read from /proc."""
+
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True, slots=True)
+class Process:
+    pid: int
+    arguments: list[str]
+
+    @property
+    def program(self) -> str:
+        return os.path.basename(self.arguments[0])
+
+
+def arguments_of(pid: int) -> list[str]:
+    """Empty for a process that has ended, and for a kernel thread."""
+    try:
+        with open(f"/proc/{pid}/cmdline", "rb", buffering=0) as file:
+            line = file.read().rstrip(b"\0")
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+    return line.decode(errors="replace").split("\0") if line else []
+
+
+def find(wanted: Callable[[Process], object]) -> list[Process]:
+    return [process for process in everywhere(wanted) if is_here(process.pid)]
+
+
+def everywhere(wanted: Callable[[Process], object]) -> list[Process]:
+    """Also those of other machines that share the process table."""
+    pids = (int(name) for name in os.listdir("/proc") if name.isdecimal())
+    processes = (Process(pid, arguments) for pid in pids if (arguments := arguments_of(pid)))
+    return [process for process in processes if wanted(process)]
+
+
+def is_here(pid: int) -> bool:
+    """Whether a process belongs to this machine and not to another that shares its process table.
+
+    Mount namespaces say nothing, since libvirt and systemd give their children their own. A service in a container
+    keeps the host's network, and one in a network namespace keeps its host name. Another machine has neither.
+    """
+    try:
+        return any(os.readlink(f"/proc/{pid}/ns/{ns}") == os.readlink(f"/proc/self/ns/{ns}") for ns in ("net", "uts"))
+    except PermissionError:
+        return True  # Overlooking a guest or a daemon is the worse mistake.
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def is_stopped(pid: int) -> bool:
+    """Whether every thread is stopped by a signal. A process that has ended cannot act either."""
+    try:
+        states = [path.read_bytes().rpartition(b") ")[2][:1] for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):
+        return not arguments_of(pid)  # Or else one of its threads has just ended, so it runs.
+    return all(state in (b"T", b"Z", b"X") for state in states)

@@ -1,0 +1,146 @@
+"""The `exec` source: a site's own script prints Rollcall's tables as JSON, and another may carry out actions."""
+
+from dataclasses import replace
+from typing import TypeVar
+
+import msgspec
+
+from rollcall.agent.machines import settings
+from rollcall.agent.machines.programs import ProgramFailed, run
+from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
+from rollcall.model.errors import BadInput
+from rollcall.model.machine import UNCOUNTED, ActionFailed, Blind, Change, Why
+from rollcall.model.signed import Action
+from rollcall.model.tables import COLUMNS, Key, Row, Tables, row_key
+
+REFUSED_STATUS = 3  # How an acting script says that it changed nothing.
+MOST_RUNS = 4  # In a row, in which one and the same change counts.
+
+T = TypeVar("T")
+Record = dict[str, str | int | bool | None]
+Records = dict[str, list[Record]]
+
+
+class Event(msgspec.Struct, forbid_unknown_fields=True):
+    remove: Records = {}
+    add: Records = {}
+    why: Why = ""
+    migration: str = ""
+    destination: str = ""
+
+
+class Extras(msgspec.Struct, forbid_unknown_fields=True):
+    """What the output may hold beside the tables. A misspelt table is refused here, or it would read as empty."""
+
+    changes: list[Event] = []
+    lost_events: bool = False
+    legacy: list[str] = []
+
+
+class Script(Source):
+    def __init__(self, host: str, described: settings.Exec) -> None:
+        self._host = host
+        self._described = described
+        self.actions = described.actions if described.act else ()
+        # A script may print a million rows, of which few change between two runs.
+        self._last: tuple[bytes, Reading] | None = None
+        self._known: dict[str, dict[bytes, Row]] = {}  # By table and by the text of the record.
+        self._runs: dict[bytes, int] = {}  # By change: how many runs in a row have listed it.
+        self._before: Tables = {}
+
+    def read(self) -> Reading:
+        output = run(self._described.command, self._described.timeout_s)
+        try:
+            if self._last is None or self._last[0] != output:
+                self._last = output, self._parse(output)
+            return self._without_repeats(self._last[1])
+        except (msgspec.DecodeError, UnicodeDecodeError, BadInput) as error:
+            raise Blind(f"cannot use the output of {self._described.command[0]}: {error}") from error
+
+    def _without_repeats(self, reading: Reading) -> Reading:
+        """A change that is listed again may be new, so it counts, but not for ever. Its last telling leaves a flight
+        open that stands for all later ones. One that the tables bear out is always new."""
+        runs, changes = dict[bytes, int](), []
+        shown = {table: self._shown(table, reading.tables) for table in _changed_tables(reading.changes)}
+        for change in reading.changes:
+            rows = ((table, row) for side in (change.removed, change.added) for table in side for row in side[table])
+            text, borne_out = msgspec.json.encode(change), any(row_key(t, row) in shown[t] for t, row in rows)
+            count = runs[text] = 1 if borne_out else self._runs.get(text, 0) + 1
+            if count < MOST_RUNS:
+                changes.append(change)
+            elif count == MOST_RUNS and change.why == "migrated" and not change.migration:
+                changes.append(msgspec.structs.replace(change, added={}, migration=UNCOUNTED))
+        self._runs, self._before = runs, reading.tables
+        return replace(reading, changes=changes)
+
+    def _shown(self, table: str, now: Tables) -> set[Key]:
+        """What has come, gone or changed since the previous run."""
+        old, new = self._before.get(table, []), now.get(table, [])
+        return set() if old == new else {row_key(table, row) for row in set(old).symmetric_difference(new)}
+
+    def offers(self, action: Action, rows: Tables) -> bool:
+        return action in self.actions
+
+    def act(self, action: Action, rows: Tables) -> None:
+        given = {"action": action, "host": self._host, "rows": {table: fields_of(rows, table) for table in rows}}
+        timeout_s = max(self._described.timeout_s, self._described.act_timeout_s)
+        try:
+            run(self._described.act or (), timeout_s, msgspec.json.encode(given))
+        except ProgramFailed as error:
+            if error.status == REFUSED_STATUS or not error.started:
+                raise ActionFailed(str(error)) from error
+            raise
+
+    def _parse(self, output: bytes) -> Reading:
+        document = msgspec.json.decode(output.decode("utf-8-sig"), type=dict[str, msgspec.Raw])
+        reading = self._rows({"hosts": _decode("hosts", document.pop("hosts", b"[]"), list[Record])})
+        for table in COLUMNS.keys() & document.keys():
+            texts = list(map(bytes, _decode(table, document.pop(table), list[msgspec.Raw])))
+            known = self._known.get(table, {})
+            rows = reading.tables[table] = [known.get(text) or self._row(table, text) for text in texts]
+            self._known[table] = dict(zip(texts, rows, strict=True))
+        extras = msgspec.json.decode(msgspec.json.encode(document), type=Extras)
+        reading.changes = [
+            Change(
+                self._rows(each.remove).tables, self._rows(each.add).tables, each.why, each.migration, each.destination
+            )
+            for each in extras.changes
+        ]
+        reading.lost_events, reading.legacy = extras.lost_events, extras.legacy
+        return reading
+
+    def _row(self, table: str, text: bytes) -> Row:
+        return self._rows({table: [_decode(table, text, Record)]}).tables[table][0]
+
+    def _rows(self, records: Records) -> Reading:
+        reading = Reading(self._host)
+        for table, listed in records.items():
+            if table not in COLUMNS:
+                raise BadInput(f"there is no table {table!r}")
+            for fields in map(_as_text, listed):
+                if fields.get("host", "") not in ("", self._host):
+                    raise BadInput(f"a row of {table} names {fields['host']!r}, but this agent is {self._host!r}")
+                if table == "hosts":
+                    reading.about_host |= fields
+                else:
+                    reading.add(table, fields)
+        return reading
+
+
+def _changed_tables(changes: list[Change]) -> set[str]:
+    return {table for change in changes for table in (*change.removed, *change.added)}
+
+
+def _decode(table: str, text: bytes | msgspec.Raw, shape: type[T]) -> T:
+    try:
+        return msgspec.json.decode(text, type=shape)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"in {table}: {error}") from error
+
+
+def _as_text(record: Record) -> Fields:
+    return {
+        name: value if isinstance(value, str) else str(value).lower()
+        for name, value in record.items()
+        if value is not None
+    }

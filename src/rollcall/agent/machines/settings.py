@@ -1,0 +1,124 @@
+"""The [machine] table of an agent's configuration."""
+
+from typing import Annotated, Literal, get_args
+
+import msgspec
+from msgspec import Meta
+
+from rollcall.model.signed import Action
+
+AbsolutePath = Annotated[str, Meta(pattern="^/")]
+Command = Annotated[list[str], Meta(min_length=1)]
+Seconds = Annotated[float, Meta(gt=0, le=3600)]
+Amount = Annotated[int, Meta(ge=0, lt=10**12)]
+_ON_ROWS = tuple(action for kind in get_args(Action) for action in get_args(kind) if action not in ("hold", "unhold"))
+
+
+class Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class SourceTable(Table, frozen=True, kw_only=True, tag=str.lower):
+    timeout_s: Seconds = 5  # For each program that the source runs.
+
+
+class Exec(SourceTable, frozen=True, kw_only=True):
+    command: Command
+    act: Command | None = None
+    act_timeout_s: Seconds = 3600  # Long, since what a killed script has asked of a daemon may still happen.
+    actions: tuple[Action, ...] = _ON_ROWS
+
+
+class Database(Table, frozen=True, kw_only=True):
+    """An OVSDB server, and what an ssl: address needs."""
+
+    database: str
+    private_key: str = ""
+    certificate: str = ""
+    ca_cert: str = ""
+
+
+class Switch(Table, frozen=True, kw_only=True):
+    database: Annotated[str, Meta(pattern="^unix:/")] = "unix:/run/openvswitch/db.sock"
+    southbound: Database | None = None  # Under OVN, only this tells a port's network.
+
+
+class Ovs(SourceTable, frozen=True, kw_only=True):
+    database: Annotated[str, Meta(pattern="^unix:/")] = "unix:/run/openvswitch/db.sock"
+
+
+class VolumeAccess(Table, frozen=True, kw_only=True):
+    """How a new VM reaches a volume."""
+
+    protocol: Literal["rbd", "iscsi", "block", "file"]
+    source: Annotated[str, Meta(pattern=r"\{volume\}")]
+    servers: list[Annotated[str, Meta(pattern=r".:[0-9]+$")]] = []  # HOST:PORT
+    initiator: str = ""
+    user: str = ""
+    secret: str = ""  # The UUID of a libvirt secret.
+
+
+class Libvirt(SourceTable, frozen=True, kw_only=True):
+    uri: str = "qemu:///system"
+    ovs: Switch | None = None  # None: the usual place, if Open vSwitch runs here.
+    networks: dict[str, str] = {}  # Bridge or libvirt network -> network id.
+    unlisted_addresses: Literal["blind", "witnessed"] = "blind"
+    volumes: VolumeAccess | None = None
+    shutdown_s: Annotated[float, Meta(ge=0, le=3600)] = 20  # How long `stop` lets a guest shut itself down.
+
+
+class Witness(SourceTable, frozen=True, kw_only=True):
+    registrar: bool | str = False  # True: this agent. A second witness of the same subnets gives that one's name.
+    racks: list[str] = []  # The reach of its subnets. Empty: any rack.
+
+    def registrar_for(self, host: str) -> str:
+        return host if self.registrar is True else self.registrar or ""
+
+    def is_registrar(self, host: str) -> bool:
+        return self.registrar_for(host) == host
+
+
+class Dnsmasq(Witness, frozen=True, kw_only=True):
+    directory: AbsolutePath = "/var/lib/neutron/dhcp"
+
+
+class Ovn(Witness, frozen=True, kw_only=True):
+    northbound: Database = Database(database="unix:/run/ovn/ovnnb_db.sock")
+    southbound: Database | None = None  # For its list of chassis. None: the usual socket, if it is here.
+
+
+class Lldp(SourceTable, frozen=True, kw_only=True):
+    pass
+
+
+class Storage(SourceTable, frozen=True, kw_only=True):
+    prefix: str = "volume-"  # Of the names that are volumes. The rest of the name is the volume's id.
+    clients: dict[str, str] = {}  # Address or initiator name -> agent name.
+    resolve: Literal["no", "short", "full"] = "no"  # Name other addresses by reverse lookup.
+
+
+class Rbd(Storage, frozen=True, kw_only=True):
+    pool: str
+    conf: AbsolutePath = "/etc/ceph/ceph.conf"
+    user: str = "admin"
+    python: str = "/usr/bin/python3"  # Ceph's bindings come with the distribution, for its own Python.
+    timeout_s: Seconds = 30
+
+
+class Tgt(Storage, frozen=True, kw_only=True):
+    group: str = "cinder-volumes"
+    devices: AbsolutePath | None = None  # The folder of the group's block devices. None: /dev/GROUP.
+    iqn_prefix: str = "iqn.2010-10.org.openstack:"
+
+
+AnySource = Exec | Libvirt | Ovs | Dnsmasq | Ovn | Lldp | Rbd | Tgt
+
+
+class Machine(Table, frozen=True, kw_only=True):
+    kind: Literal["hypervisor", "switch", "storage"]
+    sources: Annotated[list[AnySource], Meta(min_length=1)]  # With none, a full machine would read as empty.
+    rack: str = ""
+    vcpus: Amount | None = None
+    ram_mb: Amount | None = None
+    poll_s: Seconds = 3
+    legacy: list[str] | None = None  # Names of the old management daemons. None: OpenStack's.

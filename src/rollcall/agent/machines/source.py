@@ -1,0 +1,74 @@
+"""One system that a machine's agent reads."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from rollcall.model.machine import ActionFailed, Change
+from rollcall.model.signed import Action
+from rollcall.model.tables import COLUMNS, Tables, make_row, row_fields
+
+Fields = dict[str, str]
+
+
+@dataclass
+class Reading:
+    """All that one source sees."""
+
+    host: str
+    tables: Tables = field(default_factory=dict)
+    changes: list[Change] = field(default_factory=list)
+    lost_events: bool = False
+    legacy: list[str] = field(default_factory=list)
+    about_host: Fields = field(default_factory=dict)  # Goes into the machine's `hosts` row.
+    subnets: set[str] = field(default_factory=set)  # Those that it has a row for.
+
+    def add(self, table: str, fields: Fields) -> None:
+        own = {"host": self.host} if "host" in COLUMNS[table] else {}
+        self.tables.setdefault(table, []).append(make_row(table, fields | own))
+        if table == "subnets":
+            self.subnets.add(fields["subnet"])
+
+    def hold(self, subnet: str, ip: str, **attributes: str) -> None:
+        """Keep an address from being handed out, without saying that a port here has it."""
+        self.add("ips", {"subnet": subnet, "ip": ip, "witness": "true"} | attributes)
+
+    def say(self, attribute: str, *words: str) -> None:
+        """Add to one of the lists in the machine's `hosts` row."""
+        self.about_host[attribute] = " ".join(sorted({*self.about_host.get(attribute, "").split(), *words}))
+
+    def doubt(self, table: str, why: str) -> None:
+        """The machine may hold more of this table than is reported. The first reason is the one shown."""
+        self.say("unsure", table)
+        self.about_host.setdefault("unsure_why", why)
+
+
+class Source(ABC):
+    actions: Collection[Action] = ()  # Those that it can do to some rows at least.
+
+    @abstractmethod
+    def read(self) -> Reading:
+        """Look now, and change nothing. Raises `Blind` rather than return a part."""
+
+    def stale(self) -> bool:
+        """Whether it has heard of a change since the last reading. Never blocks."""
+        return False
+
+    def add_unfinished(self, reading: Reading, held: Collection[str]) -> None:
+        """The old daemons are held. Add to its last reading the doubts about what they have left half done."""
+        return
+
+    def offers(self, action: Action, rows: Tables) -> bool:
+        return False
+
+    def act(self, action: Action, rows: Tables) -> None:
+        raise ActionFailed(f"this source cannot {action}")
+
+
+def fields_of(rows: Tables, table: str) -> list[Fields]:
+    return [row_fields(table, row) for row in rows.get(table, ())]
+
+
+def flag(value: object) -> str:
+    """An attribute that is left out when false."""
+    return "true" if value else ""

@@ -1,0 +1,156 @@
+"""A Ceph pool of RBD images. A client that has an image open is one of its watchers.
+
+Every scan lists the pool. An image's size and watchers show only when it is opened, which is slow, so a large pool's
+images take turns. See journal/reading-ceph.md.
+"""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from rollcall.agent.machines import settings
+from rollcall.agent.machines.programs import run
+from rollcall.agent.machines.source import Reading, Source
+from rollcall.agent.machines.storage.clients import Clients, add_volume
+from rollcall.model.machine import ActionFailed, Blind
+from rollcall.model.signed import Action
+from rollcall.model.tables import Tables
+
+_PROBE = Path(__file__).with_name("ceph_probe.py")
+_NOT_VOLUMES = (".deleted", ".base")  # What cinder keeps for the sake of clones and backups.
+# Ceph has no exports to make. A granted one is only remembered, until its client has had time to open the image.
+GRANT_S = 60
+REVISITS = 250  # Images that a scan opens again, those that have waited longest first.
+_URGENT_S = 120  # How long an image is opened at every scan after it was acted on.
+_SHARE_OF_TIME = 0.4  # Of a scan's limit. New images that are not opened by then are left for the next scan.
+_IMAGES_PER_PART = 250
+_MAX_PARTS = min(8, os.cpu_count() or 1)
+
+
+class Image(msgspec.Struct):
+    size: int
+    watchers: list[str]
+
+
+def watcher_address(watcher: str) -> str:
+    """From `192.0.2.11:0/NONCE` or `[2001:db8::11]:0/NONCE`, perhaps after `v1:` or `v2:`."""
+    return watcher.removeprefix("v1:").removeprefix("v2:").rpartition(":")[0].strip("[]")
+
+
+class Pool(Source):
+    actions = ("export", "unexport")
+
+    def __init__(self, host: str, described: settings.Rbd) -> None:
+        self._host = host
+        self._described = described
+        self._clients = Clients(described)
+        self._images: dict[str, Image] = {}  # By Ceph's id, in the order in which they were last opened.
+        self._ids: dict[str, str] = {}  # By volume, at the last reading.
+        self._rows: dict[str, tuple[object, Tables]] = {}  # By volume: what its rows were made from, and the rows.
+        self._grants: dict[tuple[str, str], float] = {}  # Volume and client -> when it lapses.
+        self._urgent: dict[str, float] = {}  # Volume -> until when.
+        self._own: set[str] = set()
+
+    def stale(self) -> bool:
+        """A client that opened and closed the image unseen would leave its grant standing."""
+        return bool(self._grants)
+
+    def read(self) -> Reading:
+        described, began = self._described, time.monotonic()
+        # cinder-volume opens images briefly. It is no hypervisor, so the store must not wait for an agent there.
+        self._own = {
+            each.address for found in psutil.net_if_addrs().values() for each in found
+        } - described.clients.keys()
+        names = msgspec.json.decode(self._probe(), type=dict[str, str])
+        ids = {
+            name.removeprefix(described.prefix): image
+            for image, name in names.items()
+            if name.startswith(described.prefix) and name != described.prefix and not name.endswith(_NOT_VOLUMES)
+        }
+        self._refresh(ids, began)
+        self._ids = {volume: image for volume, image in ids.items() if image in self._images}
+        self._grants = {
+            (volume, client): until
+            for (volume, client), until in self._grants.items()
+            if began < until and volume in self._ids and client not in self._watchers(volume)
+        }
+        reading = Reading(self._host)
+        self._rows = {volume: self._describe(volume) for volume in self._ids}
+        for table in ("volumes", "exports"):
+            reading.tables[table] = [row for _, rows in self._rows.values() for row in rows.get(table, ())]
+        for volume, client in self._grants:
+            reading.add("exports", {"volume": volume, "client": client})
+        self._clients.describe(reading)
+        return reading
+
+    def offers(self, action: Action, rows: Tables) -> bool:
+        return action in self.actions and any(row[0] in self._ids for row in rows.get("exports", ()))
+
+    def act(self, action: Action, rows: Tables) -> None:
+        volume, _, client, _ = rows["exports"][0]
+        reported = self._watchers(volume)
+        self._urgent[volume] = time.monotonic() + _URGENT_S
+        try:
+            self._open([self._ids[volume]])
+        except Blind as error:
+            raise ActionFailed(str(error)) from error
+        if self._ids[volume] not in self._images:
+            raise ActionFailed(f"volume {volume} has been removed")
+        # The store decided by what was reported, which in a large pool may be minutes old.
+        watchers = self._watchers(volume)
+        if action == "export" and (unseen := watchers - reported):
+            raise ActionFailed(f"{min(unseen)} has opened volume {volume}")
+        if action == "export":
+            self._grants[volume, client] = time.monotonic() + GRANT_S
+        elif client in watchers:
+            # Only blocklisting would end its access, and that fails the I/O of a running guest.
+            raise ActionFailed(f"{client} has volume {volume} open; a client that has died is dropped after 30 s")
+        else:
+            self._grants.pop((volume, client), None)
+
+    def _watchers(self, volume: str) -> set[str]:
+        addresses = map(watcher_address, self._images[self._ids[volume]].watchers)
+        return {self._host if ip in self._own else self._clients.name(ip) for ip in addresses}
+
+    def _describe(self, volume: str) -> tuple[object, Tables]:
+        image = self._images[self._ids[volume]]
+        if (known := self._rows.get(volume)) and known[0] is image:
+            return known
+        reading, source = Reading(self._host), f"{self._described.pool}/{self._described.prefix}{volume}"
+        add_volume(
+            reading, volume, image.size, self._watchers(volume), backend="rbd", source=source, exports="open-only"
+        )
+        return image, reading.tables
+
+    def _refresh(self, ids: dict[str, str], began: float) -> None:
+        """Open the new images, for as long as a scan may take, and then some of the others."""
+        listed = set(ids.values())
+        self._images = {image: seen for image, seen in self._images.items() if image in listed}
+        self._urgent = {volume: until for volume, until in self._urgent.items() if began < until and volume in ids}
+        again = {*islice(self._images, REVISITS), *(ids[volume] for volume in self._urgent)}
+        new, portion = list(listed - self._images.keys()), _IMAGES_PER_PART * _MAX_PARTS
+        while len(new) > portion:
+            self._open(new[:portion])
+            del new[:portion]
+            if time.monotonic() > began + self._described.timeout_s * _SHARE_OF_TIME:
+                raise Blind(f"still reading the pool's images, at {len(self._images):,} of {len(listed):,}")
+        self._open([*again, *new])
+
+    def _open(self, images: list[str]) -> None:
+        """Threads alone speed this up less than processes do."""
+        parts = min(-(-len(images) // _IMAGES_PER_PART), _MAX_PARTS)
+        with ThreadPoolExecutor(_MAX_PARTS) as threads:
+            for answer in threads.map(lambda part: self._probe(images=images[part::parts]), range(parts)):
+                for image, seen in msgspec.json.decode(answer, type=dict[str, Image | None]).items():
+                    self._images.pop(image, None)
+                    self._images |= {image: seen} if seen else {}
+
+    def _probe(self, **request: object) -> bytes:
+        described = self._described
+        request |= {"conf": described.conf, "user": described.user, "pool": described.pool}
+        return run([described.python, "-I", str(_PROBE)], described.timeout_s, msgspec.json.encode(request))

@@ -1,0 +1,158 @@
+"""Logical volumes of one LVM group, served over iSCSI by tgt."""
+
+import json
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from rollcall.agent.machines import settings
+from rollcall.agent.machines.programs import run
+from rollcall.agent.machines.source import Reading, Source
+from rollcall.agent.machines.storage.clients import Clients, add_volume
+from rollcall.model.machine import ActionFailed, Blind
+from rollcall.model.signed import Action
+from rollcall.model.tables import Tables
+
+_ANYONE = "ALL"
+
+
+@dataclass
+class Target:
+    number: int
+    name: str
+    logins: list[tuple[str, str]] = field(default_factory=list)  # Address and initiator.
+    paths: list[str] = field(default_factory=list)
+    allowed: list[str] = field(default_factory=list)  # Addresses and initiators.
+
+
+def parse_targets(text: str) -> Iterator[Target]:
+    """The output of `tgtadm --op show --mode target`, which has no other format."""
+    before, *descriptions = f"\n{text}".split("\nTarget ")
+    if before.strip():
+        raise Blind(f"cannot understand tgtadm's output: {before.strip()[:100]!r}")
+    for description in descriptions:
+        # A tgtd that stops while it answers leaves the last target without its last section.
+        details, found, acl = description.partition("    ACL information:")
+        if not found:
+            raise Blind("tgtadm's output is cut short")
+        number, _, name = details.partition("\n")[0].partition(": ")
+        target, initiator = Target(int(number), name, allowed=acl.split()), ""
+        for line in details.splitlines():
+            label, _, value = line.strip().partition(": ")
+            if label == "Initiator":
+                initiator = value.partition(" alias: ")[0]
+            elif label == "IP Address":
+                target.logins.append((value.removeprefix("::ffff:"), initiator))
+            elif label == "Backing store path" and value != "None":
+                target.paths.append(value)
+        yield target
+
+
+class Targets(Source):
+    actions = ("export", "unexport")
+
+    def __init__(self, host: str, described: settings.Tgt) -> None:
+        self._host = host
+        self._described = described
+        self._clients = Clients(described)
+        self._volumes: set[str] = set()
+
+    def read(self) -> Reading:
+        reading, sizes, served = Reading(self._host), self._sizes(), self._served(self._targets())
+        for volume, size in sizes.items():
+            clients = {client for target in served.get(self._device(volume), ()) for client in self._clients_of(target)}
+            add_volume(reading, volume, size, clients, backend="lvm", source=self._path(volume))
+        self._volumes = set(sizes)
+        self._clients.describe(reading)
+        return reading
+
+    def _clients_of(self, target: Target) -> set[str]:
+        """Both who may log in and who has: taking a client off the list does not end its login."""
+        clients = {self._clients.name(address, initiator) for address, initiator in target.logins}
+        clients |= {self._name_of(entry) for entry in target.allowed if not _is_wildcard(entry)}
+        # Cinder opens a target to anyone with the password for as long as the volume is attached, also to a VM that is
+        # stopped. That client is unknown, but the volume is not free.
+        return clients or ({self._host} if target.allowed else set())
+
+    def _name_of(self, entry: str) -> str:
+        return self._clients.name(initiator=entry) if _is_initiator(entry) else self._clients.name(address=entry)
+
+    def offers(self, action: Action, rows: Tables) -> bool:
+        return action in self.actions and any(row[0] in self._volumes for row in rows.get("exports", ()))
+
+    def act(self, action: Action, rows: Tables) -> None:
+        volume, _, client, _ = rows["exports"][0]
+        targets = self._targets()
+        own = self._served(targets).get(self._device(volume), [])
+        if action == "export":
+            if not (identities := self._clients.identities(client)):
+                raise ActionFailed(f"the `clients` table gives no initiator or address for {client}")
+            number = own[0].number if own else self._new_target(volume, targets)
+            for identity in identities:
+                self._change_access("bind", number, identity)
+        else:
+            self._unexport(own, client)
+
+    def _new_target(self, volume: str, targets: list[Target]) -> int:
+        number = max((target.number for target in targets), default=0) + 1
+        name = f"{self._described.iqn_prefix}{self._described.prefix}{volume}"
+        self._admin("new", "target", f"--tid={number}", f"--targetname={name}")
+        try:
+            self._admin("new", "logicalunit", f"--tid={number}", "--lun=1", f"--backing-store={self._path(volume)}")
+        except Blind as error:
+            self._admin("delete", "target", f"--tid={number}")
+            raise ActionFailed(f"tgt cannot serve {self._path(volume)}: {error}") from error
+        return number
+
+    def _unexport(self, targets: list[Target], client: str) -> None:
+        for target in targets:
+            if any(self._clients.name(*login) == client for login in target.logins):
+                raise ActionFailed(f"{client} is logged in to {target.name}; detach the volume first")
+        for target in targets:
+            for entry in target.allowed:
+                if client == (self._host if _is_wildcard(entry) else self._name_of(entry)):
+                    self._change_access("unbind", target.number, entry)
+
+    def _change_access(self, operation: str, number: int, identity: str) -> None:
+        option = "--initiator-name" if _is_initiator(identity) else "--initiator-address"
+        self._admin(operation, "target", f"--tid={number}", f"{option}={identity}")
+
+    def _sizes(self) -> dict[str, int]:
+        described = self._described
+        options = ["--readonly", "--reportformat=json", "--units=b", "--nosuffix", "--options=lv_name,lv_size"]
+        report = json.loads(run(["lvs", *options, "--", described.group], described.timeout_s))
+        return {
+            volume["lv_name"].removeprefix(described.prefix): int(volume["lv_size"])
+            for volume in report["report"][0]["lv"]
+            if volume["lv_name"].startswith(described.prefix) and volume["lv_name"] != described.prefix
+        }
+
+    def _targets(self) -> list[Target]:
+        return list(parse_targets(self._admin("show", "target")))
+
+    def _served(self, targets: list[Target]) -> dict[str, list[Target]]:
+        served: dict[str, list[Target]] = {}
+        for target in targets:
+            for path in target.paths:
+                served.setdefault(os.path.realpath(path), []).append(target)
+        return served
+
+    def _path(self, volume: str) -> str:
+        described = self._described
+        return os.path.join(described.devices or f"/dev/{described.group}", described.prefix + volume)
+
+    def _device(self, volume: str) -> str:
+        """A logical volume has several paths, which are links to one device."""
+        return os.path.realpath(self._path(volume))
+
+    def _admin(self, operation: str, mode: str, *options: str) -> str:
+        command = ["tgtadm", "--lld=iscsi", f"--op={operation}", f"--mode={mode}", *options]
+        return run(command, self._described.timeout_s).decode()
+
+
+def _is_initiator(entry: str) -> bool:
+    return entry.startswith(("iqn.", "eui.", "naa."))
+
+
+def _is_wildcard(entry: str) -> bool:
+    return entry == _ANYONE or ("/" in entry and not _is_initiator(entry))

@@ -1,0 +1,246 @@
+"""A streaming reader of mysqldump files.
+
+mysqldump escapes every line break inside a string, so a semicolon at the end of a line always ends a statement. That
+lets us cut statements apart, and skip the tables that we do not want, without looking at their values.
+
+A dump holds passwords. Only the columns asked for leave this module, and no message quotes a value.
+"""
+
+import gzip
+import io
+import re
+import zlib
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from operator import itemgetter
+from pathlib import Path
+
+from rollcall.model.errors import BadInput
+
+CHUNK = 1 << 20
+MAX_STATEMENT = 64 << 20  # mysqldump starts a new INSERT after 16 MiB at most, unless one row is longer.
+
+_NAME = r"`((?:[^`]|``)+)`"
+# What the tools print on their error stream, which `2>&1`, a terminal or cron puts in the file.
+_TOOL = r"(?:[\w./-]*/)?(?:mysqldump|mariadb-dump)(?:\.exe)?: "
+_REMARK = rf"(?:{_TOOL}|(?:Warning|WARNING|Info|nohup): |Defaulted container )[^\n]*+|Enter password: ?"
+_COMMENTS = re.compile(rf"(?:\s++|--[^\n]*+|/\*M?!999999[^\n]*+|{_REMARK})*+")
+# With --force the tool goes on after an error, and ends as usual. Tablespaces are no part of the data.
+_FAILURE = re.compile(rf"^{_TOOL}(?:Error|Got err|Couldn't|\[ERROR)(?![^\n]*tablespaces)", re.MULTILINE)
+_OTHER_SQL = re.compile(r"/\*|(?:SET|DROP|CREATE|ALTER|LOCK|UNLOCK|COMMIT|START|STOP|CHANGE|FLUSH|\Z)", re.IGNORECASE)
+_BANNER = re.compile(r"^-- (?:MySQL|MariaDB) dump ", re.MULTILINE)
+_BANNER_DATABASE = re.compile(r"^-- Host: \S* +Database: (.+)$", re.MULTILINE)
+_OPENING, _CLOSING = "/*!40101 SET @OLD_SQL_MODE=", "/*!40101 SET SQL_MODE=@OLD_SQL_MODE"
+_USE = re.compile(rf"USE {_NAME}")
+_CREATE = re.compile(rf"CREATE TABLE (?:IF NOT EXISTS )?{_NAME} \(")
+_COLUMN = re.compile(rf"^\s+{_NAME} ", re.MULTILINE)
+_INSERT = re.compile(rf"(?:INSERT|REPLACE) +(?:DELAYED +)?(?:IGNORE +)?INTO +{_NAME} *(?:\(([^()]*)\) *)?VALUES\s*")
+
+_ANY_TEXT = r"[^'\\]*+(?:(?:\\.|'')[^'\\]*+)*+"
+_PLAIN_TEXT = r"[^']*+"  # Several times faster, and right for a statement without escapes.
+_ESCAPE = re.compile(r"\\(.)|''", re.DOTALL)
+_ESCAPES = {"0": "\0", "b": "\b", "n": "\n", "r": "\r", "t": "\t", "Z": "\x1a", None: "'"}
+_DOUBLED_QUOTE = re.compile(r"''(?:(?<![,(]'')|(?![,)]))")
+
+
+@dataclass(frozen=True, slots=True)
+class Wanted:
+    """Table names repeat between services, so a table is the one meant only if it has the `required` columns."""
+
+    columns: tuple[str, ...]
+    required: frozenset[str]
+
+
+@dataclass(frozen=True, slots=True)
+class Statement:
+    """A wanted table's definition, or an INSERT into it. Parsing is left for `rows`, which any process can do."""
+
+    database: str  # Empty if the dump does not name it.
+    table: str
+    place: tuple[Path, int]  # The file and line.
+    text: str = ""  # Empty for a definition.
+    values_at: int = 0
+    columns: Sequence[str] = ()
+    wanted: Sequence[str] = ()
+
+    @property
+    def rows(self) -> list[tuple[str, ...]]:
+        """Values are text, in the order of `Wanted.columns`. NULL, and a column that the table lacks, are empty."""
+        text, columns, wanted = self.text, self.columns, self.wanted
+        if not text:
+            return []
+        # A line ends only after a row. Any other end belongs to a message, which may have landed inside a value.
+        if text.count("\n", self.values_at) != text.count("),\n", self.values_at):
+            stray = re.compile(r"(?<!\),)\n").search(text, self.values_at)
+            problem = f"a row of {self.table} is damaged: other text, such as a warning, interrupts it"
+            raise _bad(*self.place, problem, text[: stray.start() if stray else 0])
+        present = [column for column in columns if column in wanted]
+        has_escapes = "\\" in text or _DOUBLED_QUOTE.search(text)
+        pattern = _row_pattern([column in wanted for column in columns], _ANY_TEXT if has_escapes else _PLAIN_TEXT)
+        found = pattern.findall(text, self.values_at)
+        if not found or found[-1][-1]:
+            end = next((row.start() for row in pattern.finditer(text, self.values_at) if row.groups()[-1]), 0)
+            problem = f"a row of {self.table} is damaged, or does not have its {len(columns)} values"
+            raise _bad(*self.place, problem, text[:end])
+        pick = itemgetter(*(present.index(column) if column in present else -1 for column in wanted))
+        rows = list(map(pick, found)) if len(wanted) > 1 else [(pick(row),) for row in found]
+        if has_escapes:
+            rows = [tuple([_unescape(v) if "\\" in v or "'" in v else v for v in row]) for row in rows]
+        if not text.isascii():
+            self._check_encoding(rows)
+        return rows
+
+    def _check_encoding(self, rows: list[tuple[str, ...]]) -> None:
+        try:
+            "".join(map("".join, rows)).encode()
+        except UnicodeEncodeError:
+            problem = f"text in {self.table} is not UTF-8; dump with --default-character-set=utf8mb4"
+            raise _bad(*self.place, problem) from None
+
+
+def _bad(path: Path, line: int, problem: str, before: str = "") -> BadInput:
+    line += before.count("\n")
+    return BadInput(f"{path}, line {line}: {problem}")
+
+
+def read_dump(path: Path, wanted: Mapping[str, Wanted]) -> Iterator[Statement]:
+    """Yield the wanted tables. Nothing counts until the end: only there does a dump show that it is whole."""
+    try:
+        with path.open("rb") as file:
+            yield from _Reader(path, wanted).read(_text(file))
+    except EOFError:
+        raise _cut_off(path) from None
+    except (OSError, zlib.error) as error:
+        raise BadInput(f"cannot read {path}: {error}") from error
+
+
+def begins_as_dump(path: Path) -> bool:
+    with path.open("rb") as file, suppress(EOFError, gzip.BadGzipFile, zlib.error):
+        return _OPENING in _text(file).read(CHUNK)
+    return False
+
+
+def _text(file: io.BufferedReader) -> io.TextIOWrapper:
+    stream = gzip.GzipFile(fileobj=file) if file.peek(2).startswith(b"\x1f\x8b") else file
+    # Binary columns are not UTF-8. They pass as surrogates, which no wanted value may hold.
+    return io.TextIOWrapper(stream, "utf-8-sig", "surrogateescape")
+
+
+def _cut_off(path: Path) -> BadInput:
+    return BadInput(
+        f"{path} is cut off: it ends before mysqldump's closing lines",
+        code="cut-off",
+        next_step="Copy it again, or use an older dump that is whole.",
+    )
+
+
+class _Reader:
+    def __init__(self, path: Path, wanted: Mapping[str, Wanted]) -> None:
+        self.path = path
+        self.wanted = wanted
+        self.database = ""
+        self.columns: dict[tuple[str, str], list[str]] = {}
+        self.line = 1
+        self.is_open = False
+        self.awaits_last_comment = False
+        self.in_routine = False
+
+    def read(self, text: io.TextIOWrapper) -> Iterator[Statement]:
+        rest = text.read(CHUNK)
+        if _OPENING not in rest:
+            raise _cut_off(self.path) if _BANNER.search(rest) else self._not_a_dump()
+        while True:
+            more = text.read(max(CHUNK, len(rest)))
+            *pieces, rest = _split(rest + (more or "\n"))
+            for piece in pieces:
+                yield from self._statement(piece)
+                self.line += piece.count("\n") + 1
+            if not more:
+                break
+            if len(rest) > MAX_STATEMENT:
+                raise self._bad(f"a statement is longer than {MAX_STATEMENT >> 20} MiB")
+        if self._after_comments(rest) < len(rest) or self.is_open or self.awaits_last_comment:
+            raise _cut_off(self.path)
+
+    def _after_comments(self, piece: str) -> int:
+        comments = match.group() if (match := _COMMENTS.match(piece)) else ""
+        if failure := _FAILURE.search(comments):
+            raise self._bad("the dump tool reported an error here, so rows may be missing", piece[: failure.start()])
+        if "-- Dump completed" in comments:
+            self.awaits_last_comment = False
+        if _BANNER.search(comments):
+            self.awaits_last_comment = True
+        if named := _BANNER_DATABASE.search(comments):
+            self.database = named[1]
+        return len(comments)
+
+    def _statement(self, piece: str) -> Iterator[Statement]:
+        start = self._after_comments(piece)
+        if piece.endswith(("DELIMITER ;", "DELIMITER ")):
+            self.in_routine = piece.endswith(";")
+        elif self.in_routine:
+            return
+        elif insert := _INSERT.match(piece, start):
+            yield from self._insert(insert)
+        elif create := _CREATE.match(piece, start):
+            self.columns[self.database, create[1]] = columns = _COLUMN.findall(piece, create.end())
+            if self._is_wanted(create[1], columns):
+                yield Statement(self.database, create[1], (self.path, self.line))
+        elif use := _USE.match(piece, start):
+            self.database = use[1].replace("``", "`")
+        elif piece.startswith(_OPENING, start):
+            if self.is_open:  # Dumps may be joined in one file, but each must be whole.
+                raise _cut_off(self.path)
+            self.is_open = True
+        elif piece.startswith(_CLOSING, start):
+            self.is_open = False
+        elif piece.startswith(("INSERT", "REPLACE"), start):
+            raise self._bad("this INSERT is not in a form that mysqldump writes by default", piece[:start])
+        elif not _OTHER_SQL.match(piece, start):
+            raise self._bad("this line is neither SQL nor a known warning; remove it if it is harmless", piece[:start])
+
+    def _is_wanted(self, table: str, columns: Sequence[str]) -> bool:
+        return table in self.wanted and self.wanted[table].required.issubset(columns)
+
+    def _insert(self, insert: re.Match[str]) -> Iterator[Statement]:
+        table, piece = insert[1], insert.string
+        if table not in self.wanted:
+            return
+        columns = re.findall(_NAME, insert[2]) if insert[2] else self.columns.get((self.database, table))
+        if not columns:
+            raise self._bad(f"nothing names the columns of {table}: the dump lacks its CREATE TABLE")
+        if self._is_wanted(table, columns):
+            place, wanted = (self.path, self.line), self.wanted[table].columns
+            yield Statement(self.database, table, place, piece, insert.end(), columns, wanted)
+
+    def _bad(self, problem: str, before: str = "") -> BadInput:
+        return _bad(self.path, self.line, problem, before)
+
+    def _not_a_dump(self) -> BadInput:
+        return BadInput(
+            f"{self.path} does not begin as mysqldump's output does",
+            next_step="Give a plain or gzipped dump in UTF-8, made without --compact: that hides whether it is whole.",
+        )
+
+
+def _row_pattern(is_wanted: list[bool], text: str) -> re.Pattern[str]:
+    """A group for each wanted value. One more takes over at the first thing that is no row; in a row it is empty."""
+    skipped = rf"(?:'{text}'|(?:_binary |b)'{text}'|[^,')]++)"
+    wanted = rf"(?:NULL|'?+((?<='){text}|[^,')]++)'?+)"
+    values = ",".join(wanted if each else skipped for each in is_wanted)
+    return re.compile(rf"\({values}\)(?:,\s*+(?=\()|\Z)|(.).*", re.DOTALL)
+
+
+def _split(text: str) -> list[str]:
+    """`text.split(";\\n")`, many times faster: Python finds one character with memchr, and semicolons are rare."""
+    pieces, start, end = [], 0, -1
+    while (end := text.find(";", end + 1)) >= 0:
+        if text.startswith("\n", end + 1):
+            pieces.append(text[start:end])
+            start = end + 2
+    return [*pieces, text[start:]]
+
+
+def _unescape(text: str) -> str:
+    return _ESCAPE.sub(lambda escape: _ESCAPES.get(escape[1], escape[1]), text)

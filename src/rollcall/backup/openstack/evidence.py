@@ -1,0 +1,128 @@
+"""An export of the rebuilt database, indexed for the repair."""
+
+import csv
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from sys import intern
+
+import msgspec
+
+from rollcall.model.errors import BadInput
+from rollcall.model.tables import MAX_FIELD_BYTES
+
+
+class Fact(dict[str, str]):
+    """A row of the export. A column that it lacks reads as empty."""
+
+    __slots__ = ()
+
+    def __missing__(self, column: str) -> str:
+        return ""
+
+    @property
+    def live(self) -> bool:
+        return self["state"] == "live"
+
+    @property
+    def absent(self) -> bool:
+        return self["state"] == "absent"
+
+    @property
+    def disputed(self) -> bool:
+        """Several hosts report it, and the row shows only the last of them."""
+        return self["reason"] in ("conflict", "moving")
+
+    @property
+    def is_subport(self) -> bool:
+        return bool(self["trunk_parent"])
+
+    @property
+    def location(self) -> str:
+        """Where a volume is stored. Agents call it `source`, a name that the export has taken."""
+        return self["attribute_source"]
+
+    @property
+    def reported(self) -> bool:
+        """Whether the row is an agent's latest word on something that may still be there."""
+        # An unconfirmed row may show a report too, but one that its agent has since taken back.
+        is_current = self.live or (self["state"] == "unknown" and self["reason"] != "unconfirmed")
+        return is_current and self["source"].startswith("agent")
+
+
+class Address(msgspec.Struct, frozen=True, gc=False):
+    """A row of ips.csv. There are millions, so it is not a `Fact`."""
+
+    subnet: str
+    ip: str
+    port: str
+    state: str
+    claimed: bool  # The port's own host says that the port has it.
+    mac: str  # Whom a DHCP server gives it to.
+    shared: bool
+
+
+class Evidence:
+    def __init__(self, folder: Path) -> None:
+        try:
+            self.manifest = msgspec.json.decode((folder / "manifest.json").read_bytes(), type=dict[str, object])
+        except (OSError, msgspec.DecodeError) as error:
+            raise BadInput(f"{folder} is not a whole export: {error}") from error
+        self.hosts = {fact["host"]: fact for fact in _read(folder, "hosts")}
+        self.subnets = {fact["subnet"]: fact for fact in _read(folder, "subnets")}
+        self.vms = {fact["vm"]: fact for fact in _read(folder, "vms")}
+        self.ports = {fact["port"]: fact for fact in _read(folder, "ports")}
+        self.volumes = {fact["volume"]: fact for fact in _read(folder, "volumes")}
+        self.addresses = list(map(_address, _read(folder, "ips")))
+        self.ports_by_vm = _group((port for port in self.ports.values() if port.reported), "vm")
+        # An agent reports a migrated volume a second time, under its image's id, so that nobody is given that.
+        self.attachments = [fact for fact in _read(folder, "attachments") if not fact["alias_of"]]
+        self.attachments_by_volume = _group(self.attachments, "volume")
+        self.addresses_by_port: dict[str, list[Address]] = defaultdict(list)
+        for address in self.addresses:
+            self.addresses_by_port[address.port].append(address)
+        self.released = {(address.subnet, address.ip) for address in self.addresses if address.state == "absent"}
+        # These may run anything that no other host runs. A host of no known kind may be a hypervisor.
+        self.dark = sorted(
+            host
+            for host, fact in self.hosts.items()
+            if (fact["state"] == "unknown" or "vms" in fact["unsure"].split()) and fact["kind"] in ("hypervisor", "")
+        )
+        self.hosts_whole = self.manifest.get("hosts_whole") is True
+        self.has_blind_spot = bool(self.dark) or not self.hosts_whole
+        self.may_hide_volumes = self.has_blind_spot or any(
+            "attachments" in fact["unsure"] for fact in self.hosts.values()
+        )
+
+
+def _read(folder: Path, table: str) -> Iterator[Fact]:
+    csv.field_size_limit(max(csv.field_size_limit(), MAX_FIELD_BYTES))
+    try:
+        with (folder / f"{table}.csv").open(encoding="utf-8", newline="") as file:
+            rows = csv.reader(file)
+            header = next(rows, [])
+            if "state" not in header:
+                raise BadInput(f"{folder / table}.csv has no state column, so it is not an export")
+            for row in rows:
+                yield Fact({column: value for column, value in zip(header, row, strict=True) if value})
+    except (OSError, ValueError, csv.Error) as error:
+        raise BadInput(f"cannot read {folder / table}.csv: {error}") from error
+
+
+def _address(fact: Fact) -> Address:
+    return Address(
+        subnet=intern(fact["subnet"]),
+        ip=fact["ip"],
+        port=intern(fact["port"]),
+        state=intern(fact["state"]),
+        claimed=fact.reported and fact["witness"] != "true",
+        mac="" if fact["seen"] else fact["mac"],
+        shared=fact["shared"] == "true",
+    )
+
+
+def _group(facts: Iterable[Fact], column: str) -> dict[str, list[Fact]]:
+    groups = defaultdict(list)
+    for fact in facts:
+        groups[fact[column]].append(fact)
+    return groups

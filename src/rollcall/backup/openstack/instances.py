@@ -1,0 +1,127 @@
+"""The rows that nova needs for a VM that the dump does not have."""
+
+import re
+from contextlib import suppress
+from datetime import datetime
+
+import msgspec
+
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.evidence import Fact
+from rollcall.backup.openstack.flavors import Flavor, no_key_pairs, request_spec
+from rollcall.backup.openstack.sql import NOW, Columns, Raw, Writer, label
+from rollcall.backup.openstack.work import Server, derived_id
+
+NEW: Columns = {"created_at": NOW, "deleted": 0}  # The default of `deleted` is NULL, which nova does not see.
+GONE: Columns = {"deleted": Raw("id"), "deleted_at": NOW}
+CHILD_TABLES = (
+    *("instance_extra", "instance_info_caches", "block_device_mapping", "virtual_interfaces"),
+    "instance_metadata",
+)
+# The names of the files in which nova keeps a VM's local disks.
+_EPHEMERAL = re.compile(r"disk\.(?:local|eph\d+)$")
+
+
+class Disk(msgspec.Struct, frozen=True):
+    device: str = ""
+    bus: str = ""
+    kind: str = "disk"
+    source: str = ""
+    volume: str = ""
+
+
+def disks(vm: Fact) -> list[Disk]:
+    return msgspec.json.decode(vm["disks"] or "[]", type=list[Disk])
+
+
+def instance_id(vm: Fact) -> int | None:
+    """nova names a domain after its row's id. With another id, it would look for the domain's files in vain."""
+    named = re.fullmatch(r"instance-([0-7][0-9a-f]{7})", vm["domain"])
+    return int(named[1], 16) if named else None
+
+
+def size_columns(flavor: Flavor) -> Columns:
+    sizes = {name: getattr(flavor, name) for name in ("vcpus", "memory_mb", "root_gb", "ephemeral_gb")}
+    return sizes | {"instance_type_id": flavor.id}
+
+
+def flavor_column(flavor: Flavor) -> Columns:
+    return {"flavor": {"cur": flavor.primitive(), "old": None, "new": None}}
+
+
+def insert_instance(
+    sql: Writer, server: Server, flavor: Flavor, number: int | None, state: Columns, ports: list[Fact]
+) -> None:
+    vm, uuid = server.fact, server.fact["vm"]
+    found = disks(vm)
+    row: dict[str, object] = {**NEW, "id": number, "uuid": uuid, **state, **size_columns(flavor)}
+    row |= {"created_at": _created(vm), "launched_at": _created(vm), "launched_on": server.host, "launch_index": 0}
+    row |= {"project_id": server.project, "user_id": server.user, "availability_zone": server.zone}
+    row |= {"display_name": label(vm["name"]), "hostname": _hostname(vm), "reservation_id": f"r-{uuid[:8]}"}
+    row |= {"image_ref": vm["image"], "kernel_id": "", "ramdisk_id": ""}
+    row |= {"root_device_name": f"/dev/{found[0].device if found else 'vda'}"}
+    row |= {"config_drive": "True" if any(disk.source.endswith("disk.config") for disk in found) else ""}
+    row |= dict.fromkeys(("locked", "progress", "auto_disk_config", "shutdown_terminate", "disable_terminate"), 0)
+    sql.insert("instances", row | {"cleaned": 0, "hidden": 0})
+    child = {**NEW, "instance_uuid": uuid}
+    sql.insert("instance_extra", {**child, **flavor_column(flavor), "pci_requests": [], "keypairs": no_key_pairs()})
+    sql.insert("instance_info_caches", {**child, "network_info": []})
+    for key, value in _system_metadata(vm, found, ports).items():
+        sql.insert("instance_system_metadata", {**child, "key": key, "value": label(value)})
+    for device in _local_devices(vm, found, flavor):
+        sql.insert("block_device_mapping", {**child, "uuid": derived_id(uuid, str(device["device_name"])), **device})
+
+
+def restore_instance(sql: Writer, instance: schema.Instance) -> None:
+    """Undo a deletion that never reached the host. nova would otherwise destroy the domain and erase its disk."""
+    back: Columns = {"deleted": 0, "deleted_at": None}
+    sql.update("instances", {"uuid": instance.uuid}, {**back, "terminated_at": None, "cleaned": 0})
+    for table in ("instance_extra", "instance_info_caches"):
+        sql.update(table, {"instance_uuid": instance.uuid}, back)
+    # Volumes are left to the evidence: some of the deleted mappings were detached long before.
+    sql.update("block_device_mapping", {"instance_uuid": instance.uuid, "destination_type": "local"}, back)
+
+
+def map_instance(api: Writer, server: Server, flavor: Flavor, cell_id: int) -> None:
+    key = {"instance_uuid": server.fact["vm"]}
+    api.delete("instance_mappings", key)
+    owner = {"project_id": server.project, "user_id": server.user}
+    api.insert("instance_mappings", {"created_at": NOW, **key, **owner, "cell_id": cell_id, "queued_for_delete": 0})
+    spec = request_spec(server.fact, flavor, server.project, server.user)
+    api.insert("request_specs", {"created_at": NOW, **key, "spec": spec}, unless=key)
+
+
+def _created(vm: Fact) -> object:
+    with suppress(ValueError):
+        return f"{datetime.fromisoformat(vm['created']):%Y-%m-%d %H:%M:%S}"
+    return NOW
+
+
+def _hostname(vm: Fact) -> str:
+    return re.sub(r"[^a-z0-9]+", "-", vm["name"].lower())[:63].strip("-") or f"server-{vm['vm']}"
+
+
+def _system_metadata(vm: Fact, found: list[Disk], ports: list[Fact]) -> dict[str, str]:
+    """nova rebuilds the domain from these at a hard reboot."""
+    entries = {"image_base_image_ref": vm["image"], "image_hw_disk_bus": found[0].bus if found else ""}
+    entries |= {"image_hw_machine_type": vm["machine_type"], "image_hw_firmware_type": vm["firmware"]}
+    models = {port["model"] for port in ports} - {""}
+    entries |= {"image_hw_scsi_model": vm["scsi_model"], "image_hw_vif_model": models.pop() if len(models) == 1 else ""}
+    entries |= {"owner_user_name": vm["user_name"], "owner_project_name": vm["project_name"]}
+    return {key: value for key, value in entries.items() if value}
+
+
+def _local_devices(vm: Fact, found: list[Disk], flavor: Flavor) -> list[Columns]:
+    def device(disk: Disk, **columns: object) -> Columns:
+        place = {"device_name": f"/dev/{disk.device}", "disk_bus": disk.bus or None, "device_type": disk.kind}
+        return {**place, "destination_type": "local", "delete_on_termination": 1, "no_device": 0, **columns}
+
+    root = found[0] if found else Disk(device="vda")
+    devices = [device(root, source_type="image", image_id=vm["image"], boot_index=0)] if vm["image"] else []
+    ephemerals = [disk for disk in found if _EPHEMERAL.search(disk.source)]
+    size = flavor.ephemeral_gb // max(len(ephemerals), 1)
+    devices += [device(disk, source_type="blank", boot_index=-1, volume_size=size) for disk in ephemerals]
+    swaps = (disk for disk in found if disk.source.endswith("disk.swap"))
+    return devices + [
+        device(disk, source_type="blank", boot_index=-1, guest_format="swap", volume_size=flavor.swap) for disk in swaps
+    ]

@@ -1,0 +1,213 @@
+"""neutron's networks and subnets: the dump's, and those that the machines show to be newer."""
+
+import ipaddress
+from collections import defaultdict
+from dataclasses import dataclass
+from itertools import count
+
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.evidence import Fact
+from rollcall.backup.openstack.sql import NOW, Columns, Raw, Writer
+from rollcall.backup.openstack.work import Topic, Work, derived_id
+from rollcall.model.ids import subnet_id
+
+Range = ipaddress.IPv4Network | ipaddress.IPv6Network
+
+# network_type: where ML2 records which segment numbers are taken
+SEGMENT_TABLES = {
+    "vxlan": ("ml2_vxlan_allocations", "vxlan_vni"),
+    "geneve": ("ml2_geneve_allocations", "geneve_vni"),
+    "gre": ("ml2_gre_allocations", "gre_id"),
+    "vlan": ("ml2_vlan_allocations", "vlan_id"),
+}
+TUNNELS = ("vxlan", "geneve", "gre")
+
+
+@dataclass(frozen=True, slots=True)
+class Subnet:
+    id: str
+    network: str
+    range: Range
+    gateway: str
+    ipam: str  # Its id in the tables that hand out addresses.
+    is_stateless: bool = False  # Each address follows from a port's MAC, and none can be asked for.
+
+    @property
+    def space(self) -> str:
+        return subnet_id(self.network, str(self.range))
+
+    def __contains__(self, ip: str) -> bool:
+        return ipaddress.ip_address(ip) in self.range
+
+
+@dataclass(frozen=True, slots=True)
+class Network:
+    row: schema.Network
+    segments: list[schema.Segment]
+
+    def segment_of(self, port: Fact) -> schema.Segment | None:
+        """A routed network has a segment for each group of hosts."""
+        seen = [segment for segment in self.segments if _place(segment) == _place_seen(port)]
+        return next(iter(seen or self.segments), None)
+
+
+def unlinked(subnet: str) -> str:
+    """What stands for a subnet's id in `ipamsubnets` while the whole subnet is withheld."""
+    return "withheld" + subnet[8:]
+
+
+def insert_resource(sql: Writer, table: str, row: Columns, revision: int) -> None:
+    """Every resource of neutron's has a row of standard attributes."""
+    about = {"resource_type": table, "created_at": NOW, "updated_at": NOW, "description": "Recovered by Rollcall"}
+    sql.insert("standardattributes", {**about, "revision_number": revision})
+    sql.insert(table, {**row, "standard_attr_id": Raw("LAST_INSERT_ID()")})
+
+
+class Networks:
+    def __init__(self, work: Work, revision: int) -> None:
+        self.work, self.revision = work, revision
+        database = work.databases.one("neutron")
+        self.sql = work.writer(database)
+        self.by_id = {row.id: Network(row, []) for row in database.rows(schema.Network)}
+        self._users: dict[tuple[str, str, str], str] = {}  # The network that has each segment.
+        for segment in database.rows(schema.Segment):
+            self.by_id[segment.network_id].segments.append(segment)
+            self._users[_place(segment)] = segment.network_id
+        self.links = {row.neutron_subnet_id: row.id for row in database.rows(schema.IpamSubnet)}
+        self.subnets: dict[str, list[Subnet]] = defaultdict(list)  # By address space.
+        for row in database.rows(schema.Subnet):
+            ipam = self.links.get(row.id) or self.links.get(unlinked(row.id), "")
+            is_stateless = row.ipv6_address_mode in ("slaac", "dhcpv6-stateless")
+            cidr = ipaddress.ip_network(row.cidr, strict=False)
+            subnet = Subnet(row.id, row.network_id, cidr, row.gateway_ip, ipam, is_stateless)
+            self.subnets[subnet.space].append(subnet)
+
+    def subnet_of(self, network: str, ip: str) -> Subnet | None:
+        return next((subnet for subnet in self.subnets.get(subnet_id(network, ip), ()) if ip in subnet), None)
+
+    def repair(self) -> None:
+        ports = defaultdict(list)
+        for port in self.work.evidence.ports.values():
+            if port.reported and port["network"]:
+                ports[port["network"]].append(port)
+        for network, plugged in sorted(ports.items()):
+            if network not in self.by_id:
+                self._add_network(network, plugged)
+            elif self.by_id[network].row.name == _name(network) and not self.by_id[network].row.project_id:
+                self._give_owner(network, self._owner(plugged))
+        for space in self.work.evidence.subnets.values():
+            if space.reported:
+                self._add_subnets(space)
+
+    def _add_network(self, network: str, ports: list[Fact]) -> None:
+        port = next((port for port in ports if port["network_type"]), None)
+        if port is None:
+            self.work.note(Topic.LOST, f"Network {network} is not in the dump, and no machine tells its segment.")
+            return
+        place = _place_seen(port)
+        if place == ("geneve", "", ""):  # OVN numbers its tunnels itself, so neutron's number only has to be unused.
+            place = next(each for number in count(1) if (each := ("geneve", "", str(number))) not in self._users)
+        if port["network_type"] != "local" and place in self._users and not self._vacate(place, network):
+            return
+        project = self._owner(ports)
+        mtu = next(filter(None, (each["mtu"] for each in ports)), "") or self._subnet_mtu(network)
+        row = schema.Network(network, "1", _name(network), project, mtu)
+        segment = schema.Segment(derived_id("segment", network), network, *place)
+        self.by_id[network] = Network(row, [segment])
+        self._users[place] = network
+        self.work.change(Topic.ADDED, f"network {network}")
+        owner = f"is given to project {project}, whose VMs are on it" if project else "has no owner"
+        self.work.note(Topic.LOST, f"Network {network} {owner}. Its name, sharing and routers are lost.")
+        columns = {"id": network, "name": row.name, "project_id": project, "mtu": int(mtu)}
+        insert_resource(self.sql, "networks", {**columns, "status": "ACTIVE", "admin_state_up": 1}, self.revision)
+        self.sql.insert("networksecuritybindings", {"network_id": network, "port_security_enabled": 1})
+        self._add_segment(segment)
+
+    def _vacate(self, place: tuple[str, str, str], network: str) -> bool:
+        """The segment has gone to a newer network, so the one that has it in the dump must have given it up."""
+        rival = self._users[place]
+        if any(port.reported and port["network"] == rival for port in self.work.evidence.ports.values()):
+            self.work.note(Topic.LOST, f"Network {network} is not added: {rival} is in use and has the same segment.")
+            return False
+        self.work.change(Topic.LOST, f"Network {rival} has lost its segment to {network}. It was probably deleted.")
+        segment = next(segment for segment in self.by_id[rival].segments if _place(segment) == place)
+        nowhere = {"network_type": "local", "physical_network": None, "segmentation_id": None}
+        self.sql.update("networksegments", {"id": segment.id}, nowhere)
+        return True
+
+    def _owner(self, ports: list[Fact]) -> str:
+        owners = {server.project for port in ports if (server := self.work.servers.get(port["vm"]))}
+        return owners.pop() if len(owners) == 1 else ""
+
+    def _give_owner(self, network: str, project: str) -> None:
+        """For a network that an earlier repair added while it could not see its VMs."""
+        if project:
+            self.work.change(Topic.CORRECTED, f"network {network} is given to project {project}, whose VMs are on it")
+            self.sql.update("networks", {"id": network}, {"project_id": project})
+            self.sql.update("subnets", {"network_id": network}, {"project_id": project})
+
+    def _subnet_mtu(self, network: str) -> str:
+        spaces = (self.work.evidence.subnets.get(subnet_id(network, sample), Fact()) for sample in (".", ":"))
+        return next(filter(None, (space["mtu"] for space in spaces)), "1500")
+
+    def _add_segment(self, segment: schema.Segment) -> None:
+        number = int(segment.segmentation_id) if segment.segmentation_id else None
+        physical = {"physical_network": segment.physical_network} if segment.physical_network else {}
+        row = {"id": segment.id, "network_id": segment.network_id, "network_type": segment.network_type, **physical}
+        insert_resource(self.sql, "networksegments", {**row, "segmentation_id": number}, self.revision)
+        if segment.network_type in SEGMENT_TABLES:
+            table, column = SEGMENT_TABLES[segment.network_type]
+            self.sql.delete(table, {**physical, column: number})
+            self.sql.insert(table, {**physical, column: number, "allocated": 1})
+        elif segment.network_type == "flat":
+            self.sql.insert("ml2_flat_allocations", physical, unless=physical)
+
+    def _add_subnets(self, space: Fact) -> None:
+        ids = {cidr: uuid for uuid, _, cidr in (pair.partition("=") for pair in space["neutron_subnets"].split())}
+        for cidr in space["cidrs"].split():
+            range_ = ipaddress.ip_network(cidr, strict=False)
+            overlapping = [each for each in self.subnets.get(space["subnet"], ()) if each.range.overlaps(range_)]
+            if space["network"] not in self.by_id or any(each.range != range_ for each in overlapping):
+                self.work.note(Topic.LOST, f"Range {cidr} of network {space['network']} has no place in the dump.")
+            elif not overlapping:
+                gateway = next((ip for ip in space["gateways"].split() if ipaddress.ip_address(ip) in range_), "")
+                uuid = ids.get(cidr) or derived_id("subnet", space["network"], cidr)
+                self._add_subnet(Subnet(uuid, space["network"], range_, gateway, derived_id("ipam", uuid)))
+
+    def _add_subnet(self, subnet: Subnet) -> None:
+        self.subnets[subnet.space].append(subnet)
+        self.links[subnet.id] = subnet.ipam
+        self.work.change(Topic.ADDED, f"subnet {subnet.id} ({subnet.range})")
+        self.work.note(
+            Topic.LOST, f"Subnet {subnet.id} ({subnet.range}) has lost its name, pools, DNS servers and routes."
+        )
+        project = self.by_id[subnet.network].row.project_id
+        row = {"id": subnet.id, "name": "", "project_id": project, "network_id": subnet.network, "enable_dhcp": 1}
+        shape = {"ip_version": subnet.range.version, "cidr": str(subnet.range), "gateway_ip": subnet.gateway or None}
+        insert_resource(self.sql, "subnets", {**row, **shape}, self.revision)
+        self.sql.insert("ipamsubnets", {"id": subnet.ipam, "neutron_subnet_id": subnet.id})
+        for first, last in _pools(subnet):
+            pool = {"id": derived_id("pool", subnet.id, first), "first_ip": first, "last_ip": last}
+            self.sql.insert("ipallocationpools", {**pool, "subnet_id": subnet.id})
+            self.sql.insert("ipamallocationpools", {**pool, "ipam_subnet_id": subnet.ipam})
+
+
+def _name(network: str) -> str:
+    return f"recovered-{network[:8]}"
+
+
+def _place(segment: schema.Segment) -> tuple[str, str, str]:
+    return segment.network_type, segment.physical_network, segment.segmentation_id
+
+
+def _place_seen(port: Fact) -> tuple[str, str, str]:
+    return port["network_type"], port["physical_network"], port["segment"]
+
+
+def _pools(subnet: Subnet) -> list[tuple[str, str]]:
+    """As neutron makes them by default: every host address but the gateway."""
+    base = int(subnet.range.network_address)
+    first, last = 1, subnet.range.num_addresses - (2 if subnet.range.version == 4 else 1)
+    gateway = int(ipaddress.ip_address(subnet.gateway)) - base if subnet.gateway else 0
+    spans = ((first, min(gateway - 1, last)), (gateway + 1, last))
+    return [(str(subnet.range[low]), str(subnet.range[high])) for low, high in spans if low <= high]

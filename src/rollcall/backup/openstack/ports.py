@@ -1,0 +1,293 @@
+"""neutron's ports: which VM each belongs to, where it is bound, and its addresses."""
+
+import re
+from collections import defaultdict
+from dataclasses import dataclass
+
+import msgspec
+
+from rollcall.backup.openstack import schema, understood
+from rollcall.backup.openstack.addresses import Addresses
+from rollcall.backup.openstack.bindings import UNBOUND, Bindings
+from rollcall.backup.openstack.evidence import Fact
+from rollcall.backup.openstack.instances import GONE, NEW
+from rollcall.backup.openstack.networks import Networks, insert_resource
+from rollcall.backup.openstack.security import Security
+from rollcall.backup.openstack.sql import Raw
+from rollcall.backup.openstack.work import MARK, Doubt, Server, Topic, Work, derived_id
+from rollcall.model.ids import UUID
+from rollcall.model.tables import ANY_SUBNET
+
+
+@dataclass(frozen=True, slots=True)
+class Plugged:
+    """A VM's port as it stands after the repair."""
+
+    fact: Fact
+    row: schema.Port
+    binding: schema.Binding
+
+
+class Ports:
+    def __init__(self, work: Work, networks: Networks, addresses: Addresses) -> None:
+        self.work, self.networks, self.addresses, self.sql = work, networks, addresses, networks.sql
+        database = work.databases.one("neutron")
+        self.rows = {port.id: port for port in database.rows(schema.Port)}
+        self._by_mac = {(port.network_id, port.mac_address.lower()): port.id for port in self.rows.values()}
+        self._by_nic = {(port.device_id, port.mac_address.lower()): port.id for port in self.rows.values()}
+        self.bindings, self.security = Bindings(work, networks), Security(work, networks, addresses)
+        self._pairs = {(pair.port_id, pair.ip_address) for pair in database.rows(schema.AddressPair)}
+        self._leased = {  # A DHCP server knows the network of a MAC even while its VM is stopped.
+            (address.mac, address.ip): work.evidence.subnets.get(address.subnet, Fact())["network"]
+            for address in work.evidence.addresses
+            if address.mac and address.subnet != ANY_SUBNET
+        }
+        self.plugged: dict[str, list[Plugged]] = defaultdict(list)  # By VM.
+        self.changed_vms: set[str] = set()
+        self._unplugged: set[tuple[str, str]] = set()
+
+    def repair(self) -> None:
+        reported = {self._id(fact): fact for fact in self.work.evidence.ports.values() if fact.reported}
+        for row in list(self.rows.values()):
+            if row.device_owner == MARK:
+                self.work.change(Topic.LIFTED, f"stand-in port {row.id}")
+                self._delete(row)
+            elif row.id not in reported:
+                self._unreported(row)
+        for port, fact in sorted(reported.items()):
+            if server := self.work.servers.get(fact["vm"]):
+                self._of_server(port, fact, server)
+            elif fact["vm"] in self.work.doubts and port not in self.rows:
+                self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {port} of VM {fact['vm']} is not added")
+            elif fact["owner"] == "dhcp" and port in self.rows:
+                self.work.script.about(f"Corrected: DHCP port {port}")
+                self._give_addresses(self.rows[port], fact)
+            elif fact["owner"] == "dhcp":
+                self._of_dhcp_server(port, fact)
+        self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
+
+    def is_still_of(self, port: str, vm: str) -> bool:
+        return port in self.rows and self.rows[port].device_id == vm and (port, vm) not in self._unplugged
+
+    def _is_novas(self, port: Fact) -> bool:
+        return self.work.evidence.vms.get(port["vm"], Fact())["manager"] == "nova"
+
+    def _id(self, fact: Fact) -> str:
+        """A hypervisor makes up a name for a port whose UUID it cannot tell."""
+        port = fact["port"]
+        return (
+            port if port in self.rows or re.fullmatch(UUID, port) else self._by_nic.get((fact["vm"], fact["mac"]), port)
+        )
+
+    def _unreported(self, row: schema.Port) -> None:
+        fact = self.work.evidence.ports.get(row.id, Fact())
+        vm = row.device_id if row.device_owner.startswith("compute:") else ""
+        is_orphan = vm in self.work.deleted
+        # A hypervisor cannot name the port of a passed-through card, so its silence shows nothing.
+        has_left = fact.absent and self.work.is_settled(vm, "ports") and self.bindings.of(row.id).vnic_type == "normal"
+        is_released = fact.absent and bool(fact["vm"]) and self._is_released(row.id)
+        if not (is_orphan or has_left or (is_released and not row.device_id)):
+            return
+        about = f"no longer on VM {vm}" if vm else "its addresses have been released"
+        if not is_orphan and not self.work.gone.is_approved("port", row.id, about=about):
+            if vm:
+                self.work.doubt(vm, Doubt.LEFTOVER, f"port {row.id} seems to have left it")
+        elif is_released:
+            self.work.change(Topic.DELETED, f"port {row.id}, whose addresses have been released")
+            self._delete(row)
+        else:
+            self.work.change(Topic.CORRECTED, f"port {row.id} has left VM {row.device_id}, and keeps its addresses")
+            self.sql.update("ports", {"id": row.id}, {"device_id": "", "device_owner": "", "status": "DOWN"})
+            self.bindings.write(row.id, UNBOUND)
+            self._unplug(row)
+
+    def _is_released(self, port: str) -> bool:
+        held = {(subnet.space, ip) for subnet, ip in self.addresses.of_port.get(port, ())}
+        return bool(held) and held <= self.work.evidence.released
+
+    def _delete(self, row: schema.Port) -> None:
+        self.addresses.free_all_of(row.id)
+        self.sql.update("floatingips", {"fixed_port_id": row.id}, dict.fromkeys(("fixed_port_id", "fixed_ip_address")))
+        self.work.script.add(f"SET @attributes = {self.sql.select('ports', 'standard_attr_id', {'id': row.id}).sql}")
+        self.sql.delete("standardattributes", {"id": Raw("@attributes")})  # The port and the rest of it follow.
+        self._unplug(row)
+        del self.rows[row.id], self._by_mac[row.network_id, row.mac_address.lower()]
+
+    def _unplug(self, row: schema.Port) -> None:
+        """Tell nova that the VM which the dump names has the port no more."""
+        self._unplugged.add((row.id, row.device_id))
+        self.changed_vms.add(row.device_id)
+        if server := self.work.servers.get(row.device_id):
+            where = {"uuid": row.id, "instance_uuid": row.device_id, "deleted": 0}
+            self.work.writer(server.cell).update("virtual_interfaces", where, GONE)
+
+    def _of_server(self, port: str, fact: Fact, server: Server) -> None:
+        vm, owner = fact["vm"], f"compute:{server.zone}"
+        about = f"port {port} of VM {vm} on {server.host}"
+        row = self.rows.get(port)
+        if why := self._why_not(port, fact, server):
+            self._leave(port, fact, server, why)
+            return
+        if row is None:
+            row = schema.Port(port, self._network(fact), fact["mac"], vm, owner)
+            if why := self._add(row, server.project, about):
+                self._leave(port, fact, server, why)
+                return
+            self._secure(port, fact, server)
+        else:
+            self.work.script.about(f"Corrected: {about}")
+        if fact.is_subport:  # It belongs to its trunk, and nova does not know of it.
+            self.bindings.bind(row, fact, server.host)
+            return
+        statements = self.work.script.statements
+        is_plugged_anew = server.is_new or row.device_id != vm or port not in self.rows
+        if row.device_id != vm:
+            self.sql.update("ports", {"id": port}, {"device_id": vm, "device_owner": owner})
+            self._unplug(row)
+        if is_plugged_anew:
+            key = {"address": f"{row.mac_address}/{port}", "deleted": 0}
+            nova = self.work.writer(server.cell)
+            nova.update("virtual_interfaces", key, GONE)
+            nova.insert("virtual_interfaces", {**NEW, **key, "uuid": port, "instance_uuid": vm})
+        if row.admin_state_up == "0" and self._is_in_use(fact) and fact["network_type"] and fact["cut_off"] != "true":
+            self.sql.update("ports", {"id": port}, {"admin_state_up": 1})  # Or neutron would cut it off.
+        binding = self.bindings.bind(row, fact, server.host)
+        self.security.widen(port, fact, server.project)
+        if self._give_addresses(row, fact) or is_plugged_anew:
+            self.changed_vms.add(vm)
+        if port in self.rows and self.work.script.statements > statements:
+            self.work.note(Topic.CORRECTED, about)
+        self.plugged[vm].append(Plugged(fact, row, binding))
+
+    def _why_not(self, port: str, fact: Fact, server: Server) -> str:
+        """Why the port cannot be written as it is seen."""
+        if fact.disputed:
+            return "reports of it disagree"
+        strange = self.bindings.obstacles(port, fact, server.host)
+        return f"it has {' and '.join(strange)}" if strange else ""
+
+    def _leave(self, port: str, fact: Fact, server: Server, why: str) -> None:
+        vm, outcome = fact["vm"], "stays as in the dump" if port in self.rows else "is not added"
+        self.work.doubt(vm, Doubt.UNKNOWN, f"port {port} {outcome}: {why}")
+        if not (port in self.rows and self.bindings.is_bound_to(port, server.host)):
+            self.work.note(Topic.KEEP_STOPPED, f"{server.host}: port {port} of VM {vm} {outcome}: {why}")
+        if fact["vif"] not in understood.PLAIN_VIFS or not fact["mac"]:
+            self.work.crowded[server.host] = f"port {port} has a card that nova counts as free"
+
+    def _of_dhcp_server(self, port: str, fact: Fact) -> None:
+        """neutron's DHCP agent takes over a reserved port, and so keeps the address that guests renew at."""
+        row = schema.Port(port, fact["network"], fact["mac"], "reserved_dhcp_port", "network:dhcp")
+        network = self.networks.by_id.get(row.network_id)
+        host = self.work.evidence.hosts.get(fact["host"], Fact())["openstack_host"] or fact["host"]
+        if not network:
+            return
+        if why := self._add(row, network.row.project_id, f"DHCP port {port}"):
+            self.work.note(Topic.LOST, f"DHCP port {port} is not added: {why}.")
+        else:
+            self.sql.insert("portsecuritybindings", {"port_id": port, "port_security_enabled": 0})
+            if self.bindings.obstacles(port, fact, host):
+                self.bindings.write(port, UNBOUND)  # The agent has it bound when it takes it over.
+            else:
+                self.bindings.bind(row, fact, host)
+            self._give_addresses(row, fact)
+
+    def _network(self, fact: Fact) -> str:
+        leases = (self._leased.get((fact["mac"], ip)) for ip, _, _ in _unclaimed(fact))
+        return fact["network"] or next(filter(None, leases), "")
+
+    def _add(self, row: schema.Port, project: str, about: str) -> str:
+        """Returns why not, if it cannot be added."""
+        rival = self.rows.get(self._by_mac.get((row.network_id, row.mac_address), ""))
+        if row.network_id not in self.networks.by_id or not re.fullmatch(UUID, row.id):
+            return "its network or its id is unknown"
+        if rival and not (
+            self.work.evidence.ports.get(rival.id, Fact()).absent
+            and self.work.gone.is_approved("port", rival.id, about=f"the newer port {row.id} has its MAC address")
+        ):
+            return f"port {rival.id} has its MAC address"
+        if rival:
+            self.work.change(Topic.DELETED, f"port {rival.id}, whose MAC address a newer port has")
+            self._delete(rival)
+        self.work.change(Topic.ADDED, about)
+        self._insert(row, project, "ACTIVE")
+        return ""
+
+    def _insert(self, row: schema.Port, project: str, status: str) -> None:
+        usual = {"name": "", "admin_state_up": 1, "status": status, "ip_allocation": "immediate"}
+        columns = msgspec.structs.asdict(row) | usual | {"project_id": project}
+        insert_resource(self.sql, "ports", columns, self.networks.revision)
+        self._by_mac[row.network_id, row.mac_address] = row.id
+
+    def _secure(self, port: str, fact: Fact, server: Server) -> None:
+        if fact["features"]:
+            self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored on port {port}: {fact['features']}")
+        if self.security.secure(port, fact, server.project):
+            return
+        # Too closed can be seen and mended; too open goes unnoticed. The host keeps its rules while the agent rests.
+        lost = f"port {port} of VM {fact['vm']} has its project's default security group, as its own cannot be read"
+        self.work.note(Topic.LOST, f"The {lost}.")
+        if self._is_in_use(fact):
+            self.work.note(Topic.KEEP_STOPPED, f"{server.host}: {lost}")
+            self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: the security groups of port {port}")
+
+    def _give_addresses(self, row: schema.Port, fact: Fact) -> bool:
+        """Add what the port is seen to have. It loses an address only to another port that surely has it."""
+        before = len(self.addresses.of_port[row.id])
+        is_in_use, is_hearsay = (
+            self._is_in_use(fact),
+            fact["owned_by"] == "metadata",
+        )  # That may be older than the dump.
+        for address in self.work.evidence.addresses_by_port.get(fact["port"], ()):
+            if not address.claimed:
+                continue
+            holder = self.work.evidence.ports.get(self.addresses.holder(row, address.ip) or "", Fact())
+            is_sure = address.state == "live" and not address.shared and (is_in_use or holder.absent)
+            if self.addresses.give(row, address.ip, take=is_sure and not is_hearsay) or not is_in_use:
+                continue
+            if not is_hearsay:
+                self._allow(row, address.ip, row.mac_address)
+            elif fact["vm"] in self.work.servers:
+                why = f"only nova's metadata gives it {address.ip}, which the dump gives to another port"
+                self.work.doubt(fact["vm"], Doubt.UNKNOWN, why)
+                self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {row.id}: {why}")
+        has_only_novas_word = not fact["network"] and row.id not in self.rows
+        for ip, mac, where in _unclaimed(fact):
+            # The firewall shows an added address just like a shared one. DHCP can tell them apart.
+            is_own = has_only_novas_word or self._leased.get((row.mac_address, ip)) == row.network_id
+            if not (is_own and self.addresses.give(row, ip, take=False)) and where == "flows":
+                self._allow(row, ip, mac)
+        return len(self.addresses.of_port[row.id]) > before
+
+    def _is_in_use(self, port: Fact) -> bool:
+        """If not, its addresses come from its VM's definition, which may be older than the dump."""
+        return self.work.evidence.vms.get(port["vm"], Fact())["power"] != "stopped"
+
+    def _allow(self, row: schema.Port, ip: str, mac: str) -> None:
+        """The address is in use, so the firewall must go on letting it pass."""
+        has_it = any(own == ip for _, own in self.addresses.of_port[row.id])
+        if not has_it and not self._pairs & {(row.id, ip), (row.id, f"{ip}/32"), (row.id, f"{ip}/128")}:
+            pair = {"port_id": row.id, "mac_address": mac, "ip_address": ip}
+            self.sql.insert("allowedaddresspairs", pair, unless=pair)
+            self.work.note(Topic.LOST, f"Port {row.id} may use {ip}, but is not known to own it.")
+
+    def _add_stand_ins(self, newer: list[Fact]) -> None:
+        """DHCP serves only ports that neutron has. Any other guest would lose its address when it renews."""
+        macs = {fact["port"]: fact["mac"] for fact in newer}
+        for address in self.work.evidence.addresses:
+            mac = macs.get(address.port) or (address.mac if address.state == "unknown" else "")
+            if address.state == "absent" or not mac or address.subnet not in self.networks.subnets:
+                continue
+            network = self.networks.subnets[address.subnet][0].network
+            row = schema.Port(derived_id("stand-in", network, mac), network, mac, "", MARK)
+            if self._by_mac.get((network, mac), row.id) != row.id or not self.addresses.is_unowned(row, address.ip):
+                continue
+            if (network, mac) not in self._by_mac:
+                self.work.change(Topic.STAND_INS, f"port {row.id} for {mac}")
+                self._insert(row, "", "DOWN")
+                self.bindings.write(row.id, UNBOUND)
+            self.addresses.give(row, address.ip, take=False)
+
+
+def _unclaimed(port: Fact) -> list[list[str]]:
+    """Addresses that the port may use, but may not own: each with a MAC, and where it was seen."""
+    return [entry.split(",") for entry in port["unclaimed"].split()]

@@ -1,0 +1,98 @@
+"""The SQL that brings a restored dump of OpenStack's databases into line with an export."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from rollcall.backup.openstack import safeguards, schema, sql
+from rollcall.backup.openstack.addresses import Addresses
+from rollcall.backup.openstack.databases import Databases
+from rollcall.backup.openstack.evidence import Evidence
+from rollcall.backup.openstack.gone import Gone
+from rollcall.backup.openstack.hosts import Hypervisors
+from rollcall.backup.openstack.locks import Locks
+from rollcall.backup.openstack.network_cache import repair_caches
+from rollcall.backup.openstack.networks import Networks
+from rollcall.backup.openstack.ports import Ports
+from rollcall.backup.openstack.report import report_lines
+from rollcall.backup.openstack.segments import Segments
+from rollcall.backup.openstack.servers import Servers
+from rollcall.backup.openstack.volumes import Volumes
+from rollcall.backup.openstack.work import Topic, Work
+from rollcall.model.errors import BadInput
+
+SCRIPT, REPORT, GONE = "repair.sql", "report.txt", "gone.txt"
+
+
+def write_repair(export: Path, dumps: list[Path], out: Path, delete: Path | None = None) -> dict[str, int]:
+    """Write the script and its report into the folder `out`, and count the report's entries under each heading.
+
+    `dumps` show the databases that the script will be applied to: the backup the first time, and fresh ones later.
+    `delete` is an earlier repair's list of what seems gone, as an operator has approved it.
+    """
+    evidence = Evidence(export)
+    if delete and not evidence.hosts_whole:
+        raise BadInput(
+            "nothing can be marked deleted, because the list of hosts is not proven whole",
+            code="hosts-not-whole",
+            next_step="See `rollcall queue`. Once every host is listed, `rollcall roster confirm` says so.",
+        )
+    gone = Gone(delete)
+    work = Work(evidence, Databases(dumps, schema.TABLES), gone)
+    release = safeguards.check_versions(work.databases)
+    safeguards.require_the_dumped_database(work)
+    safeguards.advance_row_ids(work)
+    segments = Segments(work)
+    segments.prepare()
+    work.script.about("All of the rest happens, or none of it")
+    work.script.add("START TRANSACTION")
+    try:
+        _repair(work, segments)
+    except (ValueError, msgspec.DecodeError) as error:
+        raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
+    work.findings[Topic.GONE] = gone.waiting
+    for entry in gone.unused():
+        work.note(Topic.LOST, f"{entry} is approved for deletion, but is not in this repair's list of what is gone.")
+    work.script.about("The end")
+    work.script.add("COMMIT")
+    segments.tidy()
+
+    position = f"generation {evidence.manifest.get('generation')}, log index {evidence.manifest.get('index')}"
+    title = sql.one_line(f"Rollcall's repair of OpenStack {release}, from {position}")
+    usage = f"With OpenStack's services stopped: mariadb < {SCRIPT}. Never use --force: an error must stop it."
+    out.mkdir(parents=True, exist_ok=True)
+    _write(out / REPORT, report_lines(work, title))
+    if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
+        _write(out / GONE, gone.lines())
+    _write(out / SCRIPT, [f"-- {title}", f"-- {usage}", *sql.SESSION, *work.script.lines])
+    return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
+
+
+def _repair(work: Work, segments: Segments) -> None:
+    """VMs come first: what becomes of a port or an attachment depends on its VM."""
+    revision = safeguards.advance_revisions(work)
+    hypervisors = Hypervisors(work)
+    locks = Locks(work)
+    servers = Servers(work, hypervisors, locks)
+    servers.repair()
+
+    networks = Networks(work, revision)
+    segments.lift()
+    networks.repair()
+    segments.withhold()
+    addresses = Addresses(work, networks)
+    addresses.lift()
+    ports = Ports(work, networks, addresses)
+    ports.repair()
+    addresses.withhold()
+    repair_caches(work, ports)
+
+    Volumes(work).repair()
+    locks.repair(servers.rows)
+    hypervisors.repair()
+
+
+def _write(path: Path, lines: Iterable[str]) -> None:
+    with path.open("w", encoding="utf-8", newline="\n") as file:
+        file.writelines(f"{line}\n" for line in lines)

@@ -1,0 +1,36 @@
+"""The text that goes with a repair: what it withholds, what it could not recover, and what it changes."""
+
+from collections.abc import Iterator
+
+from rollcall.backup.openstack.sql import one_line
+from rollcall.backup.openstack.work import Topic, Work
+
+NEVER_RECOVERED = (
+    "VMs: key pairs, user data, metadata, tags, locks, server groups, image properties, renames, and shelved VMs",
+    "Networks: the names of security groups, routers, floating IPs, QoS, trunks, names, and ports that no VM has",
+    "Volumes: names, types, snapshots, backups, encryption keys, and whether each is deleted with its VM",
+    "Flavors, aggregates and quotas",
+)
+HOSTS_NOT_WHOLE = (
+    "The list of hosts is not proven whole, so whatever no agent reports may run on a host that nobody listed. "
+    "See `rollcall queue`, add any host racked since the dump, and run `rollcall roster confirm`."
+)
+WHILE_HOSTS_ARE_SILENT = (
+    "Keep their nova-compute and neutron agents from restarting, or away from the message bus, until the next export: "
+    "a neutron agent that starts anew cuts off every port that the database lacks."
+)
+
+
+def report_lines(work: Work, title: str) -> Iterator[str]:
+    yield title
+    if work.evidence.dark:
+        yield from ("", f"Hosts that have not reported: {', '.join(map(one_line, work.evidence.dark))}")
+        yield WHILE_HOSTS_ARE_SILENT
+    if not work.evidence.hosts_whole:
+        yield from ("", HOSTS_NOT_WHOLE)
+    for topic in Topic:
+        if found := work.findings.get(topic):
+            yield from ("", f"{topic.value} ({len(found)})")
+            yield from (f"  {one_line(text)}" for text in found)
+    yield from ("", "No machine knows these, so they stay as in the dump, and newer ones are lost")
+    yield from (f"  {text}" for text in NEVER_RECOVERED)

@@ -1,0 +1,363 @@
+"""The columns that we read of OpenStack's tables. One with a default may be missing from a dump.
+
+Nothing that can hold a password is listed, but for `CellMapping.database_connection`, which only the repair reads.
+"""
+
+from typing import ClassVar
+
+import msgspec
+
+# The alembic heads of each release whose schema the repair has been tested on.
+KNOWN_VERSIONS = {
+    "Zed": {
+        "nova": {"ccb0fa1a2252"},
+        "nova_api": {"b30f573d3377"},
+        "placement": {"422ece571366"},
+        "neutron": {"5881373af7f5", "5c85685d616d"},
+        "cinder": {"c92a3e68beed"},
+    }
+}
+
+
+class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    table: ClassVar[str]
+
+
+class SoftDeleted(Record, frozen=True):
+    deleted: str  # 0, or else 1 in cinder and the row's own id in nova.
+
+
+class Version(Record, frozen=True):
+    table = "alembic_version"
+    version_num: str
+
+
+class OldVersion(Record, frozen=True):
+    """Before nova and cinder moved to alembic."""
+
+    table = "migrate_version"
+    version: str
+
+
+class Service(SoftDeleted, frozen=True):
+    """In nova and in cinder."""
+
+    table = "services"
+    host: str
+    binary: str
+    disabled: str = ""
+    disabled_reason: str = ""
+    uuid: str = ""
+    availability_zone: str = ""
+
+
+# A nova cell.
+
+
+class Instance(SoftDeleted, frozen=True):
+    table = "instances"
+    uuid: str
+    host: str
+    vm_state: str
+    id: str = ""
+    node: str = ""
+    power_state: str = ""
+    task_state: str = ""
+    display_name: str = ""
+    project_id: str = ""
+    user_id: str = ""
+    vcpus: str = ""
+    memory_mb: str = ""
+    image_ref: str = ""
+    availability_zone: str = ""
+    locked_by: str = ""
+    updated_at: str = ""
+
+
+class ComputeNode(SoftDeleted, frozen=True):
+    table = "compute_nodes"
+    host: str
+    hypervisor_hostname: str = ""
+    hypervisor_type: str = ""
+    uuid: str = ""
+    vcpus: str = ""
+    memory_mb: str = ""
+    cpu_allocation_ratio: str = ""
+    ram_allocation_ratio: str = ""
+
+
+class BlockDevice(SoftDeleted, frozen=True):
+    table = "block_device_mapping"
+    instance_uuid: str
+    volume_id: str
+    id: str = ""
+    attachment_id: str = ""
+
+
+class SystemMetadata(SoftDeleted, frozen=True):
+    table = "instance_system_metadata"
+    instance_uuid: str
+    key: str
+    value: str
+
+
+class InfoCache(SoftDeleted, frozen=True):
+    table = "instance_info_caches"
+    instance_uuid: str
+    network_info: str
+
+
+class Migration(SoftDeleted, frozen=True):
+    table = "migrations"
+    id: str
+    uuid: str
+    instance_uuid: str
+    status: str
+    migration_type: str
+
+
+# nova_api.
+
+
+class CellMapping(Record, frozen=True):
+    table = "cell_mappings"
+    id: str
+    uuid: str
+    database_connection: str
+
+
+class InstanceMapping(Record, frozen=True):
+    table = "instance_mappings"
+    instance_uuid: str
+    cell_id: str
+    queued_for_delete: str
+
+
+class BuildRequest(Record, frozen=True):
+    table = "build_requests"
+    instance_uuid: str
+
+
+class Flavor(Record, frozen=True):
+    table = "flavors"
+    id: str
+    flavorid: str
+    name: str
+    vcpus: str
+    memory_mb: str
+    root_gb: str
+    ephemeral_gb: str
+    swap: str
+
+
+class ExtraSpec(Record, frozen=True):
+    table = "flavor_extra_specs"
+    flavor_id: str
+    key: str
+    value: str
+
+
+# placement.
+
+
+class Provider(Record, frozen=True):
+    table = "resource_providers"
+    id: str
+    uuid: str
+    generation: str
+
+
+class Allocation(Record, frozen=True):
+    table = "allocations"
+    consumer_id: str
+    resource_provider_id: str
+    resource_class_id: str
+
+
+# neutron.
+
+
+class Standard(Record, frozen=True):
+    table = "standardattributes"
+    revision_number: str
+    updated_at: str
+
+
+class Agent(Record, frozen=True):
+    table = "agents"
+    host: str
+    agent_type: str
+    configurations: str = ""
+
+
+class Network(Record, frozen=True):
+    table = "networks"
+    id: str
+    admin_state_up: str
+    name: str = ""
+    project_id: str = ""
+    mtu: str = ""
+
+
+class Segment(Record, frozen=True):
+    table = "networksegments"
+    id: str
+    network_id: str
+    network_type: str
+    physical_network: str
+    segmentation_id: str
+
+
+class WithheldSegment(Record, frozen=True):
+    table = "rollcall_ml2_vxlan_allocations"  # Only an earlier repair makes it.
+    vxlan_vni: str
+
+
+class Subnet(Record, frozen=True):
+    table = "subnets"
+    id: str
+    network_id: str
+    cidr: str
+    gateway_ip: str = ""
+    ipv6_address_mode: str = ""
+
+
+class Pool(Record, frozen=True):
+    table = "ipallocationpools"
+    subnet_id: str
+    first_ip: str
+    last_ip: str
+
+
+class IpamSubnet(Record, frozen=True):
+    table = "ipamsubnets"
+    id: str
+    neutron_subnet_id: str
+
+
+class IpamAllocation(Record, frozen=True):
+    table = "ipamallocations"
+    ipam_subnet_id: str
+    ip_address: str
+
+
+class Port(Record, frozen=True):
+    table = "ports"
+    id: str
+    network_id: str
+    mac_address: str
+    device_id: str
+    device_owner: str = ""
+    admin_state_up: str = ""
+
+
+class Binding(Record, frozen=True):
+    table = "ml2_port_bindings"
+    port_id: str
+    host: str
+    vif_type: str
+    vnic_type: str
+    vif_details: str
+    profile: str
+    status: str
+
+
+class BindingLevel(Record, frozen=True):
+    table = "ml2_port_binding_levels"
+    host: str
+    driver: str
+
+
+class IpAllocation(Record, frozen=True):
+    table = "ipallocations"
+    network_id: str
+    ip_address: str
+    port_id: str
+    subnet_id: str = ""
+
+
+class AddressPair(Record, frozen=True):
+    table = "allowedaddresspairs"
+    port_id: str
+    ip_address: str
+
+
+class DefaultSecurityGroup(Record, frozen=True):
+    table = "default_security_group"
+    project_id: str
+    security_group_id: str
+
+
+class SecurityGroup(Record, frozen=True):
+    table = "securitygroups"
+    id: str
+    project_id: str
+
+
+class SecurityRule(Record, frozen=True):
+    table = "securitygrouprules"
+    security_group_id: str
+    direction: str
+    ethertype: str
+    protocol: str
+    port_range_min: str
+    port_range_max: str
+    remote_ip_prefix: str
+    remote_group_id: str
+    remote_address_group_id: str = ""
+
+
+class GroupBinding(Record, frozen=True):
+    table = "securitygroupportbindings"
+    port_id: str
+    security_group_id: str
+
+
+class FloatingIp(Record, frozen=True):
+    table = "floatingips"
+    floating_ip_address: str
+    fixed_port_id: str
+    fixed_ip_address: str
+
+
+# cinder.
+
+
+class Volume(SoftDeleted, frozen=True, rename={"name_id": "_name_id"}):
+    table = "volumes"
+    id: str
+    host: str
+    size: str
+    attach_status: str
+    status: str = ""
+    project_id: str = ""
+    multiattach: str = ""
+    name_id: str = ""  # After a migration, the backend knows the volume by this id.
+    volume_type_id: str = ""
+    updated_at: str = ""
+    encryption_key_id: str = ""  # The key's name in the key manager, which is no secret.
+
+
+class Attachment(SoftDeleted, frozen=True):
+    table = "volume_attachment"
+    volume_id: str
+    instance_uuid: str
+    attach_status: str
+    id: str = ""
+    attached_host: str = ""
+
+
+class VolumeType(SoftDeleted, frozen=True):
+    table = "volume_types"
+    id: str
+    name: str
+
+
+class VolumeNote(SoftDeleted, frozen=True):
+    table = "volume_admin_metadata"
+    volume_id: str
+    key: str
+    value: str
+
+
+TABLES = [kind for base in (Record, SoftDeleted) for kind in base.__subclasses__() if kind is not SoftDeleted]

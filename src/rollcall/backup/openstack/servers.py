@@ -1,0 +1,282 @@
+"""Decides what becomes of each of nova's VMs: added, corrected, locked, deleted or left alone."""
+
+import re
+from collections import Counter
+
+from rollcall.backup.openstack import instances, schema, understood
+from rollcall.backup.openstack.databases import Database, is_deleted
+from rollcall.backup.openstack.evidence import Fact
+from rollcall.backup.openstack.flavors import Flavors
+from rollcall.backup.openstack.hosts import Hypervisor, Hypervisors
+from rollcall.backup.openstack.instances import GONE
+from rollcall.backup.openstack.locks import HARMLESS_TASKS, Locks
+from rollcall.backup.openstack.placement import Placement
+from rollcall.backup.openstack.sql import NOW, Columns
+from rollcall.backup.openstack.work import Doubt, Server, Topic, Work
+from rollcall.model.errors import BadInput
+
+# power: (power_state, the vm_states that agree with it, the first being the usual one)
+STATES: dict[str, tuple[str, tuple[str, ...]]] = {
+    "running": ("1", ("active",)),
+    "paused": ("3", ("paused",)),
+    "stopped": ("4", ("stopped", "suspended", "shelved")),
+}
+# In any other state a VM may exist without a domain, so having none does not show that it was deleted.
+STATES_WITH_A_DOMAIN = ("active", "paused", "stopped", "suspended", "rescued", "resized", "soft-delete")
+FINISHED_MIGRATIONS = ("completed", "confirmed", "reverted", "error", "failed", "cancelled")
+CELL0 = "00000000-0000-0000-0000-000000000000"
+# nova destroys the domain of a deleted VM on any host that has it, but only once `deleted_at` has passed.
+NEVER = "2200-01-01 00:00:00"
+# Until a resize or a cold migration is confirmed, the old host keeps a stopped domain.
+MAY_RUN_ELSEWHERE = "it is stopped here, but may run on a host that has not reported"
+
+
+class Servers:
+    def __init__(self, work: Work, hypervisors: Hypervisors, locks: Locks) -> None:
+        self.work, self.hypervisors, self.locks = work, hypervisors, locks
+        self.api = work.databases.one("nova_api")
+        self.flavors, self.placement = Flavors(self.api), Placement(work)
+        self.cell_ids = _cell_ids(work, self.api)
+        self.rows = {row.uuid: (cell, row) for cell in self.cell_ids for row in cell.rows(schema.Instance)}
+        self.numbers = {(cell, int(row.id)) for cell, row in self.rows.values()}
+        mappings = self.api.rows(schema.InstanceMapping)
+        self.mapped = {row.instance_uuid for row in mappings if row.cell_id and row.queued_for_delete != "1"}
+        zones = Counter((row.host, row.availability_zone) for _, row in self.rows.values() if row.availability_zone)
+        self.zones = {host: zone for (host, zone), _ in reversed(zones.most_common())}
+
+    def repair(self) -> None:
+        for uuid in sorted(self.rows.keys() | self.work.evidence.vms.keys()):
+            fact = self.work.evidence.vms.get(uuid, Fact())
+            if fact.reported:
+                self._reported(fact)
+            elif uuid in self.rows and not is_deleted(self.rows[uuid][1]):
+                self._unreported(*self.rows[uuid], fact)
+        self._clear_pending_work()
+
+    def _reported(self, fact: Fact) -> None:
+        uuid, hypervisor = fact["vm"], self.hypervisors.of(fact["host"])
+        cell, row = self.rows.get(uuid, (hypervisor.cell, None))
+        if row is None and fact["manager"] != "nova":
+            self.work.note(Topic.LOST, f"{_describe(fact)} was not made by nova, and is not added to it.")
+            return
+        if cell is None or cell not in self.cell_ids or hypervisor.cell not in (None, cell):
+            self.work.note(Topic.LOST, f"{_describe(fact)} is not recorded there: the cell is unknown or has changed.")
+            self._leave(fact, "its cell has changed")
+            return
+        if why := self._why_unplaced(fact, hypervisor, row):
+            self._leave(fact, why)
+            return
+        project, user = (row.project_id, row.user_id) if row else (fact["project"], fact["user"])
+        zone = self.zones.get(hypervisor.host) or (row.availability_zone if row else "") or "nova"
+        server = Server(fact, hypervisor.host, cell, project, user, zone, is_new=row is None or is_deleted(row))
+        self.work.servers[uuid] = server
+        if row is None:
+            self._add(server, hypervisor)
+            if fact["power"] == "stopped" and self.work.evidence.has_blind_spot:
+                self.work.doubt(uuid, Doubt.UNKNOWN, MAY_RUN_ELSEWHERE)
+        else:
+            self._correct(server, hypervisor, row)
+        if not _is_certain(fact):
+            self.work.doubt(uuid, Doubt.UNKNOWN, fact["reason"] or "moving")
+
+    def _why_unplaced(self, fact: Fact, hypervisor: Hypervisor, row: schema.Instance | None) -> str:
+        """Why the host that the export names may not be the one that runs the VM."""
+        if fact.disputed:
+            return fact["reason"]
+        if row and fact["power"] == "stopped" and self.work.evidence.has_blind_spot:
+            is_as_dumped = row.host == hypervisor.host and self.locks.state_of(row) in STATES["stopped"][1]
+            return "" if is_as_dumped else MAY_RUN_ELSEWHERE
+        return ""
+
+    def _leave(self, fact: Fact, why: str) -> None:
+        """The record stays as the dump has it, unless that would have nova destroy the domain."""
+        if fact["vm"] not in self.rows:
+            self.work.note(
+                Topic.LOST, f"{_describe(fact)} is not added, and its addresses and volumes are held: {why}."
+            )
+            self.work.note(Topic.KEEP_STOPPED, f"every host that has VM {fact['vm']}: neutron lacks its ports")
+            return
+        cell, row = self.rows[fact["vm"]]
+        if is_deleted(row):
+            self.work.change(Topic.CORRECTED, f"VM {row.uuid}: not deleted")
+            self._restore(cell, row)
+            self.work.writer(self.api).update(
+                "instance_mappings", {"instance_uuid": row.uuid}, {"queued_for_delete": 0}
+            )
+        if fact.disputed:
+            where = f"every host but {row.host} that has VM {row.uuid}"
+            self.work.note(Topic.KEEP_STOPPED, f"{where}: its ports stay bound as in the dump")
+        self.work.doubt(row.uuid, Doubt.UNKNOWN, why)
+
+    def _restore(self, cell: Database, row: schema.Instance) -> None:
+        instances.restore_instance(self.work.writer(cell), row)
+        self.work.restored.add(row.uuid)
+
+    def _check_features(self, server: Server) -> None:
+        """For a VM whose hardware, or whose share of a host, the dump does not describe."""
+        fact = server.fact
+        if strange := understood.of_vm(fact, self.work.evidence.ports_by_vm.get(fact["vm"], [])):
+            self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: {', '.join(strange)}")
+        if understood.takes_more_than_its_flavor(fact):
+            self.work.crowded[server.host] = f"VM {fact['vm']} has {fact['features']}"
+
+    def _add(self, server: Server, hypervisor: Hypervisor) -> None:
+        fact, flavor = server.fact, self.flavors.of(server.fact)
+        self.work.change(Topic.ADDED, _describe(fact))
+        number = instances.instance_id(fact)
+        if number is None or (server.cell, number) in self.numbers:
+            self.work.note(Topic.LOST, f"{_describe(fact)} gets a new number, so a hard reboot will rename its domain.")
+            number = None
+        else:
+            self.numbers.add((server.cell, number))
+        if not flavor.id:
+            self.work.note(
+                Topic.LOST, f"{_describe(fact)} keeps the sizes of flavor {flavor.name}, but no extra specs."
+            )
+        state = {"host": hypervisor.host, "node": hypervisor.node, **_power(fact, "")}
+        ports = self.work.evidence.ports_by_vm.get(fact["vm"], [])
+        instances.insert_instance(self.work.writer(server.cell), server, flavor, number, state, ports)
+        self._check_features(server)
+        instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell])
+        self.placement.put(server, hypervisor.provider, flavor.resources(from_volume=not fact["image"]), resized=True)
+
+    def _correct(self, server: Server, hypervisor: Hypervisor, row: schema.Instance) -> None:
+        fact, flavor, sql = server.fact, self.flavors.of(server.fact), self.work.writer(server.cell)
+        wanted = {"host": hypervisor.host, "node": hypervisor.node, "task_state": ""}
+        if _is_certain(fact):
+            wanted |= _power(fact, self.locks.state_of(row))
+        changes: dict[str, object] = {
+            name: value or None for name, value in wanted.items() if getattr(row, name) != value
+        }
+        resized = bool(fact["flavor"]) and (fact["vcpus"], fact["ram_mb"]) != (row.vcpus, row.memory_mb)
+        if resized:
+            changes |= instances.size_columns(flavor)
+        if "host" in changes and row.host:
+            changes["availability_zone"] = server.zone
+            self.work.note(
+                Topic.LOST,
+                f"{_describe(fact)} was on {row.host}. If nova did not see that move end, the VM's old folder is still "
+                "there: move it aside before migrating the VM back.",
+            )
+        if fact["image"] and fact["image"] != row.image_ref:
+            self.work.note(
+                Topic.LOST,
+                f"{_describe(fact)} keeps image {row.image_ref}. Its domain names {fact['image']}: either it was "
+                "rebuilt from that, or that was the snapshot from which it was unshelved.",
+            )
+        if resized or "host" in changes or (fact["rescued"] == "true" and self.locks.state_of(row) != "rescued"):
+            self._check_features(server)
+        is_placed = self.placement.is_on(row.uuid, hypervisor.provider)
+        needs_mapping = server.is_new or row.uuid not in self.mapped
+        if not changes and is_placed and not needs_mapping:
+            return
+        what = ["not deleted"] * server.is_new + [*changes] + ["placement"] * (not is_placed)
+        self.work.change(Topic.CORRECTED, f"{_describe(fact)}: {', '.join(what) or 'cell'}")
+        if server.is_new:
+            self._restore(server.cell, row)
+        sql.update("instances", {"uuid": row.uuid}, {**changes, "updated_at": NOW})
+        if resized or row.task_state or row.vm_state == "resized":
+            sql.update("instance_extra", {"instance_uuid": row.uuid}, {"migration_context": None})
+        if resized:
+            sql.update("instance_extra", {"instance_uuid": row.uuid}, instances.flavor_column(flavor))
+            self._resize_request(server)
+        if needs_mapping:
+            instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell])
+        if resized or not is_placed:
+            resources = flavor.resources(from_volume=not fact["image"])
+            self.placement.put(server, hypervisor.provider, resources, resized=resized)
+
+    def _resize_request(self, server: Server) -> None:
+        """Keeps the rest of the request, which has the owner's zone and server group."""
+        api, key = self.work.writer(self.api), {"instance_uuid": server.fact["vm"]}
+        flavor = self.flavors.of(server.fact)
+        api.merge_json("request_specs", key, "spec", ("nova_object.data", "flavor"), flavor.primitive())
+
+    def _unreported(self, cell: Database, row: schema.Instance, fact: Fact) -> None:
+        host_state = self.hypervisors.state(row.host)
+        is_in_sight = not row.host or host_state != ""  # Or else no agent was meant to see it.
+        if fact["state"] == "unknown" or (not fact.absent and is_in_sight and self.work.evidence.has_blind_spot):
+            self.work.doubt(row.uuid, Doubt.UNKNOWN, fact["reason"] or "it may be on a host that has not reported")
+            return
+        vm_state = self.locks.state_of(row)
+        was_at_rest = vm_state in STATES_WITH_A_DOMAIN and row.task_state in HARMLESS_TASKS
+        if fact.absent and host_state == "live" and (was_at_rest or row.task_state == "deleting"):
+            if self.work.gone.is_approved("vm", row.uuid, about=f"{row.display_name}, last on {row.host}"):
+                self._delete(cell, row)
+            else:
+                self.work.doubt(row.uuid, Doubt.UNKNOWN, "it seems gone")
+            return
+        if row.host and is_in_sight:  # If it runs on a host that nobody listed, a hard reboot would start a twin.
+            self.work.doubt(row.uuid, Doubt.UNKNOWN, "it has no domain, but may not have been deleted")
+            return
+        if vm_state == "building":
+            vm_state = "error"
+            self.work.note(Topic.LOST, f"VM {row.uuid} has no domain, but may not have been deleted: it is in ERROR.")
+        if vm_state != row.vm_state or row.task_state:
+            self.work.change(Topic.CORRECTED, f"VM {row.uuid} is {vm_state}, with no task pending")
+            self.work.writer(cell).update("instances", {"uuid": row.uuid}, {"vm_state": vm_state, "task_state": None})
+
+    def _delete(self, cell: Database, row: schema.Instance) -> None:
+        sql = self.work.writer(cell)
+        self.work.change(Topic.DELETED, f"VM {row.uuid} ({row.display_name})")
+        self.work.deleted[row.uuid] = cell
+        # `cleaned` keeps nova from erasing any files that are left: we have only seen that no domain is.
+        end: Columns = {"vm_state": "deleted", "power_state": 0, "task_state": None, "terminated_at": NOW, "cleaned": 1}
+        sql.update("instances", {"uuid": row.uuid}, {**GONE, **end, "deleted_at": NEVER})
+        for table in instances.CHILD_TABLES:
+            sql.update(table, {"instance_uuid": row.uuid, "deleted": 0}, GONE)
+        self.work.writer(self.api).update("instance_mappings", {"instance_uuid": row.uuid}, {"queued_for_delete": 1})
+        self.placement.free(row.uuid)
+
+    def _clear_pending_work(self) -> None:
+        """An evacuation on record, even a `done` one, makes its source host destroy the domain when it starts."""
+        for cell in self.cell_ids:
+            for migration in cell.current(schema.Migration):
+                awaits_its_owner = migration.status == "finished" and migration.instance_uuid not in self.work.servers
+                if awaits_its_owner and migration.instance_uuid in self.work.doubts:
+                    continue  # A resize that may still be reverted. Its old host must keep room for it.
+                if migration.status not in FINISHED_MIGRATIONS:
+                    what = f"{migration.migration_type} of VM {migration.instance_uuid}"
+                    self.work.change(Topic.CORRECTED, f"the unfinished {what} is cancelled")
+                    self.work.writer(cell).update("migrations", {"id": int(migration.id)}, {"status": "cancelled"})
+                    self.placement.free(migration.uuid)
+        for request in self.api.rows(schema.BuildRequest):
+            self.work.change(Topic.CORRECTED, f"the request to build VM {request.instance_uuid} is dropped")
+            self.work.writer(self.api).delete("build_requests", {"instance_uuid": request.instance_uuid})
+            if request.instance_uuid not in self.rows and request.instance_uuid not in self.work.servers:
+                self.work.writer(self.api).delete("instance_mappings", {"instance_uuid": request.instance_uuid})
+                self.placement.free(request.instance_uuid)
+
+
+def _is_certain(fact: Fact) -> bool:
+    return fact.live and fact["power"] in STATES
+
+
+def _power(fact: Fact, vm_state: str) -> dict[str, str]:
+    power_state, agreeing = STATES.get(fact["power"], STATES["running"])
+    if fact["saved"] == "true":  # To start a stopped VM, nova discards its saved memory.
+        agreeing = ("suspended",)
+    elif fact["rescued"] == "true" and fact["power"] == "running":
+        agreeing = ("rescued",)
+    return {"power_state": power_state, "vm_state": vm_state if vm_state in agreeing else agreeing[0]}
+
+
+def _describe(fact: Fact) -> str:
+    return f"VM {fact['vm']} ({fact['name']}) on {fact['host']}"
+
+
+def _cell_ids(work: Work, api: Database) -> dict[Database, int]:
+    """The cells that run VMs. Only the database's name is taken from each URL: the rest holds a password."""
+    by_name = {cell.name: cell for cell in work.databases.all("nova")}
+    cells = {}
+    for mapping in api.rows(schema.CellMapping):
+        if mapping.uuid == CELL0:
+            continue
+        named = re.search(r"/([\w$-]+)(?:\?[^@]*)?$", mapping.database_connection)
+        # With a template such as {path} in the URL, the cell is the one database that has hypervisors.
+        used = [cell for cell in by_name.values() if any(cell.rows(schema.ComputeNode))]
+        cell = by_name.get(named[1]) if named else used[0] if len(used) == 1 else None
+        if cell is None or cell in cells:
+            raise BadInput(f"the dumps lack the database of cell {mapping.uuid}", next_step="Give a dump of each cell.")
+        cells[cell] = int(mapping.id)
+    return cells

@@ -1,0 +1,61 @@
+"""Structured logs on stderr: JSON lines, or plain columns on a terminal. ROLLCALL_LOG_LEVEL sets the level."""
+
+import logging
+import os
+import sys
+import traceback
+from typing import Any
+
+import msgspec
+
+# structlog would load rich for tracebacks that we never use. That costs each process 7 MiB, and a restart 70 ms.
+_modules: dict[str, Any] = sys.modules
+_rich = _modules.setdefault("rich", None)
+import structlog  # noqa: E402
+from structlog.typing import EventDict, Processor, WrappedLogger  # noqa: E402
+
+if _rich is None:
+    del _modules["rich"]
+
+
+def setup(process_name: str) -> None:
+    """Call once in each process. It also routes libraries' logs, asyncio's among them, through the same format."""
+
+    def name_process(_: WrappedLogger, __: str, event: EventDict) -> EventDict:
+        return {"process": process_name, **event}
+
+    level = logging.getLevelNamesMapping().get(os.environ.get("ROLLCALL_LOG_LEVEL", "").upper(), logging.INFO)
+    processors: list[Processor] = [
+        structlog.processors.add_log_level,
+        structlog.processors.TimeStamper(fmt="iso"),
+        structlog.processors.format_exc_info,
+        name_process,
+    ]
+    renderer: Processor = structlog.processors.JSONRenderer(serializer=_to_json)
+    if sys.stderr.isatty():
+        plain = structlog.dev.plain_traceback
+        renderer = structlog.dev.ConsoleRenderer(exception_formatter=plain, repr_native_str=True)
+    structlog.configure(
+        processors=[*processors, renderer],
+        wrapper_class=structlog.make_filtering_bound_logger(level),
+        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+    )
+    handler = logging.StreamHandler()
+    handler.setFormatter(structlog.stdlib.ProcessorFormatter(renderer, foreign_pre_chain=processors))
+    handler.addFilter(_worth_logging)
+    logging.basicConfig(handlers=[handler], level=max(level, logging.WARNING), force=True)
+
+
+def _worth_logging(record: logging.LogRecord) -> bool:
+    """uvloop logs a traceback whenever a TLS peer hangs up before our last bytes to it, and when a handshake fails
+    after its dial was given up. Both are routine."""
+    error = record.exc_info[1] if record.exc_info else None
+    if isinstance(error, OSError) and str(record.msg).startswith("Future exception was never retrieved"):
+        frames = traceback.walk_tb(error.__traceback__)
+        return not any(frame.f_code.co_name.endswith("_on_handshake_complete") for frame, _ in frames)
+    hung_up = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
+    return not (hung_up and str(record.msg).startswith("Fatal error on SSL protocol"))
+
+
+def _to_json(event: EventDict, **_: Any) -> str:
+    return msgspec.json.encode(event, enc_hook=str).decode()

@@ -1,0 +1,166 @@
+"""What the gateway knows of one agent's connection, and how a standing becomes messages to that agent."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from math import inf
+
+from rollcall.gateway.core.effects import Effect, Tell
+from rollcall.gateway.core.uplink import Uplink
+from rollcall.model.protocol.agent import Call, Challenge, Command, Order, Ping, Report, Saved, ToAgent, Welcome
+from rollcall.model.protocol.gateway import Standing
+from rollcall.model.signed import Generation, contents
+
+LEASE_SHARE = 0.95  # Of what is left of the gateway's lease. The rest allows for clocks that run at different rates.
+CLOCK_SHARE = 0.95  # Of the time since a stamp arrived, for the same reason.
+REPEAT_AFTER_S = 0.5
+COMMAND_LEASE_S = 1.0  # With less left, as after an election, a ping goes ahead of a command.
+
+
+@dataclass(slots=True)
+class Arrival:
+    """A report that is being checked."""
+
+    report: Report
+    size: int
+    steps: Iterator[int]
+
+
+@dataclass(slots=True)
+class Visit:
+    """What began with one Hello. The store knows it by its connection number."""
+
+    connection: int
+    attempt: int
+    opened_mark: int
+    welcomed: int = 0  # The latest session granted.
+    session: int = 0  # The same, until the agent declines it or goes blind.
+    received: int = 0  # Sequences of reports in that session.
+    saved: int = 0
+    offered_at: float = 0.0  # When the gateway first heard of the report, or the blindness, that is not yet saved.
+    has_news: bool = False  # That report, or what waits behind it, changes what the store has of this host.
+    legacy: list[str] = field(default_factory=list)
+    blinded_mark: int = 0
+    called: int = 0
+    own_round: int = 0
+    challenge: int = 0
+    recalled: bool = False
+    orders: list[Order] = field(default_factory=list)
+    commanded_at: dict[str, float] = field(default_factory=dict)
+
+
+class Peer:
+    __slots__ = (
+        "_effects",
+        "_stamped_at",
+        "_uplink",
+        "heard_at",
+        "host",
+        "id",
+        "leased_until",
+        "marks",
+        "owes_pong",
+        "quiet",
+        "serial",
+        "skips",
+        "stamp",
+        "visit",
+    )
+
+    def __init__(self, id: int, host: str, serial: str, uplink: Uplink, effects: list[Effect], clock: float) -> None:
+        self.id, self.host, self.serial = id, host, serial
+        self.heard_at = clock
+        self.quiet = False
+        self.owes_pong = False
+        self.skips = False
+        self.leased_until = -inf
+        self.stamp: float | None = None
+        self._stamped_at = 0.0
+        self.visit: Visit | None = None
+        self.marks: list[int] = []  # Of its items that may not be applied yet.
+        self._uplink, self._effects = uplink, effects
+
+    def tell(self, message: ToAgent) -> None:
+        self._effects.append(Tell(self.id, message))
+
+    def note_stamp(self, stamp: float, now: float) -> float:
+        """Keep the least that the agent's clock can show by now, and return how far that has moved.
+
+        If this stamp came late, the earlier ones tell more. So an agent that turns slow keeps its lease.
+        """
+        before = -inf if self.stamp is None else self.stamp
+        self.stamp, self._stamped_at = max(stamp, before + (now - self._stamped_at) * CLOCK_SHARE), now
+        return self.stamp - before
+
+    def ping(self, now: float, *, skips: bool = False) -> None:
+        """With `skips`, it is told that the next is left out. Congestion changes nothing, or it would feed itself."""
+        uplink, visit = self._uplink, self.visit
+        self.owes_pong, self.skips = True, skips
+        lease_s = (uplink.lease_until - now) * LEASE_SHARE
+        if visit and visit.session and self.stamp is not None and uplink.registered and lease_s > 0:
+            self.leased_until = self._stamped_at + lease_s
+            ping = Ping(visit.session, self.stamp, lease_s, uplink.term, uplink.lease.position, skips, uplink.crowd)
+        else:
+            ping = Ping(0, 0.0, 0.0, uplink.term, uplink.position, skips, uplink.crowd)
+        self._effects.append(Tell(self.id, ping))
+
+    def skip_ping(self, now: float) -> None:
+        self.skips = False
+        if self.stamp is not None and not (self.owes_pong or self.quiet):
+            self.note_stamp(self.stamp, now)  # So the next lease is as long as if it had been asked.
+
+    def update(self, visit: Visit, standing: Standing, round: int, now: float) -> None:
+        uplink = self._uplink
+        if standing.session > visit.welcomed:
+            visit.welcomed = visit.session = standing.session
+            visit.received = visit.saved = visit.called = 0
+            visit.recalled = False
+            visit.commanded_at.clear()
+            self.tell(
+                Welcome(
+                    visit.attempt,
+                    visit.session,
+                    uplink.generation,
+                    uplink.term,
+                    standing.proof,
+                    uplink.position,
+                    standing.digest,
+                    standing.heard,
+                )
+            )
+            self.leased_until = -inf
+            if not uplink.crowd:  # In a storm, its lease can wait for the next ping or the first command.
+                self.ping(now)
+        if standing.challenge and standing.challenge != visit.challenge:
+            self.tell(Challenge(standing.challenge))
+        visit.challenge = standing.challenge
+        if standing.session != visit.session or not visit.session:
+            visit.session = 0
+            return
+        if standing.saved > visit.saved:
+            visit.saved = standing.saved
+            self.tell(Saved(visit.session, visit.saved))
+        visit.own_round, visit.orders = standing.round, standing.orders
+        visit.commanded_at = {order.id: visit.commanded_at.get(order.id, -inf) for order in visit.orders}
+        self.call(round)
+        self.command(now, sent_before=-inf)
+
+    def call(self, round: int) -> None:
+        """A quiet agent gets only the latest call, once it speaks again."""
+        if (visit := self.visit) and visit.session and not self.quiet:
+            round = max(round, visit.own_round)
+            if round > max(visit.called, visit.session):
+                visit.called = round
+                self._uplink.outbox.note_call(visit.connection, round)
+                self.tell(Call(visit.session, round))
+
+    def command(self, now: float, sent_before: float) -> None:
+        visit, uplink = self.visit, self._uplink
+        if not (visit and visit.session and visit.orders and uplink.generation) or self.quiet:
+            return
+        for order in visit.orders:
+            if visit.commanded_at[order.id] <= sent_before:
+                visit.commanded_at[order.id] = now
+                if self.leased_until < now + COMMAND_LEASE_S:
+                    self.ping(now, skips=self.skips)
+                generation = contents(uplink.generation, Generation).number
+                self.tell(Command(visit.session, generation, uplink.term, uplink.position, order))

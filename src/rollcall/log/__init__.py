@@ -1,1 +1,0 @@
-"""The log process: its files, its connections, and the loop that drives `rollcall.core.raft`."""

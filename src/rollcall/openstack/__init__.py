@@ -1,6 +1,0 @@
-"""OpenStack's databases: read a dump of them as a backup, and write the SQL that brings a restored one up to date."""
-
-from rollcall.openstack.conversion import convert
-from rollcall.openstack.repair import write_repair
-
-__all__ = ["convert", "write_repair"]

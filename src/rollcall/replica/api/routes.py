@@ -1,0 +1,169 @@
+"""The route table. The server and the OpenAPI document are both made from it."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta
+
+from rollcall.model import requests, views
+from rollcall.model.blocks import MAX_BLOCK_BYTES
+from rollcall.model.errors import Refused
+from rollcall.model.requests import Id, Request, Text
+from rollcall.model.service import Lane, Service
+from rollcall.model.signed import Signed
+from rollcall.model.views import MachineView
+from rollcall.replica.api.standing import Standing
+
+Role = Literal["read", "provision", "operate"]
+RANK = {"read": 1, "provision": 2, "operate": 3}  # Each role may do all that the lower ones may.
+
+# Requests under way at once, by lane; more are shed. Lanes keep a flood of one kind from shutting out the others.
+LANE_LIMITS: dict[Lane, int] = {
+    "status": 64,
+    "probe": 1024,
+    "read": 512,
+    "survey": 16,
+    "export": 2,
+    "provision": 1024,
+    "decide": 16,
+    "upload": 32,
+}
+
+OUTCOME_STATUS = {"created": 200, "uncertain": 202, "refused": 409}
+Limit = Annotated[int, Meta(ge=0, le=100_000)]
+
+
+class Search(Request, frozen=True, kw_only=True):
+    text: Id
+
+
+class AuditQuery(Request, frozen=True, kw_only=True):
+    kind: Literal["", "decision", "provision", "refused-command", "turned-away"] = ""
+    limit: Annotated[int, Meta(ge=1, le=100_000)] = 100
+
+
+class DiffQuery(Request, frozen=True, kw_only=True):
+    project: Text = ""
+    limit: Limit = 1000
+    offset: Annotated[int, Meta(ge=0, lt=2**32)] = 0
+
+
+class PlanQuery(Request, frozen=True, kw_only=True):
+    plan: Id
+
+
+class PartQuery(Request, frozen=True, kw_only=True):
+    backup: Id
+    part: Limit
+
+
+@dataclass(slots=True)
+class Call:
+    """One checked request."""
+
+    service: Service
+    relay: Service  # The same, but its answers stay encoded, and can only be passed on.
+    standing: Standing
+    machine: Callable[[], MachineView]
+    revocations: Callable[[], list[Signed]]
+    who: str
+    serial: str
+    query: Any
+    body: Any
+
+
+@dataclass(frozen=True, slots=True)
+class Route:
+    method: str
+    path: str
+    summary: str
+    run: Callable[[Call], Awaitable[Any]]
+    answer: Any  # The type of the JSON answer. `bytes`: `run` gives a stream. None: no body.
+    lane: Lane
+    role: Role = "read"
+    query: type[Request] | None = None
+    body: type[Request] | type[bytes] | None = None
+    max_bytes: int = 64 << 10
+
+
+async def _replica(call: Call) -> views.ReplicaView:
+    await call.standing.store_answers()
+    return call.standing.replica()
+
+
+async def _machine(call: Call) -> MachineView:
+    return call.machine()
+
+
+async def _revocations(call: Call) -> list[Signed]:
+    return call.revocations()
+
+
+async def _export(call: Call) -> object:
+    return call.service.export()
+
+
+async def _provision(call: Call) -> views.Provisioned:
+    try:
+        return await call.service.provision(call.body, call.who, serial=call.serial)
+    except Refused as error:
+        return views.Provisioned(vm=call.body.vm, outcome="refused", problem=views.Problem.of(error))
+
+
+# fmt: off
+ROUTES = (
+    Route("GET", "/v1/status", "The state of the rebuild. Without a quorum it answers anyway, marked stale.",
+          lambda c: c.standing.status(), views.Status, "status"),
+    Route("GET", "/v1/replica", "This replica's own role and term. Needs no quorum.",
+          _replica, views.ReplicaView, "status"),
+    Route("GET", "/v1/working", "Whether requests under way here are worth waiting for. Needs no quorum.",
+          lambda c: c.standing.working(), bool, "probe"),
+    Route("GET", "/v1/machine", "This replica's disk room, clock and certificate. Needs no quorum.",
+          _machine, MachineView, "status"),
+    Route("GET", "/v1/revocations", "The signed revocations that this replica knows of. Needs no quorum.",
+          _revocations, list[Signed], "status"),
+    Route("GET", "/v1/read", "The state of one resource.",
+          lambda c: c.relay.read(c.query), views.Reading, "read", query=requests.Ref),
+    Route("GET", "/v1/explain", "Why a resource is in its state, with every claim on it.",
+          lambda c: c.relay.explain(c.query), views.Explanation, "read", query=requests.Ref),
+    Route("GET", "/v1/search", "What has this id, address, MAC, VM name or project, and the VMs that have those.",
+          lambda c: c.relay.search(c.query.text), list[views.Reading], "survey", query=Search),
+    Route("GET", "/v1/list", "Resources of one kind, filtered.",
+          lambda c: c.relay.listing(c.query), views.Listing, "survey", query=requests.Filter),
+    Route("GET", "/v1/hosts", "Every expected host.",
+          lambda c: c.relay.hosts(), list[views.HostView], "survey"),
+    Route("GET", "/v1/scopes", "Every scope, and whom it waits for.",
+          lambda c: c.relay.scopes(), list[views.ScopeView], "survey"),
+    Route("GET", "/v1/queue", "The decisions left to the operator, weightiest first, with each conflict by itself.",
+          lambda c: c.relay.queue(), list[views.QueueItem], "survey"),
+    Route("GET", "/v1/queue-page", "A page of the queue, with like conflicts as one item.",
+          lambda c: c.relay.queue_page(c.query), views.QueuePage, "survey", query=requests.QueueQuery),
+    Route("GET", "/v1/audit", "The newest audit records, oldest first.",
+          lambda c: c.relay.audit(c.query.kind, c.query.limit), list[views.AuditRecord], "survey", query=AuditQuery),
+    Route("GET", "/v1/diff", "What changed since the backup.",
+          lambda c: c.relay.diff(c.query.project, c.query.limit, c.query.offset), views.Diff, "survey",
+          query=DiffQuery),
+    Route("GET", "/v1/losses", "What went with the hosts that are retired.",
+          lambda c: c.relay.losses(), views.Losses, "survey"),
+    Route("GET", "/v1/progress", "How far an applied plan has come.",
+          lambda c: c.relay.progress(c.query.plan), views.Progress, "read", query=PlanQuery),
+    Route("GET", "/v1/export", "Every table, from one log position, as a zstd-compressed tar stream.",
+          _export, bytes, "export"),
+    Route("POST", "/v1/provision", "Create a VM. Safe to repeat, at any replica, with the same `request`.",
+          _provision, views.Provisioned, "provision", "provision", body=requests.Provision),
+    Route("POST", "/v1/draft", "Draft a plan. Changes nothing.",
+          lambda c: c.relay.draft(c.body), views.Plan, "survey", "operate", body=requests.Goal, max_bytes=4 << 20),
+    Route("POST", "/v1/write-off", "What retiring these hosts would write off. Changes nothing.",
+          lambda c: c.relay.write_off(c.body), views.Losses, "survey", body=requests.Retire, max_bytes=4 << 20),
+    Route("POST", "/v1/decide", "Record a decision, or apply an approved plan. Safe to repeat with the same `id`.",
+          lambda c: c.service.decide(c.body, c.who, serial=c.serial), views.Decided, "decide", "operate",
+          body=requests.Decision, max_bytes=64 << 20),
+    Route("POST", "/v1/rebuild", "Order the rebuild. Repeating it changes nothing.",
+          lambda c: c.service.rebuild(c.body, c.who, serial=c.serial), views.Decided, "decide", "operate",
+          body=requests.Rebuild),
+    Route("PUT", "/v1/backup", "Save one part of the backup that the order names.",
+          lambda c: c.service.backup_part(c.query.backup, c.query.part, c.body, serial=c.serial), None, "upload",
+          "operate", query=PartQuery, body=bytes, max_bytes=MAX_BLOCK_BYTES),
+)
+# fmt: on

@@ -1,0 +1,178 @@
+"""The HTTP API of one process: who may ask what, how much at once, and how answers are sent."""
+
+import asyncio
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from dataclasses import dataclass
+from functools import cache, partial
+from typing import cast
+
+import structlog
+from aiohttp import web
+
+from rollcall.common.config import ServerConfig
+from rollcall.common.net import revocations, tls
+from rollcall.model.errors import Forbidden, Revoked, RollcallError, Unavailable
+from rollcall.model.service import Service
+from rollcall.model.signed import Signed
+from rollcall.model.views import Provisioned
+from rollcall.replica.api import http, machine, openapi
+from rollcall.replica.api.board import Board
+from rollcall.replica.api.listener import Listener
+from rollcall.replica.api.monitoring import Monitoring
+from rollcall.replica.api.proxy import Proxy, StoreLink
+from rollcall.replica.api.routes import LANE_LIMITS, OUTCOME_STATUS, RANK, ROUTES, Call, Route
+from rollcall.replica.api.standing import Standing
+from rollcall.replica.console import pages
+
+REFUSALS_LOGGED_PER_S = 20
+SHED_PER_S = 250
+LONGEST_SHED_S = {"read": 2.0, "write": 8.0}  # Within what a client allows for one attempt.
+STREAM_STALL_S = 60
+RELOAD_REVOCATIONS_S = 1
+_ROLES = {route.path: route.role for route in ROUTES}
+_CALLER = web.RequestKey("caller", tls.Identity)
+log = structlog.get_logger()
+
+
+class Api:
+    def __init__(self, service: Service, link: StoreLink, board: Board, config: ServerConfig) -> None:
+        self._service, self._board = service, board
+        self._machine = partial(machine.look, config)
+        self.standing = Standing(link, board)
+        self._revocations, self._reload_at = revocations.Revocations(config.credentials), 0.0
+        relay = cast(Service, Proxy(link, undecoded=True))
+        self._call = partial(Call, service, relay, self.standing, self._machine, self._signed_revocations)
+        self.monitoring = Monitoring(service, self.standing, board, self._machine)
+        self._log_second, self._logged = 0, 0
+        self._shed_at = dict.fromkeys(LONGEST_SHED_S, 0.0)
+
+    def application(self) -> web.Application:
+        app = web.Application(middlewares=[http.problems, self._admit])
+        app.add_routes(web.route(route.method, route.path, partial(self._counted, route)) for route in ROUTES)
+        app.add_routes([*self.monitoring.routes(), web.get("/openapi.json", _describe)])
+        app.add_routes(pages.routes())  # `_admit` asks the role `read` of every path that is not in `ROUTES`.
+        return app
+
+    def _signed_revocations(self) -> list[Signed]:
+        if (now := time.monotonic()) >= self._reload_at:
+            self._reload_at = now + RELOAD_REVOCATIONS_S
+            self._revocations.load()
+        return self._revocations.documents
+
+    def turn_away(self, peer: str, reason: str) -> None:
+        self.monitoring.turned_away()
+        self._service.turned_away(peer, reason)
+        second = int(time.monotonic())
+        self._log_second, self._logged = second, self._logged + 1 if second == self._log_second else 1
+        if self._logged <= REFUSALS_LOGGED_PER_S:
+            log.warning("turned a caller away", peer=peer, reason=reason)
+
+    @web.middleware
+    async def _admit(self, request: web.Request, handler: http.Handler) -> web.StreamResponse:
+        """Checked on every request, so that revoking a certificate also stops connections that are already open."""
+        if request.transport is None:
+            raise http.Shed("The caller has gone.")
+        caller = request[_CALLER] = tls.peer(request.transport)
+        try:
+            self._check(caller, request.path)
+            return await handler(request)
+        except Forbidden as error:
+            self.turn_away(f"{caller.role}/{caller.name}", f"{error.message} (from {request.remote})")
+            raise
+        except Unavailable as error:
+            if error.code == http.Shed.code:
+                await self._await_turn_to_shed("write" if request.method in ("POST", "PUT") else "read")
+            raise
+
+    async def _await_turn_to_shed(self, kind: str) -> None:
+        """Shedding costs nearly as much as a read. A caller that is kept waiting cannot ask again meanwhile."""
+        now, gap_s = time.monotonic(), self._board.processes / SHED_PER_S
+        at = self._shed_at[kind] = min(max(self._shed_at[kind] + gap_s, now), now + LONGEST_SHED_S[kind])
+        await asyncio.sleep(at - now)
+
+    def _check(self, caller: tls.Identity, path: str) -> None:
+        if self._service.revoked(caller.serial):
+            raise Revoked.certificate(caller.serial)
+        needed = _ROLES.get(path, "read")
+        if RANK.get(caller.role, 0) < RANK[needed]:
+            raise Forbidden(f"{path[:100]} needs the role {needed}, not {caller.role or 'none'}", code="wrong-role")
+
+    async def _counted(self, route: Route, request: web.Request) -> web.StreamResponse:
+        began, limit = time.perf_counter(), LANE_LIMITS[route.lane]
+        try:
+            if self._board.enter(route.lane) > limit:
+                raise http.Shed(f"This replica has {limit} such requests under way. Nothing was changed.")
+            response = await self._run(route, request)
+        except RollcallError as error:
+            self.monitoring.failed(route.path, error.code)
+            raise
+        finally:
+            self._board.leave(route.lane)
+        if count := len(self._signed_revocations()):
+            response.headers[revocations.HEADER] = str(count)
+        self.monitoring.answered(route.path, time.perf_counter() - began)
+        return response
+
+    async def _run(self, route: Route, request: web.Request) -> web.StreamResponse:
+        query = route.query and http.read_query(request, route.query)
+        body = route.body and await http.read_body(request, route.body, route.max_bytes)
+        caller = request[_CALLER]
+        result = await route.run(self._call(caller.name, caller.serial, query, body))
+        if route.method == "GET":  # A replica that lagged has caught up for this read, and may know of a revocation.
+            self._check(caller, route.path)
+        if route.answer is None:
+            return web.Response(status=204)
+        if route.answer is bytes:
+            return await _stream(request, result, lambda: self._check(caller, route.path))
+        return http.answer(result, OUTCOME_STATUS[result.outcome] if isinstance(result, Provisioned) else 200)
+
+
+async def _stream(request: web.Request, chunks: AsyncIterator[bytes], check: Callable[[], None]) -> web.StreamResponse:
+    chunk = await anext(chunks, None)  # Until the first one, a failure can still be a proper answer.
+    response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+    try:
+        await response.prepare(request)
+        while chunk is not None:
+            check()
+            await asyncio.wait_for(response.write(chunk), STREAM_STALL_S)
+            chunk = await anext(chunks, None)
+    except Exception as error:
+        log.warning("a stream broke off", path=request.path, error=repr(error))
+        if request.transport:
+            request.transport.abort()  # With no last chunk, the caller cannot take part of it for the whole.
+    finally:
+        if isinstance(chunks, AsyncGenerator):
+            await chunks.aclose()
+    return response
+
+
+_document = cache(openapi.document)
+
+
+async def _describe(_: web.Request) -> web.Response:
+    return http.answer(_document())
+
+
+@dataclass(frozen=True)
+class Serving:
+    api: Api
+    listeners: list[Listener]
+
+    async def close(self) -> None:
+        self.api.standing.close()
+        for listener in self.listeners:
+            await listener.close()
+
+
+async def serve(service: Service, link: StoreLink, board: Board, config: ServerConfig) -> Serving:
+    """Listen on `listen_api`, and on `listen_health` if it is set. Returns once listening."""
+    api = Api(service, link, board, config)
+    context = tls.context(config.credentials, server=True)
+    secure = Listener(api.application(), context, api.turn_away, shares_port=True)
+    listeners = [await secure.start(config.listen_api)]
+    if config.listen_health:
+        health = web.Application(middlewares=[http.problems])
+        health.add_routes(api.monitoring.routes())
+        listeners.append(await Listener(health, None, shares_port=True).start(config.listen_health))
+    return Serving(api, listeners)

@@ -1,0 +1,126 @@
+// The queue, hosts, scopes and the audit log.
+
+import { badge, clock, command, el, empty, explainLink, filter, joined, link, note, number } from "./dom.js";
+import { PAGE_ROWS, paged, pageOf, pager, prose, table, withCounts } from "./dom.js";
+import { hostState } from "./overview.js";
+import { read, readQueue, when } from "./store.js";
+
+const AUDIT_LIMIT = 1000;
+
+// An `explain` that needed no quoting can also be opened here, as can the conflicts of a group.
+function commandWithLink(line) {
+  const [, like] = line.match(/^rollcall queue --like ([\w-]+)$/) ?? [];
+  if (like) return command(line, link("queue", { like }, "Open"));
+  const [, kind, id, within] = line.match(/^rollcall explain (\w+) ([^\s']+)(?: --\w+ ([^\s']+))?$/) ?? [];
+  return command(line, kind && link("explain", { kind, id, within }, "Open"));
+}
+
+export function queueItem(item) {
+  const blocks = joined(item.blocks.map((scope) => explainLink("scope", scope)));
+  return el(
+    "article.card.item",
+    {},
+    el("h2", {}, item.title),
+    el(
+      "ul",
+      {},
+      item.evidence.map((line) => el("li", {}, prose(line))),
+    ),
+    item.blocks.length && note("Holds up: ", blocks),
+    item.commands.map(commandWithLink),
+  );
+}
+
+export function queue(parameters) {
+  const { item, like } = parameters;
+  const draw = ({ items, total }) => {
+    if (!total) return empty(item ? "That item has left the queue." : "Nothing to decide.");
+    return [items.map(queueItem), pager("queue", parameters, total)];
+  };
+  const about = "One item for each cause, with what would reopen most first. Run the commands in a terminal.";
+  return [
+    el("h1", {}, like ? `Queue: ${like}` : "Queue"),
+    note(item || like ? link("queue", {}, "All items") : about),
+    when(readQueue({ item, like, offset: (pageOf(parameters) - 1) * PAGE_ROWS }), draw),
+  ];
+}
+
+// Blank where there is no current report: a 0 would say that a silent host is empty.
+function load(host) {
+  if (host.kind !== "hypervisor" || !["reported", "covered"].includes(host.status)) return ["", "", ""];
+  const vms = link("list", { kind: "vm", host: host.host }, number(host.vms));
+  return [vms, number(host.free_vcpus), number(host.free_ram_mb)];
+}
+
+function hostTable(hosts) {
+  const rows = hosts.map((host) => [
+    explainLink("host", host.host),
+    host.kind,
+    host.rack && link("hosts", { rack: host.rack }, host.rack),
+    badge(hostState(host)),
+    host.fenced ? "yes" : "no",
+    ...load(host),
+    host.detail,
+  ]);
+  return table(["Host", "Kind", "Rack", "State", "Fenced", "VMs#", "Free vCPUs#", "Free MiB#", "Detail"], rows);
+}
+
+export function hosts(parameters) {
+  const { rack, unplaced, state } = parameters;
+  const draw = (all) => {
+    const here = all.filter((host) => (unplaced ? !host.rack : !rack || host.rack === rack));
+    const shown = here.filter((host) => !state || hostState(host) === state);
+    const found = shown.length ? paged("hosts", parameters, shown, hostTable) : empty("No such hosts.");
+    return [filter("hosts", parameters, "state", withCounts(here, hostState)), found];
+  };
+  return [
+    el("h1", {}, rack ? `Rack ${rack}` : unplaced ? "Hosts whose rack is not known" : "Hosts"),
+    rack && note(link("explain", { kind: "scope", id: `rack:${rack}` }, "Why the rack is blocked, open or complete")),
+    when(read("hosts"), draw),
+  ];
+}
+
+const SCOPE_ORDER = ["blocked", "open", "complete"];
+
+function scopeTable(scopes) {
+  const waiting = (names) => el("span.whole", {}, names.slice(0, 2).join(", "), names.length > 2 && ", …");
+  const rows = scopes.map((s) => [explainLink("scope", s.scope), badge(s.state), s.because, waiting(s.waiting_for)]);
+  return table(["Scope", "State", "Because", "Waiting for"], rows);
+}
+
+export function scopes(parameters) {
+  const [stateOf, kindOf] = [(scope) => scope.state, (scope) => scope.scope.split(":")[0]];
+  const draw = (all) => {
+    const ofKind = all.filter((scope) => !parameters.kind || kindOf(scope) === parameters.kind);
+    const shown = ofKind.filter((scope) => !parameters.state || scope.state === parameters.state);
+    shown.sort((a, b) => SCOPE_ORDER.indexOf(a.state) - SCOPE_ORDER.indexOf(b.state));
+    return [
+      filter("scopes", parameters, "kind", withCounts(all, kindOf)),
+      filter("scopes", parameters, "state", withCounts(ofKind, stateOf)),
+      shown.length ? paged("scopes", parameters, shown, scopeTable) : empty("No such scopes."),
+    ];
+  };
+  const about = "Open: provisioning works there. Complete: everyone has answered, and nothing in it is unknown.";
+  return [el("h1", {}, "Scopes"), note(about), when(read("scopes"), draw)];
+}
+
+function auditTable(records) {
+  const rows = records.map((r) => [el("time", {}, clock(r.at)), badge(r.kind), r.who, r.what, r.why, number(r.count)]);
+  return table(["Time", "Kind", "Who", "What", "Why", "Times#"], rows);
+}
+
+export function audit(parameters) {
+  const kinds = [
+    ["", "All"],
+    ["decision", "Decisions"],
+    ["refused-command", "Commands that agents refused"],
+    ["turned-away", "Callers turned away"],
+    ["provision", "Provisions"],
+  ];
+  const draw = (records) => [
+    records.length ? paged("audit", parameters, records.toReversed(), auditTable) : empty("Nothing is on record."),
+    records.length === AUDIT_LIMIT && note(`The newest ${number(AUDIT_LIMIT)}. For more: rollcall audit --limit N`),
+  ];
+  const records = read("audit", { kind: parameters.kind, limit: AUDIT_LIMIT });
+  return [el("h1", {}, "Audit log"), filter("audit", parameters, "kind", kinds), when(records, draw)];
+}

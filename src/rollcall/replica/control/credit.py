@@ -1,0 +1,65 @@
+"""How much more of the log a store offers to take. The leader releases no bulk beyond that.
+
+A read waits for all that is released. So a store offers only entries that are indexed already, and as many as it
+expects to apply in a short time. The log cannot tell that from their size: a backup's part costs a hundredth of what as
+many bytes of reports do. See journal/what-a-read-waits-for.md.
+"""
+
+from itertools import islice
+
+from rollcall.model.protocol import gateway
+from rollcall.model.requests import is_being_read
+from rollcall.replica.ledger import entries, parts, prefetch
+from rollcall.replica.ledger.world import Expected, World
+
+# Less would leave the store idle while the leader hears of its progress. Links are more crowded in a large fleet.
+LEAST_S, MOST_S, HOSTS_PER_S = 0.04, 0.12, 300_000
+REPORT_WEIGHT = 6  # Against any other item of a batch.
+_REMEMBERED_S = 0.3  # Of work.
+_MOST_ENTRIES = 1000
+
+
+def weight(expected: Expected | None) -> int:
+    if not (expected and isinstance(expected.entry, gateway.Batch)):
+        return 1
+    if not expected.weight:
+        items = expected.entry.items
+        expected.weight = 1 + len(items) + (REPORT_WEIGHT - 1) * sum(isinstance(item, gateway.Said) for item in items)
+    return expected.weight
+
+
+class Credit:
+    def __init__(self) -> None:
+        self._weight, self._spent_s = 1000.0, 0.03
+
+    def note(self, weight: int, spent_s: float) -> None:
+        """An entry has been applied. One long step says little of the next."""
+        spent_s = min(spent_s, LEAST_S)
+        kept = _REMEMBERED_S / (_REMEMBERED_S + spent_s)
+        self._weight, self._spent_s = kept * self._weight + weight, kept * self._spent_s + spent_s
+
+    def offer(self, world: World) -> tuple[int, bool]:
+        """The last index, and whether it will grow without any entry being applied or received."""
+        seconds = min(max(len(world.topology.hosts) / HOSTS_PER_S, LEAST_S), MOST_S)
+        room, index = seconds * self._weight / self._spent_s, world.state.index
+        if not prefetch.is_ready(world):
+            return index, True
+        came: set[int] = set()
+        for place, expected in enumerate(islice(world.expected, _MOST_ENTRIES)):
+            if expected and expected.last and not expected.last.lot:
+                return index, True
+            if expected and _may_finish_backup(world, prefetch.written(expected.entry), came) and place:
+                break
+            if room <= 0 and place > 1:
+                break
+            room, index = room - weight(expected), index + 1
+        return index, False
+
+
+def _may_finish_backup(world: World, entry: entries.Entry, came: set[int]) -> bool:
+    """Such an entry waits until all the parts before it are indexed, and only the next can be asked about that."""
+    state = world.state
+    if isinstance(entry, entries.BackupPart) and parts.wanted(state, entry.backup, entry.number):
+        came.add(entry.number)
+        return state.backup_missing <= came and not is_being_read(state.backup)
+    return isinstance(entry, entries.Begin)

@@ -1,0 +1,1 @@
+"""The process between a replica and its gateways."""

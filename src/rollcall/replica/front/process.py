@@ -1,0 +1,188 @@
+"""The front process: it ends gateways' TLS, and joins them to this replica's log and store."""
+
+import asyncio
+import gc
+import sys
+import time
+from collections.abc import Callable
+from itertools import count
+from typing import Any, cast
+
+import structlog
+import uvloop
+
+from rollcall.common.config import ServerConfig
+from rollcall.common.net import tls
+from rollcall.common.net.link import Link, frame
+from rollcall.common.net.listener import Listener
+from rollcall.model.protocol import gateway, log
+from rollcall.replica.front.core import Front
+from rollcall.replica.log import revoked
+from rollcall.replica.log.admin import socket_address
+from rollcall.replica.log.wire import Paced
+
+logger = structlog.get_logger()
+
+MAX_UNSENT_BYTES = 256 << 20  # To one gateway.
+REDIAL_S = 0.02
+
+
+class _Gateway(Link[gateway.FromGateway]):
+    number = 0
+    peer = tls.Identity("", "")
+    feed: "_Feed | None" = None
+
+
+class _Feed(asyncio.Protocol):
+    """One gateway's connection to the store. What comes back is already framed for the gateway."""
+
+    def __init__(self, link: _Gateway) -> None:
+        self._link, self._early = link, bytearray()
+        self._transport: asyncio.Transport | None = None
+        self.opening: asyncio.Task[None]
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.write(self._early)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._link.close()
+
+    def data_received(self, data: bytes) -> None:
+        if self._link.open and not self._link.transport.is_closing():
+            self._link.transport.write(data)
+            if self._link.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
+                self._link.close("it does not read its feed")
+
+    def send(self, message: gateway.Attach | gateway.Fetch) -> None:
+        if not self._transport:
+            self._early += frame(message)
+        elif not self._transport.is_closing():
+            self._transport.write(frame(message))
+
+    def close(self) -> None:
+        self.opening.cancel()
+        if self._transport:
+            self._transport.abort()
+
+
+class _Driver:
+    def __init__(self, config: ServerConfig) -> None:
+        self._config, self._loop = config, asyncio.get_running_loop()
+        self._front = Front()
+        self._stopped: asyncio.Future[str] = self._loop.create_future()
+        self._bulk: Link[log.ToClient] = Paced(log.ToClient, 1 << 20, lambda *_: None, on_close=self._log_closed)
+        self._lane: Link[log.ToClient] = Link(log.ToClient, 1 << 20, self._from_log, on_close=self._log_closed)
+        self._gateways: dict[int, _Gateway] = {}
+        self._numbers = count(1)
+        self._revoked: frozenset[str] = frozenset(revoked.read(config.data))  # Until the store says.
+
+    async def run(self) -> str:
+        """It listens before the log and the store are up, so that its own machine's gateways settle here."""
+        listener = Listener(self._config.listen_store, tls.context(self._config.credentials, server=True), self._accept)
+        listener.open()
+        for link in (self._bulk, self._lane):
+            await self._connect(link, "log.sock")
+            link.send(log.Join())
+        serving = self._loop.create_task(self._serve(listener))
+        either: list[asyncio.Future[Any]] = [serving, self._stopped]
+        (ended, *_), _ = await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+        return str(ended.result())
+
+    async def _connect(self, link: asyncio.Protocol, name: str) -> None:
+        while True:
+            try:
+                await self._loop.create_unix_connection(lambda: link, socket_address(self._config.data, name))
+                return
+            except OSError:
+                await asyncio.sleep(REDIAL_S)
+
+    async def _serve(self, listener: Listener) -> None:
+        """Once the store has failed, gateways are refused until it is back, so that they go elsewhere at once."""
+        closed = asyncio.Event()
+        while True:
+            closed.clear()
+            store = Link[gateway.Revoked](
+                gateway.Revoked, gateway.MAX_FRAME_BYTES, self._on_revoked, on_close=lambda _: closed.set()
+            )
+            await self._connect(store, gateway.STORE_SOCKET)
+            store.send(gateway.Watch())
+            listener.open()
+            await closed.wait()
+            listener.close()
+            for link in list(self._gateways.values()):
+                link.close()
+            await asyncio.sleep(REDIAL_S)
+
+    def _stop(self, why: str) -> None:
+        if not self._stopped.done():
+            self._stopped.set_result(why)
+
+    def _log_closed(self, link: Link[log.ToClient]) -> None:
+        self._stop(link.error or "its log process has gone")
+
+    def _on_revoked(self, _: Link[gateway.Revoked], told: gateway.Revoked) -> None:
+        self._revoked |= frozenset(told.serials)
+        for link in list(self._gateways.values()):
+            self._screen(link)
+
+    def _screen(self, link: _Gateway) -> None:
+        if link.peer.role not in ("gateway", "replica") or link.peer.serial in self._revoked:
+            link.close(f"the certificate of {link.peer.uri} is revoked, or is not a gateway's")
+
+    def _accept(self) -> _Gateway:
+        def on_open(_: object) -> None:
+            link.number, link.peer = next(self._numbers), tls.peer(link.transport)
+            self._gateways[link.number] = link
+            self._screen(link)
+
+        def on_message(_: object, message: gateway.FromGateway) -> None:
+            self._step(self._front.on_gateway, link.number, message)
+
+        def on_close(_: object) -> None:
+            if link.error:
+                logger.warning("closed a gateway's link", why=link.error)
+            if link.feed:
+                link.feed.close()
+            self._gateways.pop(link.number, None)
+            self._front.on_gateway_closed(link.number)
+
+        link = _Gateway(gateway.FromGateway, gateway.MAX_FRAME_BYTES, on_message, on_open, on_close)
+        return link
+
+    def _from_log(self, _: Link[log.ToClient], message: log.ToClient) -> None:
+        self._step(self._front.on_log, message)
+
+    def _step(self, handler: Callable[..., None], *arguments: object) -> None:
+        front = self._front
+        handler(*arguments, time.time())
+        for renewal in _taken(front.to_leader):
+            self._lane.send(renewal)
+        for proposal in _taken(front.to_log):
+            self._bulk.send(proposal)
+        for number, answer in _taken(front.to_gateways):
+            self._gateways[number].send(answer)
+        for number, request in _taken(front.to_store):
+            self._feed_of(self._gateways[number]).send(request)
+
+    def _feed_of(self, link: _Gateway) -> _Feed:
+        if not link.feed:
+            link.feed = _Feed(link)
+            link.feed.opening = self._loop.create_task(self._connect(link.feed, gateway.STORE_SOCKET))
+        return link.feed
+
+
+def _taken(items: list[Any]) -> list[Any]:
+    taken = items.copy()
+    items.clear()
+    return taken
+
+
+async def _main(config: ServerConfig) -> str:
+    return await _Driver(config).run()
+
+
+def run(config: ServerConfig) -> None:
+    gc.freeze()
+    logger.error("the front stops, to start again", why=uvloop.run(_main(config)))
+    sys.exit(1)

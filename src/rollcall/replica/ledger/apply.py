@@ -1,0 +1,141 @@
+"""Applying the log, entry by entry."""
+
+from functools import partial
+
+from rollcall.model.protocol import gateway, leases, log
+from rollcall.model.protocol.agent import Proof, Report
+from rollcall.model.views import AuditRecord
+from rollcall.replica.ledger import (
+    absences,
+    chores,
+    decisions,
+    entries,
+    history,
+    jobs,
+    last_calls,
+    parts,
+    prefetch,
+    reports,
+    sessions,
+    terms,
+)
+from rollcall.replica.ledger.decisions import order
+from rollcall.replica.ledger.world import World
+
+
+def apply(world: World, entry: log.Entry) -> None:
+    state = world.state
+    if world.topology.unlocated:
+        world.topology.catch_up()
+    state.index = entry.index
+    world.claims.changed = True  # An answer to a roll call can end a trouble too.
+    if decoded := prefetch.take(world, entry):
+        state.at, content = decoded
+        known = len(state.chores)
+        _apply(world, content)
+        chores.begin(world, known)
+        world.claims.changed = True
+        absences.remember(world, content)
+        world.cover.keep_up()
+    elif entry.kind != "member":
+        state.store = state.store or entry.data.hex()
+        state.terms.append((entry.index, entry.term, entry.data))
+        world.effects.everyone = True
+        cold = entry.kind == "cold"
+        state.unvouched = state.unvouched | {s.id for s in state.sources.values() if s.reachable} if cold else set()
+        if cold:  # Every disk may be old: believe no agent reachable until it vouches for this history.
+            for name in list(state.gateways):
+                sessions.expire(world, name)
+    elif holders := leases.decode(entry.data):
+        sessions.keep_leases(world, holders)
+        absences.remember(world, None)
+        world.cover.keep_up()
+    if state.plans_waiting:
+        last_calls.carry_on(world)
+
+
+def _apply(world: World, entry: entries.Entry) -> None:
+    state = world.state
+    match entry:
+        case gateway.Batch():
+            if (sender := state.gateways.get(entry.gateway)) and entry.sequence == sender.sequence + 1:
+                sender.sequence += 1
+                sender.items += len(entry.items)
+                for item in entry.items:
+                    _apply_item(world, entry.gateway, item)
+            world.effects.gateways.setdefault(entry.gateway, {})
+            jobs.try_choices(world)
+        case gateway.Probe():
+            if sender := state.gateways.get(entry.gateway):
+                sender.probed = max(sender.probed, entry.number)
+            world.effects.gateways.setdefault(entry.gateway, {})
+        case gateway.Renew():
+            sessions.renew(world, entry)
+        case entries.ByClient() if entry.serial in state.revoked:
+            world.effects.finished.append(entry.id)
+        case entries.ByClient():
+            _apply(world, entry.entry)
+        case entries.Ask():
+            jobs.ask(world, entry.request, entry.who, entry.choice)
+        case entries.CallRound():
+            sessions.call(world, entry.hosts)
+        case entries.Reserve():
+            jobs.reserve(world, entry)
+        case entries.Refuse():
+            jobs.refuse(world, entry)
+        case entries.BackupPart():
+            parts.add(world, entry)
+        case entries.Begin():
+            begin = partial(order.begin, world, entry.order)
+            decisions.decide(world, entry.id, entry.who, "", begin)
+        case entries.Decide(_, decision) if terms.is_forgotten(state, decision):
+            world.effects.finished.append(decision.id)
+        case entries.Decide(who, decision):
+            act = partial(decisions.act, world, decision.what)
+            if decision.id not in state.decided:
+                terms.keep(state, state.decided_terms, decision.id, terms.digest(decision), decisions.MAX_DECIDED)
+            decisions.decide(world, decision.id, who, decision.why, act)
+        case entries.Continue():
+            chores.carry_on(world)
+        case entries.Warm():
+            state.has_settled |= entry.generation == state.generation
+        case entries.Withdraw():
+            if entry.generation == state.generation:
+                doubted = state.untrusted_registrars if entry.trust == "registrar" else state.untrusted_reaches
+                doubted[entry.subnet] = entry.evidence
+        case entries.Forget():
+            history.forget(world, entry.before)
+        case gateway.Turned():
+            _audit_turned(world, entry)
+
+
+def _audit_turned(world: World, turned: gateway.Turned) -> None:
+    index, at = world.state.index, world.state.at
+    world.audit(AuditRecord(index=index, at=at, kind="turned-away", who=turned.peer[:200], what=turned.reason[:300]))
+
+
+def _apply_item(world: World, name: str, item: gateway.Item) -> None:
+    state = world.state
+    connections = state.gateways[name].connections
+    if isinstance(item, gateway.Opened):
+        if item.connection not in connections:
+            sessions.open_connection(world, name, item)
+    elif isinstance(item, gateway.Answered):
+        answering = [
+            state.sources[each.source] for each in map(connections.get, item.connections) if each and each.source
+        ]
+        sessions.answer(world, answering, item.round)
+    elif isinstance(item, gateway.Turned):
+        _audit_turned(world, item)
+    elif connection := connections.get(item.connection):
+        source = state.sources.get(connection.source)
+        if isinstance(item, gateway.Closed):
+            sessions.close(world, connection)
+        elif isinstance(item, gateway.Quiet):
+            sessions.set_quiet(world, connection, item.quiet)
+        elif isinstance(item.message, Proof):
+            sessions.prove(world, connection, item.message.challenge)
+        elif source and isinstance(item.message, Report):
+            reports.save(world, connection, source, item.message)
+        elif source and not isinstance(item.message, Report):
+            sessions.end_session(world, source, item.message)

@@ -1,0 +1,127 @@
+"""What a saved report does to its source's rows."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from rollcall.model import blocks
+from rollcall.model.machine import Why
+from rollcall.model.protocol.agent import Report
+from rollcall.model.tables import COLUMNS, Row, Tables
+from rollcall.model.travellers import Traveller, travellers
+from rollcall.replica.ledger import removals, stays
+from rollcall.replica.ledger.absences import NO_PROOF
+from rollcall.replica.ledger.state import Ending, SavedReport, Source
+from rollcall.replica.ledger.world import World
+
+_ALTERING = ("subnets", "vms", "ports")
+
+
+class _Endings(dict[str, Ending]):
+    """One for each cause."""
+
+    def __init__(self, causeless: Ending) -> None:
+        self[""] = causeless
+
+    def __missing__(self, why: str) -> Ending:
+        ending = self[why] = replace(self[""], why=why)
+        return ending
+
+
+def change_rows(world: World, saved: SavedReport) -> None:
+    claims, state, report, origin = world.claims, world.state, saved.report, saved.origin
+    source, index = state.sources[origin.source], origin.log_index
+    state.changed_index = state.index
+    travelled = stays.take_passages(world, source, saved) if report.passages else set()
+    if origin.first and not report.departures:  # Nearly every report of a rebuild.
+        return claims.add(report.added, origin)
+    departures = [(departure.why, blocks.decode(departure.blocks)) for departure in report.departures]
+    bulk = removals.is_bulk(report)
+    removed = blocks.decode(report.removed, COLUMNS.keys() - {"ips"} if bulk else COLUMNS)
+    # Only a later report can remove rows, or change what earlier rows mean.
+    wanted = () if origin.first else {*removed, *_ALTERING} if report.removed or _alters(report) else ()
+    arrivals = blocks.decode(report.added, wanted) if wanted else {}
+    subnets = sorted(
+        {row[0] for rows in (removed, arrivals) for row in rows.get("subnets", ()) if row[4] == source.host}
+    )
+    was_registrar = {subnet: world.topology.binds(source.id, subnet) for subnet in subnets}
+
+    ending = _Endings(Ending(index, "", origin.after, origin.at, state.proofs.get("vms", NO_PROOF).round)).__getitem__
+    causes = {(table, row): why for why, tables in departures for table, rows in tables.items() for row in rows}
+    any_left = removals.end_rows(claims, source, removed, arrivals, causes, ending)
+    thinned = [row[0] for tables in (removed, *(left for _, left in departures)) for row in tables.get("ips", ())]
+    if bulk:
+        addresses_left, thinned = removals.end_addresses(claims, source, report, ending)
+        any_left |= addresses_left
+    claims.add(report.added, origin)
+    for subnet in dict.fromkeys(thinned):
+        if not world.topology.binds(source.id, subnet):
+            state.vanished[subnet], any_left = max(state.vanished.get(subnet, 0), index), True
+    if any_left:
+        state.removed_index = max(state.removed_index, index)
+
+    gone = {(table, row) for table, rows in removed.items() for row in rows}
+    told = _told_before(world, source, causes) if origin.sequence == 1 and not origin.first else set()
+    repeated = {(passage.table, passage.id) for passage in report.passages} - travelled
+    left: list[tuple[Why, Tables]] = [("", removed)]
+    for departure, (cause, tables) in zip(report.departures, departures, strict=True):
+        if 0 < departure.version <= (saved.heard or 0):
+            continue  # It was in a saved report, whether or not its rows are still remembered.
+        repeats = () if departure.version else told
+        news: Tables = (
+            tables
+            if not repeats
+            else {
+                table: [row for row in rows if (table, row) in gone or _departure(table, row, cause) not in repeats]
+                for table, rows in tables.items()
+            }
+        )
+        left.append((cause, news))
+        old = gone | _rows_of(repeated, tables) if repeated else gone
+        passed = (
+            {table: [row for row in rows if (table, row) not in old] for table, rows in news.items()} if old else news
+        )
+        if any(passed.values()):
+            # What only the machine remembers may be older than any call, and than rows that history has dropped.
+            ended = ending(cause) if departure.version else replace(ending(cause), after=0)
+            claims.add_history(departure.blocks, origin, ended, only=passed)
+            state.removed_index = max(state.removed_index, index)
+    repeated.difference_update(travellers(removed), travellers(arrivals))
+    stays.take_untold(world, source, saved, left, arrivals, travelled | repeated)
+
+    for subnet in subnets:
+        if world.topology.binds(source.id, subnet) != was_registrar[subnet]:
+            claims.recast(source, subnet)
+
+
+def _rows_of(things: set[Traveller], tables: Tables) -> set[tuple[str, Row]]:
+    """Their own, and those of what they carry."""
+    vms = {name for table, name in things if table == "vms"}
+    ports = {row[0] for row in tables.get("ports", ()) if row[2] in vms or ("ports", row[0]) in things}
+    owners = {"vms": (0, vms), "attachments": (1, vms), "ports": (0, ports), "ips": (2, ports)}
+    return {(table, row) for table, (at, ids) in owners.items() for row in tables.get(table, ()) if row[at] in ids}
+
+
+def _alters(report: Report) -> bool:
+    """Whether its new rows may do more than add claims. Passages tell of every arrival that the agent saw."""
+    tables = ("subnets",) if report.passages and report.sequence > 1 else _ALTERING
+    return any(table in blocks.unpack(block).tables for block in report.added for table in tables)
+
+
+def _departure(table: str, row: Row, why: str) -> tuple[str, Row, str]:
+    """A VM's cause is told for every state that it was in, but was recorded only for the last."""
+    return table, row[:1] if table == "vms" else row, why
+
+
+def _told_before(world: World, source: Source, left: Collection[tuple[str, Row]]) -> set[tuple[str, Row, str]]:
+    """Rows that history has already. A restarted agent repeats what its machine remembers.
+
+    Whether the departure itself is a new one is for `stays` to say.
+    """
+    tellers = world.topology.sources[source.host]  # It may have taken over the rows of a clone.
+    return {
+        _departure(table, claim.row, claim.ending.why)
+        for table in {table for table, _ in left}
+        for claim in world.claims.own(tellers, table, (row for its, row in left if its == table))
+        if claim.ending
+    }

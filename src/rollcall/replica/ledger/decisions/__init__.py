@@ -1,0 +1,85 @@
+"""The operator's decisions. Each checks everything before it changes anything, and none can make a conflict live."""
+
+from collections.abc import Callable
+
+from rollcall.model import requests
+from rollcall.model.errors import RollcallError
+from rollcall.model.views import AuditRecord, Decided, Problem
+from rollcall.replica.ledger import sessions
+from rollcall.replica.ledger.decisions.abandon import abandon
+from rollcall.replica.ledger.decisions.approvals import apply_plan
+from rollcall.replica.ledger.decisions.common import Result
+from rollcall.replica.ledger.decisions.hosts import attest, readmit, retire
+from rollcall.replica.ledger.decisions.order import revoke, set_epoch
+from rollcall.replica.ledger.decisions.release import release_addresses
+from rollcall.replica.ledger.decisions.roster import confirm_roster
+from rollcall.replica.ledger.decisions.subnets import add_subnet, seal
+from rollcall.replica.ledger.state import Chore, remember
+from rollcall.replica.ledger.world import World
+
+MAX_DECIDED = 10_000
+_BAD_APPROVALS = ("bad-plan", "plan-lapsed", "plan-used")
+
+
+def decide(world: World, id: str, who: str, why: str, act: Callable[[], Result | Chore]) -> None:
+    state = world.state
+    if id in state.decided:
+        world.effects.finished.append(id)
+        return
+    if not any(chore.id == id for chore in state.chores):
+        carry_out(world, id, who, why, act)
+
+
+def carry_out(world: World, id: str, who: str, why: str, act: Callable[[], Result | Chore]) -> None:
+    """It is answered now, unless it leaves a chore."""
+    state = world.state
+    try:
+        result = act()
+    except RollcallError as error:
+        world.effects.finished.append(id)
+        problem = Problem(code=error.code, message=error.message, evidence=error.evidence, next_step=error.next_step)
+        remember(state.decided, id, (None, problem), MAX_DECIDED)
+        if error.code in _BAD_APPROVALS:
+            world.audit(AuditRecord(index=state.index, at=state.at, kind="turned-away", who=who, what=error.message))
+    else:
+        if isinstance(result, Chore):
+            result.id, result.who, result.why = id, who, why
+            state.chores.append(result)
+        else:
+            _conclude(world, id, who, why, result)
+
+
+def _conclude(world: World, id: str, who: str, why: str, result: Result) -> None:
+    state, (summary, count) = world.state, result
+    world.effects.finished.append(id)
+    remember(state.decided, id, (Decided(index=state.index, summary=summary, count=count), None), MAX_DECIDED)
+    world.audit(AuditRecord(index=state.index, at=state.at, kind="decision", who=who, what=summary, why=why))
+
+
+def act(world: World, what: requests.Act) -> Result | Chore:
+    match what:
+        case requests.Epoch():
+            return set_epoch(world, what.generation)
+        case requests.Attest():
+            return attest(world, what)
+        case requests.Readmit():
+            return readmit(world, what)
+        case requests.Retire():
+            return retire(world, what)
+        case requests.Roster():
+            return confirm_roster(world, what)
+        case requests.Seal():
+            return seal(world, what)
+        case requests.Release():
+            return release_addresses(world, what)
+        case requests.AddSubnet():
+            return add_subnet(world, what)
+        case requests.Revoke():
+            return revoke(world, what)
+        case requests.Abandon():
+            return abandon(world, what.vm)
+        case requests.Apply():
+            return apply_plan(world, what)
+        case _:
+            sessions.call(world, None)
+            return "Called the roll", 0

@@ -1,0 +1,33 @@
+"""Starting an approved plan."""
+
+from rollcall.model import requests
+from rollcall.model.errors import Refused
+from rollcall.model.signed import Approval, contents
+from rollcall.model.views import Progress
+from rollcall.replica.ledger import last_calls
+from rollcall.replica.ledger.decisions.common import Result, name_some, need_rebuild
+from rollcall.replica.ledger.state import Run
+from rollcall.replica.ledger.world import World
+
+MAX_RUNS = 1000
+
+
+def apply_plan(world: World, what: requests.Apply) -> Result:
+    need_rebuild(world)
+    state = world.state
+    steps = [contents(signed, Approval) for signed in what.approvals]
+    numbers = [step.step for step in steps]
+    if len({step.plan for step in steps}) != 1 or numbers != list(range(numbers[0], numbers[0] + len(steps))):
+        raise Refused("The approvals are not the steps of one plan, in order.", code="bad-plan")
+    plan = steps[0].plan
+    if any(step.generation != state.generation for step in steps):
+        raise Refused("The plan is of another generation.", code="plan-lapsed", next_step="Draft it again.")
+    if plan in state.runs:
+        raise Refused("This plan has been applied already.", code="plan-used", next_step="Draft it again.")
+    for old in [name for name, run in state.runs.items() if run.progress.state != "running"][:-MAX_RUNS]:
+        del state.runs[old]
+    progress = Progress(plan=plan, state="running", done=0, steps=len(steps))
+    run = state.runs[plan] = Run(progress, what.approvals, what.side_by_side)
+    last_calls.begin(world, run, steps)
+    actions = [f"{step.action} {step.resource} on {step.host}" for step in steps]
+    return f"Applied plan {plan[:16]}: {name_some(actions)}", len(steps)

@@ -1,0 +1,104 @@
+"""Ordering the rebuild, and who may take part in it: the epoch and revocations."""
+
+from rollcall.model import requests
+from rollcall.model.errors import Refused
+from rollcall.model.signed import Generation, Signed, contents
+from rollcall.replica.ledger import absences, foreign, parts, sessions
+from rollcall.replica.ledger.decisions.common import Result, name_some, need_rebuild
+from rollcall.replica.ledger.world import World
+
+
+def _changes_backup(world: World, order: requests.Rebuild) -> bool:
+    if requests.is_being_read(order.backup):  # A copy of that order may come late.
+        return not (world.state.backup or world.state.signed)
+    return (bool(order.backup) or order.replace) and order.backup != world.state.backup
+
+
+def _check_backup(world: World, order: requests.Rebuild) -> None:
+    state = world.state
+    if state.backup and state.signed and not state.backup_missing and not order.replace:
+        raise Refused(
+            "This store has been rebuilt from another backup, whose addresses it holds reserved.",
+            code="other-backup",
+            next_step="Run `rollcall rebuild` with that backup or with none. To drop it, add --replace-backup.",
+        )
+    if not order.trust and (evidence := foreign.before_loading(world, order)):
+        raise Refused(
+            "The backup seems to be of another cloud. Nothing was changed.",
+            code="foreign-backup",
+            evidence=evidence,
+            next_step="Give this cloud's backup, or enrol the agents under its names. If it is right: --trust-backup.",
+        )
+
+
+def begin(world: World, order: requests.Rebuild) -> Result:
+    state, first_order = world.state, not world.state.ordered
+    if other_backup := _changes_backup(world, order):
+        _check_backup(world, order)
+    if state.signed and not order.generation:
+        raise Refused("The rebuild is under way, so it is too late to only observe.", code="already-ordered")
+    if order.generation and (not state.signed or (other_backup and order.backup_epoch >= state.generation)):
+        _advance(world, order.generation, above=order.backup_epoch)
+    elif not state.ordered:
+        state.ordered = True
+        sessions.regrant(world, state.sources.values())
+    if first_order:
+        _ask_the_blind(world)
+    state.highest_generation = max(state.highest_generation, order.backup_epoch)
+    if other_backup:
+        parts.change_backup(world, order)
+    if order.trust:
+        state.trusted_backup = state.backup
+    what = f"rebuild in generation {state.generation}" if state.signed else "observation"
+    return f"Ordered the {what}, with " + (f"backup {state.backup[:16]}" if state.backup else "no backup"), 0
+
+
+def _ask_the_blind(world: World) -> None:
+    """Some may see by now. They say hello again, and those that are still blind say that too."""
+    for source, lapse in [(s, s.lapse) for s in world.state.sources.values() if s.lapse and s.blind]:
+        lapse.past = False
+        world.topology.touch(source.host)
+        if connection := sessions.connection_of(world.state, source):
+            sessions.drop(world, connection, "it was blind before the order")
+
+
+def _advance(world: World, signed: Signed, above: int = 0) -> None:
+    state, generation = world.state, contents(signed, Generation)
+    if generation.store != state.store:
+        raise Refused("That generation was signed for another store.", code="other-store")
+    if generation.number <= max(state.highest_generation, above):
+        message = f"Generation {generation.number} is not above {max(state.highest_generation, above)}."
+        raise Refused(message, code="older-generation", next_step="Run the command again.")
+    if state.rolled_back:
+        absences.forget_proofs(world)
+    state.ordered, state.signed, state.rolled_back, state.has_settled = True, signed, "", False
+    state.generation = state.highest_generation = generation.number
+    state.sealed, state.untrusted_registrars, state.untrusted_reaches = {}, {}, {}
+    for source in state.sources.values():
+        if source.counted:
+            source.counted = False
+            world.topology.touch_source(source)
+    sessions.regrant(world, state.sources.values())
+
+
+def set_epoch(world: World, signed: Signed) -> Result:
+    state, generation = world.state, contents(signed, Generation)
+    if not state.signed:
+        need_rebuild(world)
+    if (generation.number, generation.store) != (state.generation, state.store):
+        _advance(world, signed)
+        return f"Advanced the epoch to generation {generation.number}", 0
+    state.signed = signed
+    sessions.regrant(world, [source for source in state.sources.values() if not source.obeys])
+    return f"Renewed generation {generation.number}", 0
+
+
+def revoke(world: World, what: requests.Revoke) -> Result:
+    serials = {serial.lower().replace(":", "").lstrip("0") for serial in what.serials}
+    world.state.revoked |= serials
+    if what.signed and what.signed not in world.state.revocations:
+        world.state.revocations.append(what.signed)
+    for gateway in world.state.gateways.values():
+        for connection in [c for c in gateway.connections.values() if c.serial in serials]:
+            sessions.drop(world, connection, "its certificate is revoked", barred=True)
+    return f"Revoked {name_some(sorted(serials))}", len(serials)

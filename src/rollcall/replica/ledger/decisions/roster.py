@@ -1,0 +1,68 @@
+"""The operator's list of all hosts. A long one is checked in slices, and only then taken in, also in slices.
+
+Until the last of them the list is not confirmed, or is the one that was confirmed before with some more rows.
+"""
+
+import msgspec
+
+from rollcall.model import requests
+from rollcall.model.errors import BadInput
+from rollcall.model.tables import make_row
+from rollcall.replica.ledger.decisions.common import Result
+from rollcall.replica.ledger.rows import HostRow
+from rollcall.replica.ledger.state import Chore
+from rollcall.replica.ledger.world import World
+
+HOSTS_PER_PIECE = 1000
+_decode = msgspec.json.Decoder(list[dict[str, str]]).decode
+
+
+def confirm_roster(world: World, what: requests.Roster) -> Result | Chore:
+    if len(what.hosts) > HOSTS_PER_PIECE:
+        pieces = (what.hosts[first : first + HOSTS_PER_PIECE] for first in range(0, len(what.hosts), HOSTS_PER_PIECE))
+        return Chore("check-roster", [msgspec.json.encode(piece).decode() for piece in pieces])
+    _take(world, _rows(what.hosts))
+    return confirmed(world)
+
+
+def _rows(hosts: list[dict[str, str]]) -> list[HostRow]:
+    return [HostRow._make(make_row("hosts", fields)) for fields in hosts]
+
+
+def _take(world: World, rows: list[HostRow]) -> None:
+    for row in rows:
+        world.state.map.roster_hosts[row.host] = row
+        world.topology.locate(row.host)
+
+
+def check_some(world: World, pieces: list[str]) -> list[str]:
+    """Returns those that are bad."""
+    return [piece for piece in pieces if not _is_good(piece)]
+
+
+def _is_good(piece: str) -> bool:
+    try:
+        _rows(_decode(piece))
+    except BadInput:
+        return False
+    return True
+
+
+def checked(world: World, chore: Chore) -> Chore:
+    for bad in chore.done:
+        _rows(_decode(bad))
+    return Chore("roster", chore.items)
+
+
+def take_some(world: World, pieces: list[str]) -> list[str]:
+    for piece in pieces:
+        _take(world, _rows(_decode(piece)))
+    return []
+
+
+def confirmed(world: World, chore: Chore | None = None) -> Result:
+    hosts = world.topology.hosts
+    for name in [host.name for host in hosts.values() if host.known_from == "backup"]:
+        world.topology.witness(name)  # It is on the confirmed list now, even if the backup is replaced.
+    world.state.roster = True
+    return f"Confirmed the list of {len(hosts)} hosts", len(hosts)

@@ -1,0 +1,111 @@
+"""What the ledger finds in the log. Format 2 is a version byte, then MessagePack of (time, entry).
+
+Any entry may commit twice or late, so each is harmless when repeated and checks its own conditions when applied.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from rollcall.model.protocol.agent import Message
+from rollcall.model.protocol.gateway import Batch, Probe, Renew, Turned
+from rollcall.model.requests import Decision, Provision, Rebuild
+from rollcall.model.views import Problem
+from rollcall.replica.ledger.state import Choice
+
+FORMAT = b"\x02"
+
+
+class Begin(Message, frozen=True):
+    id: str
+    who: str
+    order: Rebuild
+
+
+class BackupPart(Message, frozen=True):
+    backup: str
+    number: int
+    block: bytes
+
+
+class Decide(Message, frozen=True):
+    who: str
+    decision: Decision
+
+
+class Ask(Message, frozen=True):
+    request: Provision
+    who: str = ""
+    choice: Choice | None = None  # With it, this entry is a roll call too.
+
+
+class ByClient(Message, frozen=True):
+    """Void if the certificate is revoked by now. The replica that took the request may not have known yet."""
+
+    serial: str
+    id: str  # What the client waits for.
+    entry: Begin | BackupPart | Decide | Ask
+
+
+class Reserve(Message, frozen=True):
+    vm: str
+    asked: int
+    tries: int
+    host: str
+    ip: str
+
+
+class Refuse(Message, frozen=True):
+    vm: str
+    asked: int
+    tries: int
+    problem: Problem
+
+
+class CallRound(Message, frozen=True):
+    hosts: list[str] | None  # None: everyone. The round's number is this entry's index.
+
+
+class Warm(Message, frozen=True):
+    generation: int
+
+
+class Withdraw(Message, frozen=True):
+    generation: int
+    subnet: str
+    trust: Literal["registrar", "reach"]
+    evidence: str
+
+
+class Forget(Message, frozen=True):
+    before: int
+
+
+class Continue(Message, frozen=True):
+    """Apply one more slice of the work in hand, if there is any."""
+
+
+class Migrated(Message, frozen=True):
+    """Does nothing. Being of this format, it ends the part of the log that a released version wrote."""
+
+
+Planned = Reserve | Refuse | CallRound | Warm | Withdraw | Forget | Continue
+Written = Begin | BackupPart | Decide | Ask
+Entry = Written | ByClient | Renew | Probe | Batch | Turned | Migrated | Planned
+
+_encoder = msgspec.msgpack.Encoder()
+_decoder = msgspec.msgpack.Decoder(tuple[float, Entry])
+
+
+def part_id(backup: str, number: int) -> str:
+    return f"backup {backup} part {number}"
+
+
+def encode(entry: Entry, at: float) -> bytes:
+    return FORMAT + _encoder.encode((at, entry))
+
+
+def decode(data: bytes) -> tuple[float, Entry]:
+    if data[:1] != FORMAT:
+        raise ValueError(f"the log holds an entry of format {data[:1].hex()}, which this version does not read")
+    return _decoder.decode(memoryview(data)[1:])

@@ -1,0 +1,239 @@
+"""Carrying out provisions, one order at a time.
+
+An order belongs to one session. It ends with its outcome, or with the baseline of a later session, which shows
+whether it took effect and after which it never can. Until then the job's reservation stands.
+"""
+
+import sys
+
+import msgspec
+
+from rollcall.model.protocol.agent import Order, Outcome
+from rollcall.model.requests import Provision
+from rollcall.model.signed import Creating
+from rollcall.model.tables import COLUMNS, Tables, make_row
+from rollcall.model.views import AuditRecord, Problem, Provisioned
+from rollcall.replica.ledger import entries, proofs, ranges, runs, sessions, terms
+from rollcall.replica.ledger.state import Choice, Created, Job, Source, State, Task, remember
+from rollcall.replica.ledger.topology import Subnet
+from rollcall.replica.ledger.world import World
+
+MAX_CREATED = 100_000
+MAX_REFUSED = 50_000
+MAX_TAKEN = 8
+_LOST = "host-retired"  # The one problem that leaves the outcome uncertain.
+
+
+def outcome(state: State, request: Provision) -> Provisioned | None:
+    terms.check(state, request)
+    if problem := state.refused.get(request.request):
+        lost = problem.code == _LOST
+        return Provisioned(vm=request.vm, outcome="uncertain" if lost else "refused", problem=problem)
+    if (made := state.created.get(request.vm)) and made.terms == terms.digest(request):
+        port = proofs.port_id(request.vm)
+        return Provisioned(vm=request.vm, outcome="created", host=made.host, port=port, ip=made.ip, proof=made.proof)
+    return None
+
+
+def ask(world: World, request: Provision, who: str, choice: Choice | None) -> None:
+    state, id, digest = world.state, request.request, terms.digest(request)
+    job, new = state.jobs.get(request.vm), Job(request, [id], state.index, state.generation, who=sys.intern(who))
+    if terms.is_reused(state, request) or terms.is_forgotten(state, request):
+        if id not in state.open_terms:  # Or the first caller would be woken before its outcome.
+            world.effects.finished.append(id)
+    elif answer := outcome(state, request):
+        if answer.outcome == "created":
+            terms.keep(state, state.created_terms, id, digest, MAX_CREATED)
+        world.effects.finished.append(id)
+    elif (job and terms.digest(job.request) != digest) or request.vm in state.created:
+        message = f"Another request, with other terms, has VM id {request.vm}. Nothing was created."
+        _conclude(world, new, Problem(code="vm-exists", message=message, next_step="Choose another id."))
+    else:
+        state.open_terms[id] = digest
+        if id not in (job := state.jobs.setdefault(request.vm, new)).ids:
+            job.ids.append(id)
+        if job is new and choice:
+            job.asked -= 1  # No agent hears of this entry before the request has arrived, so it will do as a call.
+            state.choices[request.vm] = choice
+            sessions.call(world, choice.call)
+
+
+def try_choices(world: World) -> None:
+    """Reserve with the entry that brings the last answer. Waiting for the planner would cost another commit."""
+    state, agent = world.state, world.topology.agent
+    for vm, choice in list(state.choices.items()):
+        job = state.jobs[vm]
+        while choice.call and (source := agent(choice.call[-1])) and source.round > job.asked:
+            choice.call.pop()
+        if not (choice.call or state.unvouched or proofs.answering(world, choice.host, "hypervisor", job.asked)):
+            reserve(world, entries.Reserve(vm, job.asked, job.tries, choice.host, choice.ip))
+
+
+def _waiting(state: State, entry: entries.Reserve | entries.Refuse) -> Job | None:
+    job = state.jobs.get(entry.vm)
+    return job if job and not job.orders and (job.asked, job.tries) == (entry.asked, entry.tries) else None
+
+
+def refuse(world: World, entry: entries.Refuse) -> None:
+    if job := _waiting(world.state, entry):
+        _fail(world, job, entry.problem)
+
+
+def reserve(world: World, entry: entries.Reserve) -> None:
+    """The planner chose the host and address. Everything is checked again here, where requests are in one order."""
+    if not (job := _waiting(world.state, entry)):
+        return
+    job.tries += 1
+    world.state.choices.pop(entry.vm, None)
+    grant = proofs.check_request(world, job)
+    if isinstance(grant, list):
+        return
+    if proofs.check_host(world, grant.subnet, entry.host, job) or not ranges.holds(grant.supply.spans, entry.ip):
+        return
+    if proofs.check_address(world, grant.subnet, entry.ip, job):
+        return
+    job.exported &= job.host == entry.host
+    job.host, job.ip, job.proof, job.generation = entry.host, entry.ip, grant.supply.proof, world.state.generation
+    overlapping = [subnet for subnet, spans in grant.supply.registrars if ranges.holds(spans, job.ip)]
+    job.bound_in = [subnet.name for subnet in overlapping]
+    job.volume_ids = list(world.claims.names.all(job.request.volume))
+    job.orders = _orders(job, grant, overlapping)
+    world.reserved.add(job)
+    _issue(world, job)
+
+
+def _orders(job: Job, grant: proofs.Grant, overlapping: list[Subnet]) -> list[tuple[str, Order]]:
+    request, port = job.request, proofs.port_id(job.request.vm)
+    digits = "02" + port[-10:]  # Locally administered.
+    fields = {name: str(value) for name, value in msgspec.structs.asdict(request).items()} | {
+        "port": port,
+        "ip": job.ip,
+        "client": job.host,
+        "volume": grant.volume,
+        "power": "running",
+        "name": request.name or request.vm,
+        "network": grant.subnet.row[1],
+        "mac": ":".join(digits[at : at + 2] for at in range(0, 12, 2)),
+    }
+
+    def order(host: str, action: Creating, resource: str, *tables: str, other: int = 0) -> tuple[str, Order]:
+        own = fields | {"host": host, "subnet": overlapping[other - 1].name if other else request.subnet}
+        rows: Tables = {table: [make_row(table, {c: own.get(c, "") for c in COLUMNS[table]})] for table in tables}
+        return host, Order(f"{job.asked}.{job.tries}.{action}{other or ''}.{port}", action, resource, rows)
+
+    orders = [order(grant.subnet.registrar, "bind", job.ip, "ips")] if grant.subnet.registrar else []
+    orders += [order(each.registrar, "bind", job.ip, "ips", other=n) for n, each in enumerate(overlapping, 1)]
+    if request.volume:
+        orders.append(order(grant.storage, "export", grant.volume, "exports"))
+    attachments = ["attachments"] if request.volume else []
+    orders.append(order(job.host, "create", request.vm, "vms", "ports", "ips", *attachments))
+    if grant.shared:  # Quoted, never added: a hypervisor cannot see that a volume is multi-attach.
+        fields = {"volume": grant.volume, "host": grant.storage, "multiattach": "true"}
+        orders[-1][1].rows["volumes"] = [make_row("volumes", fields)]
+    return orders
+
+
+def _issue(world: World, job: Job) -> None:
+    host, order = job.orders[0]
+    source = proofs.commandable(world, host, "host")
+    if isinstance(source, Source) and world.state.reports_count and job.generation == world.state.generation:
+        job.exported |= order.action == "export"
+        source.tasks.append(Task(order, source.session, vm=job.request.vm))
+        world.changed(source)
+    else:
+        _requeue(world, job)
+
+
+def _requeue(world: World, job: Job) -> None:
+    """Back to the planner, which needs fresh answers before it tries again."""
+    world.reserved.remove(job)
+    job.orders, job.asked = [], world.state.index
+
+
+def _fail(world: World, job: Job, problem: Problem) -> None:
+    world.reserved.remove(job)
+    del world.state.jobs[job.request.vm]
+    world.state.choices.pop(job.request.vm, None)
+    _conclude(world, job, problem)
+
+
+def _conclude(world: World, job: Job, problem: Problem | None) -> None:
+    """Give each of the job's requests its one outcome."""
+    state, request, digest = world.state, job.request, terms.digest(job.request)
+    for id in job.ids:
+        state.open_terms.pop(id, None)
+        if problem:
+            remember(state.refused, id, problem, MAX_REFUSED)
+            terms.keep(state, state.refused_terms, id, digest, MAX_REFUSED)
+        else:
+            terms.keep(state, state.created_terms, id, digest, MAX_CREATED)
+    world.effects.finished += job.ids
+    if problem:
+        what = f"{'Lost track of' if problem.code == _LOST else 'Refused'} VM {request.vm[:100]}: {problem.code}"
+    else:
+        what = f"Created VM {request.vm[:100]} on {job.host[:100]}, with {job.ip} in subnet {request.subnet[:100]}"
+        what += f" and volume {request.volume[:100]}" * bool(request.volume)
+    why = f"request {job.ids[0][:100]}"
+    world.audit(AuditRecord(index=state.index, at=state.at, kind="provision", who=job.who, what=what, why=why))
+
+
+def settle(world: World, source: Source, outcomes: list[Outcome]) -> None:
+    """After a report of the source was saved."""
+    said = {outcome.command: outcome for outcome in outcomes}
+    failed = {outcome.command for outcome in said.values() if not outcome.done}
+    # A failed step first, so that one which succeeded beside it sends no more.
+    for task in sorted(source.tasks, key=lambda task: not (task.plan and task.order.id in failed)):
+        outcome = said.get(task.order.id)
+        if not outcome and task.session == source.session:
+            continue
+        source.tasks.remove(task)
+        if task.plan:
+            runs.settle(world, source, task, outcome)
+        else:
+            # An outcome of another session says nothing of what this order did in its own.
+            same = task.session == source.session or (outcome and outcome.done)
+            _settle_order(world, world.state.jobs[task.vm], source, outcome if same else None)
+
+
+def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | None) -> None:
+    order, request = job.orders[0][1], job.request
+    if order.action == "create" and ((outcome and outcome.done) or _was_created(world, job)):
+        world.reserved.remove(job)
+        del world.state.jobs[request.vm]
+        made = Created(terms.digest(request), sys.intern(job.host), job.ip, job.proof)
+        for forgotten in remember(world.state.created, request.vm, made, MAX_CREATED):
+            terms.spend_vm_id(world.state, forgotten)
+        _conclude(world, job, None)
+    elif not outcome or (outcome.done and _lost_address(world, job)):
+        _requeue(world, job)
+    elif outcome.done:
+        del job.orders[0]
+        _issue(world, job)
+    elif order.action == "bind" and not request.ip and len(job.taken) < MAX_TAKEN:
+        job.taken.append(job.ip)
+        _requeue(world, job)
+    else:
+        message = f"{source.host} would not {order.action} {order.resource}: {outcome.reason[:300]}. No VM was created."
+        _fail(world, job, Problem(code=f"{order.action}-failed", message=message, next_step="See `rollcall queue`."))
+
+
+def _lost_address(world: World, job: Job) -> bool:
+    """Another may bind it between the registrar's check and its act. The report with the outcome shows that."""
+    subnet = world.topology.subnet(job.request.subnet)
+    return not (subnet and proofs.is_unnamed(world, subnet, job.ip, job))
+
+
+def _was_created(world: World, job: Job) -> bool:
+    """Only this job can have made this port, wherever the VM has gone since."""
+    return bool(world.claims.find("ports", (proofs.port_id(job.request.vm),)))
+
+
+def abandon_tasks(world: World, source: Source) -> None:
+    """The source is retired, so nothing will ever settle its orders."""
+    problem = Problem(code=_LOST, message=f"{source.host} was retired before it said what it had done.")
+    for task in source.tasks:
+        if task.plan:
+            runs.abandon(world, task, problem)
+        else:
+            _fail(world, world.state.jobs[task.vm], problem)
+    source.tasks = []

@@ -1,0 +1,49 @@
+"""Saving an agent's report: a difference against exactly the rows that the ledger holds for it."""
+
+from rollcall.model.protocol.agent import Report
+from rollcall.model.views import AuditRecord
+from rollcall.replica.ledger import dropped, jobs, sessions
+from rollcall.replica.ledger.changes import change_rows
+from rollcall.replica.ledger.state import Connection, Provenance, SavedReport, Source
+from rollcall.replica.ledger.world import World
+
+
+def save(world: World, connection: Connection, source: Source, report: Report) -> None:
+    state = world.state
+    if not source.session or report.session != source.session or report.sequence <= source.sequence:
+        return
+    if report.sequence != source.sequence + 1 or report.base != source.digest:
+        sessions.drop(world, connection, "its report does not build on what the store holds")
+        return
+    when = state.generation, state.term, state.index, state.at
+    origin = Provenance(source.id, source.session, report.sequence, *when, source.round, not source.last_report)
+    firsts = world.claims.columns.seen[:] if world.claims.notes.dropped_to else None
+    alters = report.added or report.removed or report.departures or report.passages
+    is_news = alters or report.sequence == 1 or source.obeys != report.obeys or source.legacy != report.legacy
+    if alters:
+        change_rows(world, SavedReport(report, origin, source.heard_version, source.boot))
+    source.heard = source.boot, report.version
+    source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
+    source.obeys, source.legacy = report.obeys, report.legacy
+    if report.sequence == 1:
+        source.baseline = state.round_wanted = state.index
+        state.unvouched.discard(source.id)
+    if report.round:
+        sessions.answer(world, (source,), report.round)
+    if firsts:
+        dropped.screen(world.claims, source, firsts, bool(report.departures))
+    if is_news:
+        world.changed(source)
+    else:  # As when a whole fleet tells of commands that it refused.
+        world.notify(source.gateway, source.connection)
+    for refusal in report.rejections:
+        who = f"{refusal.sender[:100]} (generation {refusal.generation})"
+        what = f"{refusal.action[:20]} {refusal.resource[:100]} on {source.host}"
+        why, count = refusal.reason[:200], refusal.count
+        world.audit(
+            AuditRecord(
+                index=state.index, at=state.at, kind="refused-command", who=who, what=what, why=why, count=count
+            )
+        )
+    if source.tasks:
+        jobs.settle(world, source, report.outcomes)

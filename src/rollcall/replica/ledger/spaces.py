@@ -1,0 +1,324 @@
+"""Address spaces. An address belongs to a network, whichever subnet's id its row has.
+
+Rows are kept by subnet and address, since most subnets overlap no other. Two subnets are *partners* if they may have an
+address in common: their ranges overlap on one network, or one *strays* onto the other's network. A subnet strays if one
+of its ports is on a network that its row does not state. A *loose* subnet has no stated network at all, as when it is
+newer than the backup and its registrar is silent.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from rollcall.model.tables import ANY_SUBNET, Key, Row
+from rollcall.replica.ledger import crossings, ranges
+from rollcall.replica.ledger.backup import Backup
+from rollcall.replica.ledger.claims import Claims
+from rollcall.replica.ledger.crossings import Place
+from rollcall.replica.ledger.reported import Claim
+from rollcall.replica.ledger.rows import SubnetRow
+from rollcall.replica.ledger.state import State
+from rollcall.replica.ledger.topology import Subnet, Topology
+
+
+class Neighbour(NamedTuple):
+    """A subnet through which others could hold some of a subnet's addresses."""
+
+    name: str
+    spans: list[range]
+
+
+class Spaces:
+    def __init__(self, state: State, topology: Topology, claims: Claims, backup: Backup) -> None:
+        self._state, self._topology, self._claims, self._backup = state, topology, claims, backup
+        self._basis: object = None
+        self._met: set[Key] = set()  # Addresses that have a rival.
+        self._numbering = claims.numbering
+        # Where subnets have had ports: by network, and then by subnet and IP version, with an address that shows it.
+        self._placed = defaultdict[str, dict[tuple[str, int], Key | None]](dict)
+        self._listed: dict[str, set[tuple[str, int]]] = {}  # The same by the backup.
+        self._listed_names: list[str] = []
+        self._screened = 0  # How many addresses have been looked at.
+        self._start()
+
+    def _start(self) -> None:
+        self._rows: dict[str, Row] = {}  # Of the subnets that are not loose.
+        self._on = defaultdict[str, set[str]](set)  # Those, by network.
+        self._loose: set[str] = set()
+        self._pairs: dict[str, set[tuple[str, str]]] = {}  # By network.
+        self._partners: dict[str, set[str]] = {}
+        self._mates: dict[str, tuple[str, ...]] = {}
+        self._gateways: dict[tuple[str, str], frozenset[str]] = {}
+        self._named = 0  # How many subnets have been looked at.
+
+    def refresh(self) -> None:
+        """Before `Troubles` judges: touch each address that may have gained or lost a rival."""
+        claims, state = self._claims, self._state
+        names, changed = claims.redescribed, set[str]()
+        if self._numbering != claims.numbering:
+            self._numbering, self._basis = claims.numbering, None
+        basis = state.backup, state.backup_index, bool(state.backup_missing)
+        stated = {name: self._stated(name) for name in names}
+        if basis != self._basis or (None in stated.values() and any(not stated[n] for n in names if n in self._rows)):
+            if basis != self._basis:
+                self._listed_names, self._listed = crossings.listed_places(self._backup.columns, self._backup.telling)
+            self._start()
+            self._basis, self._screened = basis, claims.length("ips")  # Pairing looks at them all.
+            names.update(self._topology.subnet_names(), self._listed_names)
+            claims.touched["ips"] |= self._met
+            changed.update(self._placed)
+        if self._named < len(claims.notes.subnet_numbers):
+            names.update(crossings.named_subnets(claims, self._named))
+            self._named = len(claims.notes.subnet_numbers)
+        for name in names:
+            row = stated[name] if name in stated else self._stated(name)
+            if self._gateways or not row or row != self._rows.get(name):
+                changed.update(self._describe(name, row))
+        names.clear()
+        first, self._screened = self._screened, claims.length("ips")
+        changed |= self._place()
+        if changed:
+            self._pair(changed)
+        if self._partners:
+            self._touch_meetings(self._partners, first)
+            for rows in claims.calmed_addresses:
+                rows = crossings.among(claims, rows, self._partners)
+                claims.calmed["ips"].update(crossings.meetings(claims, rows, self._partners))
+            keys = claims.touched["ips"] | claims.calmed["ips"]
+            claims.touched["ips"].update(other for key in keys for other in self._twins(key))
+
+    def _stated(self, name: str) -> Row | None:
+        subnet = self._topology.subnet(name)
+        return subnet.row if subnet and subnet.row[1] else None
+
+    def _describe(self, name: str, new: Row | None) -> list[str]:
+        """Returns the networks whose pairs may have changed."""
+        old = self._rows.get(name)
+        networks = [row[1] for row in (old, new) if row]
+        for key in (("", name), *((network, "") for network in networks)):
+            self._gateways.pop(key, None)
+        if not new:
+            if name not in self._loose and name != ANY_SUBNET:
+                self._loose.add(name)
+                self._mates.clear()
+            return []
+        if old == new:
+            return []
+        if old:
+            self._on[old[1]].discard(name)
+        self._rows[name] = new
+        self._on[new[1]].add(name)
+        self._mates.clear()
+        self._loose.discard(name)
+        return networks
+
+    def _place(self) -> set[str]:
+        """Find the networks of new addresses, and of those whose port has come or changed since."""
+        claims = self._claims
+        if not (claims.touched["ports"] or claims.calmed["ports"] or claims.telling):
+            return set()
+        moved = crossings.addresses_of(claims, claims.touched["ports"], claims.calmed["ports"])
+        rows, claims.telling = np.append(np.array(claims.telling, np.int64), moved), []
+        found, portless = crossings.places(claims, rows, ended=True)
+        for hashed in portless:
+            claims.watched_keys.add("ports", hashed)
+        if self._partners and len(moved):
+            again = crossings.among(claims, moved, self._partners)
+            claims.touched["ips"].update(claims.columns.rows("ips", again, 2))
+        changed = set()
+        for (name, (network, version)), example in found.items():
+            if network and name != ANY_SUBNET:
+                if (name, version) not in self._placed[network] and name not in self._on.get(network, ()):
+                    changed.add(network)
+                self._placed[network][name, version] = example
+        return changed
+
+    def _strays_on(self, network: str) -> list[tuple[str, int]]:
+        if self._state.backup_missing:  # It describes most subnets, and its last part pairs them all again.
+            return []
+        return [each for each in self._placed.get(network, ()) if each[0] not in self._on.get(network, ())]
+
+    def _pair(self, networks: set[str]) -> None:
+        paired = [network for network in networks if self._pairs.pop(network, None)]
+        for network in networks:
+            stated, strays = self._on.get(network, ()), self._strays_on(network)
+            if len(stated) + len(strays) > 1:
+                extents = {name: ranges.extent(self._rows[name]) for name in stated}
+                for name, version in strays:
+                    extents.setdefault(name, []).append(ranges.WHOLE[version])
+                if pairs := {pair for pair in ranges.overlapping(extents) if pair[0] != pair[1]}:
+                    self._pairs[network] = pairs
+                    paired.append(network)
+        if not paired:
+            return
+        self._partners = {}
+        for one, other in set[tuple[str, str]]().union(*self._pairs.values()):
+            self._partners.setdefault(one, set()).add(other)
+            self._partners.setdefault(other, set()).add(one)
+        self._claims.touched["ips"] |= self._met
+        self._touch_meetings({name for network in paired for pair in self._pairs.get(network, ()) for name in pair}, 0)
+
+    def _touch_meetings(self, names: Iterable[str], first: int) -> None:
+        if len(rows := crossings.rows_in(self._claims, names, first)):
+            self._claims.touched["ips"].update(crossings.meetings(self._claims, rows, self._partners))
+
+    def _twins(self, key: Key) -> list[Key]:
+        """The same address in partners of its subnet, wherever it has rows."""
+        others = [(name, key[1]) for name in sorted(self._partners.get(key[0], ()))]
+        return [other for other in others if self._claims.find("ips", other)]
+
+    def _must_pair(self, key: Key, partner: str, network: str) -> bool:
+        """Whether they are partners for this address on this network. Other pairs depend on when it was asked."""
+        stated = [ranges.extent(self._rows[name]) for name in (key[0], partner) if name in self._on.get(network, ())]
+        whole = [ranges.WHOLE[ranges.version(key[1])]]
+        return bool(ranges.common(*[*stated, whole, whole][:2]))
+
+    def _port_networks(self, claim: Claim) -> set[str]:
+        ports = self._claims.current("ports", (claim.row[2],)) if claim.role == "claim" else ()
+        return {port.row[3] for port in ports if port.row[3]}
+
+    def _networks(self, name: str, claims: Iterable[Claim]) -> set[str]:
+        """Where a port and its subnet's row disagree, the address is on both networks."""
+        stated = self._rows.get(name)
+        return {stated[1] if stated else "", *(each for claim in claims for each in self._port_networks(claim))} - {""}
+
+    def paired(self) -> Iterable[str]:
+        """The subnets that have a partner."""
+        return self._partners.keys()
+
+    def may_have_rivals(self, keys: set[Key]) -> set[Key]:
+        """Those that may have some now, or had some."""
+        return (
+            (keys & self._met).union(key for key in keys if key[0] in self._partners)
+            if self._partners or self._met
+            else set()
+        )
+
+    def rivals(self, key: Key) -> list[Claim]:
+        """The current claims and bindings of this same address, on its network, under other subnets' ids."""
+        if key[0] not in self._partners:
+            return []
+        networks = self._networks(key[0], self._claims.current("ips", key))
+        found = (claim for other in self._twins(key) for claim in self._claims.current("ips", other))
+        return [
+            claim
+            for claim in found
+            if claim.role != "witness"
+            and any(self._must_pair(key, claim.row[0], on) for on in self._networks(claim.row[0], [claim]) & networks)
+        ]
+
+    def clash(self, key: Key, claims: list[Claim]) -> Key | None:
+        """The root of the conflict, if a rival gives the address of these current claims to another port."""
+        rivals = self.rivals(key)
+        (self._met.add if rivals else self._met.discard)(key)
+        if not (rivals and claims):
+            return None
+        holders = claims + [claim for claim in rivals if claim.role == "claim"]
+        ports = {claim.row[2] for claim in holders} | {claim.row[2] for claim in rivals if claim.row[2]}
+        if len(ports) < 2 or all(claim.row[4] == "true" for claim in holders):
+            return None
+        return min(claim.row[:2] for claim in holders)
+
+    def neighbours(self, subnet: Subnet) -> list[Neighbour]:
+        """The subnets that overlap this one on its network. One that nobody describes may have any range."""
+        if subnet.name not in self._rows:
+            return []
+        place = network, version = subnet.row[1], ranges.version(subnet.row[2])
+        listed = {name for name, each in self._listed.get(network, ()) if each == version} - self._on[network]
+        found = []
+        for name in sorted(listed.union(self._partners.get(subnet.name, ()))):
+            if name in self._on[network]:
+                if ranges.common(spans := ranges.extent(self._rows[name]), ranges.extent(subnet.row)):
+                    found.append(Neighbour(name, spans))
+            elif name in listed or self._has_port_on(name, place):
+                known = self._topology.subnet(name)
+                found.append(Neighbour(name, ranges.extent(known.row) if known else [ranges.WHOLE[version]]))
+        return found
+
+    def _has_port_on(self, name: str, place: Place) -> bool:
+        """Exact, although what is kept only grows: replicas that judge at different times must agree."""
+        placed, entry = self._placed[place[0]], (name, place[1])
+        if not (example := placed.get(entry)):
+            return False
+        if not any(place[0] in self._port_networks(claim) for claim in self._claims.current("ips", example)):
+            found = crossings.places(self._claims, crossings.rows_in(self._claims, [name]))[0]
+            placed[entry] = found.get((name, place))
+        return bool(placed[entry])
+
+    def mates(self, subnet: Subnet) -> tuple[str, ...]:
+        """Every subnet that is stated to be on this one's network, or is loose, whatever its range. Itself too."""
+        network = subnet.row[1]
+        if network not in self._mates:
+            self._mates[network] = tuple(sorted({*self._on.get(network, ()), *self._loose}))
+        return self._mates[network]
+
+    def namers(self, subnet: Subnet, ip: str) -> list[str]:
+        """The other subnets under whose ids a report or the backup may name this address on this network."""
+        network, names = subnet.row[1], self.mates(subnet)
+        placed = (*self._placed.get(network, ()), *self._listed.get(network, ()))
+        if strays := {name for name, _ in placed} - self._on[network] - self._loose:
+            names = tuple(sorted({*names, *strays}))
+        if len(names) < 2:
+            return []
+        found = crossings.subnets_with((self._claims.columns, self._backup.columns), names, ip)
+        return [name for name in found if name != subnet.name]
+
+    def may_be_on(self, network: str, name: str, reported: list[Claim], listed: list[Row]) -> bool:
+        """For one address's rows under the id of one of the network's `namers`."""
+        claims, backup = self._claims, self._backup
+        if stated := self._rows.get(name):
+            ports = [p.row for each in reported if each.role == "claim" for p in claims.find("ports", each.row[2:3])]
+            if any((name, ranges.version(row[1])) in self._listed.get(network, ()) for row in listed):
+                ports += [port for row in listed for port in backup.find("ports", row[2:3])]
+            return stated[1] == network or any(port[3] == network for port in ports)
+        # Only its port can show that a loose subnet's address is elsewhere.
+        found = [
+            [each.row for each in claims.find("ports", c.row[2:3])] or backup.find("ports", c.row[2:3])
+            for c in reported
+        ]
+        found += [
+            backup.find("ports", row[2:3]) + [each.row for each in claims.find("ports", row[2:3])] for row in listed
+        ]
+        return any(not ports or any(port[3] in ("", network) for port in ports) for ports in found)
+
+    def descriptions(self, name: str) -> list[list[SubnetRow]]:
+        """Every row of the subnet, by kind of source, the most trusted first."""
+        known = self._state.map
+        others = (known.former_subnets, known.added_subnets, known.backup_subnets)
+        return [sorted(known.reported_subnets.get(name, ())), *([table[name]] for table in others if name in table)]
+
+    def allocatable(self, subnet: Subnet) -> list[range]:
+        """Its range, within its allocation pools if any source states some. Most agents cannot see those."""
+        spans = [ranges.usable(subnet.row[2])]
+        for rows in self.descriptions(subnet.name):
+            if stated := [pools for row in rows if row[-1] and (pools := ranges.pools(row)) is not None]:
+                for pools in stated:
+                    spans = ranges.common(spans, pools)
+                break
+        return spans
+
+    def gateways(self, name: str) -> frozenset[str]:
+        """All that any source has named as a gateway on this subnet's network."""
+        stated = self._rows.get(name)
+        key = (stated[1], "") if stated else ("", name)
+        if (found := self._gateways.get(key)) is None:
+            names, former = self._on[stated[1]] if stated else (name,), self._state.map.former_gateways
+            rows = (row for each in names for kind in self.descriptions(each) for row in kind if row[-1])
+            found = frozenset[str]().union(*map(ranges.gateways, rows), *(former.get(each, ()) for each in names))
+            if stated or name in self._loose:
+                self._gateways[key] = found
+        return found
+
+    def is_gateway(self, key: Key) -> bool:
+        return key[1] in self.gateways(key[0])
+
+    def gateway_keys(self) -> list[Key]:
+        """Each gateway, under every subnet that has a row for it."""
+        keys: list[Key] = []
+        for names in [*filter(None, self._on.values()), *({name} for name in self._loose)]:
+            group, sides = tuple(names), (self._claims.columns, self._backup.columns)
+            for ip in self.gateways(group[0]):
+                keys += [(name, ip) for name in crossings.subnets_with(sides, group, ip)]
+        return keys

@@ -1,0 +1,174 @@
+"""Keeps each traveller's stays on hosts, from the passages that agents tell. `flights` judges them."""
+
+from weakref import WeakKeyDictionary
+
+from msgspec.structs import replace
+
+from rollcall.model.machine import UNCOUNTED, Why
+from rollcall.model.protocol.agent import Passage
+from rollcall.model.tables import Tables
+from rollcall.model.travellers import Traveller, travellers
+from rollcall.replica.ledger import flights
+from rollcall.replica.ledger.absences import NO_PROOF
+from rollcall.replica.ledger.state import Itinerary, SavedReport, Source, Stay
+from rollcall.replica.ledger.topology import Topology
+from rollcall.replica.ledger.world import World
+
+MOST_STAYS = 32  # Of one traveller. From half of this on, the flights that are over are dropped.
+_MOST_MARKS = 128
+_NOT_THERE: tuple[None, Why] = None, ""
+_reported: WeakKeyDictionary[Topology, tuple[int, set[str]]] = WeakKeyDictionary()
+
+
+def take_passages(world: World, source: Source, saved: SavedReport) -> set[Traveller]:
+    """Returns whom the report has news of. A baseline tells all that its agent knows, and so repeats some."""
+    passages = saved.report.passages
+    marks = [_mark(saved.boot, passage) for passage in passages]
+    names = [f"{passage.id} {mark}" for passage, mark in zip(passages, marks, strict=True)]
+    heard = max(names.index(last) + 1 if last in names else 0 for last in (source.last_passage, source.last_numbered))
+    news = set()
+    for passage, mark in zip(passages[heard:], marks[heard:], strict=True):
+        itinerary, mark = world.state.itineraries[passage.table].get(passage.id), f"{source.host} {mark}"
+        if not (itinerary and mark in itinerary.marks):
+            news.add((passage.table, passage.id))
+            _follow(world, source, saved, passage, mark)
+    source.last_passage = names[-1] if names else source.last_passage
+    numbered = [name for name, passage in zip(names, passages, strict=True) if passage.serial]
+    source.last_numbered = numbered[-1] if numbered else source.last_numbered
+    return news
+
+
+def _mark(boot: str, passage: Passage) -> str:
+    """The same whenever this passage is told. With no serial number, only the process that saw it can repeat it."""
+    return str(passage.serial or f"{boot}/{passage.version}") + ("-" if passage.after is None else "+")
+
+
+def take_untold(
+    world: World, source: Source, saved: SavedReport, left: list[tuple[Why, Tables]], came: Tables, told: set[Traveller]
+) -> None:
+    """Passages that only the rows show: they happened while no agent ran, or have dropped out of its journal."""
+    before = {thing: (power, why) for why, tables in left for thing, power in travellers(tables).items()}
+    after = travellers(came)
+    for thing in before | after:
+        if thing not in told:
+            power, why = before.get(thing, _NOT_THERE)
+            if after.get(thing) == "stopped" and power not in (None, "stopped", "migrating-in"):
+                # It may have moved away unseen, and left its definition behind.
+                _follow(world, source, saved, Passage(*thing, power, None), "")
+                power = None
+            _follow(world, source, saved, Passage(*thing, power, after.get(thing), why), "")
+
+
+def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, mark: str) -> None:
+    itineraries, before, after = world.state.itineraries[passage.table], passage.before, passage.after
+    itinerary = itineraries.get(passage.id) or Itinerary()
+    stays = itinerary.stays
+    stay = next((stay for stay in stays if stay.host == source.host and not stay.left), None)
+    arriving = before in (None, "migrating-in")
+    if stay:
+        stays.remove(stay)
+    elif after is not None and not arriving:
+        return  # What nobody saw begin matters only once it ends.
+    if not stay or before is None:
+        stay = Stay(source.host, seen=arriving, aliases=tuple(passage.aliases))
+    powers = {before, after} - {None, "migrating-in"}
+    stay.landed |= bool(powers) or passage.why == "migrated"
+    stay.ran |= bool(powers - {"stopped"}) or before == "migrating-in"
+    if after is None:
+        stay.left, stay.after, stay.why = saved.origin.log_index, saved.origin.after, passage.why
+        stay.left_by, stay.destination = passage.migration, passage.destination
+    elif arriving:
+        stay.came_by = passage.migration or stay.came_by
+    if not any(_is_same_flight(stay, other) for other in stays):
+        stays.append(stay)
+    if stay.why == "migrated" and stay.destination:
+        world.topology.witness(stay.destination)
+    if world.state.map.retired and passage.table == "vms" and flights.is_counted(stay):
+        _add_losses(world, passage.id, stays)
+    if mark:
+        itinerary.marks = [*itinerary.marks[-_MOST_MARKS:], mark]
+    if len(stays) > MOST_STAYS or (len(stays) > MOST_STAYS // 2 and _is_all_told(world, stays)):
+        itinerary.stays = _bounded(_unfinished(flights.stays_of(world.state, passage.table, passage.id)))
+    itineraries[passage.id] = itinerary
+    if passage.table == "vms":
+        world.travelled.append(passage.id)
+    if any(stay.why == "migrated" for stay in stays):
+        world.claims.touch(passage.table, (passage.id,))
+
+
+def has_reported(world: World, retired_host: str) -> bool:
+    """If so, its own report had taken the place of what the backup says of it."""
+    state, topology = world.state, world.topology
+    if _reported.get(topology, (-1,))[0] != state.written_off:
+        hosts = {source.host for source in state.sources.values() if source.retired and source.last_report}
+        _reported[topology] = state.written_off, hosts
+    return retired_host in _reported[topology][1]
+
+
+def retired_holders(world: World, vm: str) -> dict[str, int]:
+    """The retired hosts that had it to the last, as far as anyone knows, and when each was retired."""
+    if not (retired := world.state.map.retired):
+        return {}
+    hosts = [c.source.host for c in world.claims.find("vms", (vm,)) if c.ending and c.ending.why == "retired"]
+    listed = (row[1] for row in world.backup.find("vms", (vm,)) if row[1] in retired)
+    hosts += [host for host in listed if not has_reported(world, host)]
+    return {host: retired[host] for host in hosts if host in retired}
+
+
+def note_retirement(world: World, vms: set[str]) -> None:
+    """Of hosts that held these, by their own word or the backup's."""
+    itineraries = world.state.itineraries["vms"]
+    for vm in sorted(vms & itineraries.keys()):
+        if any(map(flights.is_counted, stays := itineraries[vm].stays)) and _add_losses(world, vm, stays):
+            world.claims.touch("vms", (vm,))
+
+
+def _add_losses(world: World, vm: str, stays: list[Stay]) -> bool:
+    """A stay that nobody saw begin is noted only when its host tells of its end, which a retired one never does."""
+    known = {stay.host for stay in stays if not stay.left}
+    stays += (lost := [Stay(host) for host in retired_holders(world, vm) if host not in known])
+    return bool(lost)
+
+
+def _is_all_told(world: World, stays: list[Stay]) -> bool:
+    """Nothing that is still to be told can change which flights are over. It rests on one host, and no stay that has
+    ended may be the arrival for a departure that some host has yet to tell."""
+    if sum(not stay.left for stay in stays) != 1:
+        return False
+    heard, served = world.state.proofs.get("vms", NO_PROOF).round, dict(_order(stays).arrivals)
+    return not any(stay.seen and stay.left > heard and place not in served for place, stay in enumerate(stays))
+
+
+def _order(stays: list[Stay]) -> flights.Order:
+    return flights.match(stays, [stay.host for stay in stays], ("migrated",))
+
+
+def _is_same_flight(stay: Stay, other: Stay) -> bool:
+    return stay.left_by not in ("", UNCOUNTED) and (stay.host, stay.why, stay.left_by) == (
+        other.host,
+        other.why,
+        other.left_by,
+    )
+
+
+def _bounded(stays: list[Stay]) -> list[Stay]:
+    """Flights that are still too many become one that no arrival ends."""
+    flying = [stay for stay in stays if stay.why == "migrated"]
+    if len(flying) <= MOST_STAYS:
+        return stays
+    last = replace(flying[-1], seen=False, came_by="", left_by=UNCOUNTED)
+    return [last, *(stay for stay in stays if stay.why != "migrated")]
+
+
+def _unfinished(stays: list[Stay]) -> list[Stay]:
+    """Fewer stays that leave as many flights open. An arrival that has ended does not serve again. One that goes on
+    may yet turn out to be a copy, so its departure is kept."""
+    order, last = _order(stays), stays[-1]
+    served = {place for place, _ in order.arrivals if stays[place].left}
+    kept = {*order.flying, *(flight for place, flight in order.arrivals if place not in served)}
+    unexplained = [stay for stay in flights.open_flights(stays, [s.host for s in stays], flights.MOVES) if not stay.why]
+    return [
+        replace(stay, seen=stay.seen and place not in served)
+        for place, stay in enumerate(stays)
+        if place in kept or not stay.left or stay in unexplained[-1:] or (stay is last and stay.why != "migrated")
+    ]

@@ -1,0 +1,75 @@
+"""A request's or a decision's id keeps its first terms. So even a replica that lags is right to object to others."""
+
+import msgspec
+from xxhash import xxh3_64_digest, xxh3_128_digest
+
+from rollcall.model.errors import BadInput
+from rollcall.model.requests import Decision, Provision
+from rollcall.replica.ledger.state import State, remember
+
+
+def digest(request: Provision | Decision) -> bytes:
+    terms = request.what if isinstance(request, Decision) else msgspec.structs.astuple(request)[1:]
+    return xxh3_128_digest(msgspec.msgpack.encode(terms, order="deterministic"))
+
+
+def is_reused(state: State, request: Provision | Decision) -> bool:
+    if isinstance(request, Decision):
+        first = state.decided_terms.get(request.id)
+    else:
+        id = request.request
+        first = state.open_terms.get(id) or state.created_terms.get(id) or state.refused_terms.get(id)
+    return first is not None and first != digest(request)
+
+
+def _mark(id: str, kind: int) -> tuple[int, bytes]:
+    """The kind is 0 for a request, 1 for a decision and 2 for a VM."""
+    hashed = xxh3_64_digest(id.encode(), int(kind))
+    return int.from_bytes(hashed[:2]), hashed[2:]
+
+
+def _spend(state: State, id: str, kind: int) -> None:
+    bucket, mark = _mark(id, kind)
+    state.spent_ids[bucket] = state.spent_ids.get(bucket, b"") + mark
+
+
+def spend_vm_id(state: State, vm: str) -> None:
+    """The store forgets that it made this VM, and history may drop its rows. Its id is never given out again."""
+    _spend(state, vm, 2)
+
+
+def is_spent_vm_id(state: State, vm: str) -> bool:
+    bucket, mark = _mark(vm, 2)
+    return mark in state.spent_ids.get(bucket, b"")
+
+
+def keep(state: State, memory: dict[str, bytes], id: str, terms: bytes, limit: int) -> None:
+    """An id whose terms make room leaves a mark for good, so that a late repeat never counts as new."""
+    for old in remember(memory, id, terms, limit):
+        _spend(state, old, memory is state.decided_terms)
+
+
+def is_forgotten(state: State, request: Provision | Decision) -> bool:
+    """It has had its outcome, which is no longer kept."""
+    if isinstance(request, Decision):
+        id, is_known = request.id, request.id in state.decided_terms
+        if id in state.decided or any(chore.id == id for chore in state.chores):
+            return False
+    else:
+        id = request.request
+        if id in state.open_terms or id in state.refused:
+            return False
+        is_known = id in state.refused_terms or (id in state.created_terms and request.vm not in state.created)
+    bucket, mark = _mark(id, isinstance(request, Decision))
+    return is_known or mark in state.spent_ids.get(bucket, b"")
+
+
+def check(state: State, request: Provision | Decision) -> None:
+    id = request.id if isinstance(request, Decision) else request.request
+    if is_reused(state, request):
+        message = f"The id {id} was first sent with other terms. Nothing was changed."
+        next_step = "Send the first terms again to learn their outcome, or use a new id."
+        raise BadInput(message, code="request-reused", next_step=next_step)
+    if is_forgotten(state, request):
+        message = f"The id {id} was used so long ago that its outcome is no longer kept. This repeat changed nothing."
+        raise BadInput(message, code="request-forgotten", next_step="Look at what exists now. To act, use a new id.")

@@ -1,0 +1,184 @@
+"""Leading for one term: ordering entries, committing them, readmitting replicas and confirming reads."""
+
+from collections import deque
+from typing import NamedTuple
+
+from rollcall.model.protocol.log import Opaque, Renewal
+from rollcall.replica.log.core import quorum
+from rollcall.replica.log.core.intake import Intake
+from rollcall.replica.log.core.leases import Leases
+from rollcall.replica.log.core.member import Member
+from rollcall.replica.log.core.messages import STAMP_BITS, Beat, Kind, ReadAt, Record, Ref, Snapshot, Standing
+from rollcall.replica.log.core.pace import Pace
+from rollcall.replica.log.core.progress import Progress
+from rollcall.replica.log.core.spread import Spread
+
+_MOST_READS = 10_000
+
+
+class _Read(NamedTuple):
+    round: int
+    asker: int
+    token: int
+    awaited: int  # It is answered only once this is committed, and with no lower index.
+    since: int | None  # For a renewal.
+
+
+class Leader:
+    def __init__(self, member: Member, spread: Spread, cold: bool, override: bool) -> None:
+        self.member, self._override = member, override
+        self.followers: dict[int, Progress] = {}
+        self.intake = Intake(member, spread)
+        self.own_reads: list[ReadAt] = []
+        self._stamp = member.term << STAMP_BITS | member.random.getrandbits(STAMP_BITS)
+        self._first = member.log.last + 1
+        self._batch: list[Record] = []
+        self._round = 0
+        self._reads: deque[_Read] = deque()
+        self._confirmed: deque[_Read] = deque()
+        self._beat_due = True
+        self._synced, self._kept_up_at = member.log.synced, member.now
+        self.leases, self.pace = Leases(member, self._first, self._add), Pace(member)
+        self._nonce = member.random.randbytes(16)
+        self._add("cold" if cold else "lead", self._nonce)
+        self._rejoin_at = 0 if member.current else self._add_rejoin(member.id, member.boot)
+        for number, peer in member.peers.items():
+            if peer.boot:
+                self.meet(number)
+        # Only these opening entries may be committed by replicas that have not rejoined.
+        self._cold_until = member.log.last + len(self._batch) if cold else 0
+
+    def meet(self, number: int) -> None:
+        """Starts afresh with a boot of a follower that this leader has not dealt with."""
+        member, peer = self.member, self.member.peers[number]
+        self.part_with(number)
+        progress = self.followers[number] = Progress(member, number, member.log.last)
+        if peer.standing is not Standing.CURRENT:
+            progress.rejoin_at = self._add_rejoin(number, peer.boot)
+        self._reads = deque(read for read in self._reads if read.asker != number)
+        self._confirmed = deque(read for read in self._confirmed if read.asker != number)
+
+    def part_with(self, number: int) -> None:
+        if progress := self.followers.pop(number, None):
+            progress.transfer = None
+
+    def ask_read(self, asker: int, token: int, renewal: Renewal | None = None) -> None:
+        since = self.leases.renew(renewal) if renewal else None
+        if len(self._reads) < _MOST_READS:
+            self._reads.append(_Read(self._round + 1, asker, token, self.leases.awaited, since))
+
+    def heartbeat(self) -> None:
+        self._beat_due = True
+        for progress in self.followers.values():
+            progress.probe()
+
+    def has_quorum(self) -> bool:
+        member = self.member
+        since = member.now - member.tuning.silence
+        heard = {number: p.rejoin_at for number, p in self.followers.items() if p.acked_at > since}
+        heard[member.id] = self._rejoin_at
+        if member.commit < self._cold_until and member.cold_quorum(self._standings(list(heard)), self._override):
+            return True
+        # One whose rejoin is committed counts here, as it will soon count everywhere.
+        standings = self._standings(list(heard))
+        able = [n for n, at in heard.items() if standings[n] is Standing.CURRENT or 0 < at <= member.commit]
+        return len(able) >= quorum.majority(member.size)
+
+    def watch_disk(self) -> None:
+        """Followers can commit without this disk, but only until the backlog is full or one needs an older entry."""
+        member, synced = self.member, self.member.log.synced
+        if synced >= member.commit or synced != self._synced:
+            self._synced, self._kept_up_at = synced, member.now
+        elif member.now > self._kept_up_at + member.tuning.hung:
+            member.disk_trouble = "a sync does not return"
+
+    def can_be_spared(self) -> bool:
+        """Whether a majority without this replica is in touch, can write, and has not been slow itself."""
+        member = self.member
+        since = member.now - member.tuning.silence
+        peers = [member.peers[number] for number, progress in self.followers.items() if progress.acked_at > since]
+        hellos = [peer.hello for peer in peers if peer.standing is Standing.CURRENT and peer.hello]
+        return sum(not hello.slow and not hello.disk_trouble for hello in hellos) >= quorum.majority(member.size)
+
+    def needs(self) -> list[int]:
+        """For each follower in touch, the index after which it still needs entries."""
+        since = self.member.now - self.member.tuning.silence
+        in_touch = [progress for progress in self.followers.values() if progress.acked_at > since]
+        return [p.transfer.snapshot.index if p.transfer else p.sent for p in in_touch]
+
+    def snapshots_in_use(self) -> list[Snapshot]:
+        return [progress.transfer.snapshot for progress in self.followers.values() if progress.transfer]
+
+    def flush(self) -> None:
+        member = self.member
+        since = member.now - 4 * member.tuning.heartbeat
+        in_touch = {number: each.store for number, each in self.followers.items() if each.acked_at > since}
+        self.pace.note(in_touch | {member.id: member.store})
+        self._advance_commit()
+        if member.commit >= self._first:
+            member.released = max(member.released, self._first, self.pace.limit())
+        for data, ref in self.intake.take(member.log.last + len(self._batch) + 1):
+            self._add("data", data, ref)
+        if self._batch:
+            member.write(member.log.last + 1, self._batch)
+            self._batch = []
+        member.rejoin_if_reached(self._rejoin_at)
+        self._answer_reads()
+        if self._reads and self._reads[-1].round > self._round:
+            self._round += 1
+            self._beat_due = True
+        for number, progress in self.followers.items():
+            progress.flush()
+            if self._beat_due or progress.told != (member.commit, member.released):
+                progress.told = (member.commit, member.released)
+                beat = Beat(member.commit, self._round, progress.rejoin_at, self._beat_due, member.released)
+                member.send(number, beat)
+        self._beat_due = False
+
+    def _add(self, kind: Kind, data: Opaque, ref: Ref | None = None) -> int:
+        self._batch.append(Record(self._stamp, kind, data, ref))
+        return self.member.log.last + len(self._batch)
+
+    def _add_rejoin(self, number: int, boot: int) -> int:
+        return self._add("member", f"rejoin {number} {boot:x}".encode())
+
+    def _standings(self, numbers: list[int]) -> dict[int, Standing]:
+        member = self.member
+        return {n: member.standing if n == member.id else member.peers[n].standing for n in numbers}
+
+    def _advance_commit(self) -> None:
+        member = self.member
+        synced = {number: progress.synced for number, progress in self.followers.items()}
+        synced[member.id] = member.log.synced
+        if member.commit < self._cold_until:
+            holders = self._standings([number for number, index in synced.items() if index >= self._cold_until])
+            if member.cold_quorum(holders, self._override):
+                member.commit = self._cold_until
+        for index in sorted(set(synced.values()), reverse=True):
+            if index <= member.commit or index < self._first:
+                return
+            if quorum.warm(member.size, self._standings([n for n, at in synced.items() if at >= index]).values()):
+                member.commit = index
+
+    def _answer_reads(self) -> None:
+        member = self.member
+        while self._reads and member.commit >= self._first:
+            read = self._reads[0]
+            # The asker was in this term after the read began, so its question is its confirmation.
+            confirmed = [number for number, progress in self.followers.items() if progress.round >= read.round]
+            if not quorum.warm(member.size, self._standings([member.id, read.asker, *confirmed]).values()):
+                break
+            self._reads.popleft()
+            if read.since is not None:
+                self._answer(read, (self._nonce, read.since, read.asker in self.pace.slow))
+            elif len(self._confirmed) < _MOST_READS:
+                self._confirmed.append(read)
+        while self._confirmed and self._confirmed[0].awaited <= member.commit:
+            self._answer(self._confirmed.popleft(), None)
+
+    def _answer(self, read: _Read, lease: tuple[bytes, int, bool] | None) -> None:
+        answer = ReadAt(read.token, max(self.member.released, 0 if lease else read.awaited), lease)
+        if read.asker == self.member.id:
+            self.own_reads.append(answer)
+        else:
+            self.member.send(read.asker, answer)

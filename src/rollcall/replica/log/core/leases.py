@@ -1,0 +1,66 @@
+"""The leader's table of leases. Names are opaque, and a renewal costs no entry: it is confirmed as a read is.
+
+Only an entry ends a lease, so that every ledger ends it at the same place. A read that begins after that entry was
+added waits for its commit. So no read shows a lease that has run out, even if no disk can write.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from rollcall.model.protocol import leases
+from rollcall.model.protocol.gateway import LEASE_S
+from rollcall.model.protocol.log import Opaque, Renewal
+from rollcall.replica.log.core.member import Member
+from rollcall.replica.log.core.messages import Kind
+
+MARGIN_S = 0.25  # For clocks that run at different rates.
+# The log must go on growing, or an old copy of it would hold every position that agents remember.
+LIST_EVERY_S = 1.0
+
+
+@dataclass(slots=True)
+class _Lease:
+    since: int  # No entry after this one has left it out.
+    until: float | None = None  # Set at the next tick, since the last one may have been long ago.
+
+
+class Leases:
+    def __init__(self, member: Member, first: int, add: Callable[[Kind, Opaque], int]) -> None:
+        self.awaited = 0  # A read that begins now needs this index applied.
+        self._member, self._add = member, add
+        self._held: dict[str, _Lease] = {}
+        self._ended_at = first  # The last entry that may have ended a lease.
+        self._inherited: _Lease | None = _Lease(first)  # Stands for all that earlier leaders granted.
+        self._wall = self._listed_at = 0.0
+
+    def renew(self, renewal: Renewal) -> int:
+        """Returns the index since which this name has held its lease."""
+        lease = self._held.setdefault(renewal.name, _Lease(self._ended_at))
+        lease.until, self._wall = None, renewal.at
+        if renewal.data:
+            index = self._add("data", renewal.data)
+            self.awaited = index if renewal.awaited else self.awaited
+        return lease.since
+
+    def tick(self) -> None:
+        now = self._member.clock
+        ended = [name for name, lease in self._held.items() if _has_run_out(lease, now)]
+        for name in ended:
+            del self._held[name]
+        if first_list := bool(self._inherited and _has_run_out(self._inherited, now)):
+            self._inherited = None
+        if ended or first_list:
+            self.awaited = self._ended_at = self._list(now)
+        elif self._held and now >= self._listed_at + LIST_EVERY_S:
+            self._list(now)
+
+    def _list(self, now: float) -> int:
+        self._listed_at = now
+        names = None if self._inherited else list(self._held)
+        return self._add("member", leases.encode(leases.Holders(self._wall, names)))
+
+
+def _has_run_out(lease: _Lease, now: float) -> bool:
+    if lease.until is None:
+        lease.until = now + LEASE_S + MARGIN_S
+    return now > lease.until

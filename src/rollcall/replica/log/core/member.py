@@ -1,0 +1,192 @@
+"""What a replica knows in every role: its term, its log, its standing and who else is there."""
+
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any
+
+from msgspec.structs import replace
+
+from rollcall.replica.log.core import quorum
+from rollcall.replica.log.core.disk import Jobs, Save, Stored
+from rollcall.replica.log.core.history import History
+from rollcall.replica.log.core.messages import Body, Envelope, Hello, Record, Standing, StoreProgress
+from rollcall.replica.log.core.pool import Pool
+from rollcall.replica.log.core.tuning import Tuning
+
+NEVER = float("-inf")
+_BOOTS_REMEMBERED = 4
+
+
+class Diverged(Exception):
+    """An override gave up entries that this replica had committed. Its log must be set aside."""
+
+
+@dataclass(slots=True)
+class Chase:
+    """Times how long one index takes to get to where another was."""
+
+    goal: int = 0
+    since: float = 0.0
+
+    def lag(self, behind: int, ahead: int, now: float) -> float:
+        if behind >= self.goal:
+            self.goal, self.since = ahead, now
+        return now - self.since
+
+
+@dataclass(slots=True)
+class Peer:
+    boot: int = 0
+    standing: Standing = Standing.EMPTY
+    heard_at: float = NEVER
+    hello: Hello | None = None
+    kept: dict[int, int] = field(default_factory=dict)  # By boot.
+    cluster: str = ""
+    stranger: str = ""  # Why its last message was refused.
+
+    @property
+    def rolled_back(self) -> bool:
+        if self.hello is None or self.standing is not Standing.RESTARTED:
+            return False
+        return any(self.hello.found < kept for boot, kept in self.kept.items() if boot != self.boot)
+
+    def greet(self, hello: Hello) -> None:
+        self.hello = hello
+        kept = max(hello.kept, self.kept.pop(self.boot, 0))
+        earlier = [] if self.standing is Standing.CURRENT else list(self.kept.items())[-_BOOTS_REMEMBERED:]
+        self.kept = dict([*earlier, (self.boot, kept)])
+
+
+class Member:
+    def __init__(self, stored: Stored, random: Random, tuning: Tuning) -> None:
+        self.random, self.tuning = random, tuning
+        self.state = stored.state
+        self.id, self.size = self.state.replica, self.state.size
+        self.boot = random.getrandbits(62) + 1
+        self.standing = Standing.EMPTY if self.state.empty else Standing.RESTARTED
+        self.jobs = Jobs()
+        self.log = History(stored, self.jobs, tuning)
+        self.pool = Pool(tuning)
+        self.found = self.log.last
+        self.commit = self.log.base
+        self.released = 0  # Of what is committed, what the stores may apply. See `pace`.
+        self.peers = {number: Peer() for number in range(self.size) if number != self.id}
+        self.outbox: list[Envelope] = []
+        self.now = 0.0
+        self.clock = 0.0  # Unlike `now`, it counts this process's own stalls.
+        self.store = StoreProgress()
+        self.last_boot_seen_at = 0.0
+        self.override_until = NEVER
+        self.override_named: list[int] = []  # Those present when the override was given.
+        self.saving = 0  # Changes of `state` that are not yet synced.
+        self.installing = False  # The disk is swapping the log for a snapshot, so the log must not change.
+        self.disk_trouble = ""
+        self.slow_at = NEVER  # When it was last far behind the others.
+        self.pull_rate = 0.0
+        self._rejoined = False
+
+    @property
+    def term(self) -> int:
+        return self.state.term
+
+    @property
+    def current(self) -> bool:
+        return self.standing is Standing.CURRENT
+
+    @property
+    def was_slow(self) -> bool:
+        return self.now < self.slow_at + self.tuning.slow_lasts
+
+    def send(self, to: int, body: Body) -> None:
+        state, boot = self.state, self.peers[to].boot
+        self.outbox.append(
+            Envelope(state.cluster, self.size, self.id, self.boot, self.standing, state.term, to, boot, body)
+        )
+
+    def broadcast(self, body: Body) -> None:
+        for number in self.peers:
+            self.send(number, body)
+
+    def write(self, first: int, records: list[Record]) -> None:
+        self.log.write(first, records)
+        for index, record in enumerate(records, first):
+            if record.ref:
+                self.pool.written(index, record.ref, record.data, self.now)
+
+    def save(self, then: Callable[[], None] = lambda: None, **changes: Any) -> None:
+        def saved(_: None) -> None:
+            self.saving -= 1
+            then()
+
+        self.state = replace(self.state, **changes)
+        self.saving += 1
+        self.jobs.submit(Save(self.state), saved)
+
+    def rejoin_if_reached(self, index: int) -> None:
+        """`index` holds this boot's rejoin entry, so the log up to it has all that earlier boots promised."""
+
+        def rejoined() -> None:
+            self.standing = Standing.CURRENT
+
+        if not self._rejoined and 0 < index <= min(self.commit, self.log.synced):
+            self._rejoined = True
+            if self.state.empty:
+                self.save(rejoined, empty=False)
+            else:
+                rejoined()
+
+    def hello(self) -> Hello:
+        caught = [peer.boot for peer in self.peers.values() if peer.rolled_back]
+        kept = min(self.commit, self.log.synced)
+        override = self.now < self.override_until
+        named = self.override_named if override else []
+        return Hello(
+            self.log.position,
+            self.found,
+            kept,
+            caught,
+            override,
+            self.disk_trouble,
+            named,
+            self.was_slow,
+            self.pull_rate,
+        )
+
+    def present(self) -> dict[int, Standing]:
+        """This replica, and those heard lately."""
+        since = self.now - self.tuning.silence
+        heard = {number: peer.standing for number, peer in self.peers.items() if peer.heard_at > since}
+        return heard | {self.id: self.standing}
+
+    def hears(self, number: int, within: float | None = None) -> bool:
+        return self.peers[number].heard_at > self.now - (within or self.tuning.silence)
+
+    def quick_peers(self) -> list[int]:
+        """Those that are heard, have rejoined, and have not been slow lately."""
+        heard = {n: peer for n, peer in self.peers.items() if self.hears(n) and peer.standing is Standing.CURRENT}
+        return [number for number, peer in heard.items() if not (peer.hello and peer.hello.slow)]
+
+    def stuck(self) -> list[int]:
+        """The peers that are present, and cannot write."""
+        return [n for n in self.present() if n != self.id and (hello := self.peers[n].hello) and hello.disk_trouble]
+
+    def hellos(self) -> list[Hello]:
+        return [hello for number in self.present() if number != self.id and (hello := self.peers[number].hello)]
+
+    def overridden(self) -> bool:
+        return self.now < self.override_until or any(hello.override for hello in self.hellos())
+
+    def override_among(self) -> set[int]:
+        """The replicas whose entries an override must keep. One that it named stays here if it falls silent."""
+        return set(self.present()).union(*(hello.named for hello in [self.hello(), *self.hellos()]))
+
+    def rolled_back(self, members: Collection[int]) -> list[int]:
+        caught = {boot for hello in [self.hello(), *self.hellos()] for boot in hello.rolled_back}
+        boots = {number: peer.boot for number, peer in self.peers.items()} | {self.id: self.boot}
+        return [number for number in members if boots[number] in caught]
+
+    def cold_quorum(self, members: dict[int, Standing], override: bool) -> bool:
+        if override:
+            return len(members) >= quorum.majority(self.size)
+        return quorum.cold(self.size, members.values(), len(self.rolled_back(members)))

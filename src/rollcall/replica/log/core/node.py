@@ -1,0 +1,245 @@
+"""One whole replica of the log, without I/O.
+
+A driver feeds it events through the methods below, in any order, then calls `ready` and performs the result. Nothing
+in a `Ready` need wait for anything else in it: messages that depend on the disk appear only after `disk_finished`.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any, Literal
+
+from rollcall.model.protocol.log import (
+    MAX_ENTRY_BYTES,
+    Applied,
+    AskIndex,
+    Compact,
+    FromStore,
+    IndexIs,
+    Join,
+    LeaseRenewed,
+    LogStatus,
+    Presence,
+    Propose,
+    Renewal,
+    RenewLease,
+    Subscribe,
+    ToClient,
+    ToStore,
+)
+from rollcall.replica.log.core import quorum
+from rollcall.replica.log.core.disk import Adopt, Job, Stored, Trim
+from rollcall.replica.log.core.feed import Feed
+from rollcall.replica.log.core.member import Member
+from rollcall.replica.log.core.messages import AskRead, Envelope, Forward, Ref, Snapshot, Standing, StoreProgress
+from rollcall.replica.log.core.pool import ref_to
+from rollcall.replica.log.core.raft import Raft
+from rollcall.replica.log.core.tuning import Tuning
+from rollcall.replica.log.core.waiting import waiting_for
+
+_MOST_READ_BATCHES = 10_000
+STORE = 0  # The store's number among the local clients.
+
+
+@dataclass(slots=True)
+class Ready:
+    to_peers: list[Envelope] = field(default_factory=list)
+    to_store: list[ToStore] = field(default_factory=list)
+    to_clients: list[tuple[int, ToClient]] = field(default_factory=list)  # For those that joined.
+    jobs: list[Job] = field(default_factory=list)  # Answer with `disk_finished`.
+    adoptions: list[Adopt] = field(default_factory=list)  # Answer with `adopted`.
+
+
+class Node:
+    def __init__(self, stored: Stored, random: Random, path_of: Callable[[Snapshot], str], tuning: Tuning) -> None:
+        self.member = Member(stored, random, tuning)
+        self.raft = Raft(self.member)
+        self._path_of = path_of
+        self._clock: float | None = None
+        self._feed: Feed | None = None
+        self._told: dict[int, LogStatus | None] = {}  # By client.
+        self._adoptions: list[Adopt] = []
+        self._new_reads: list[tuple[int, int]] = []  # A client, and its id for the read.
+        self._reads: dict[int, list[tuple[int, int]]] = {}  # By the token of their batch.
+        self._token = 0
+        self._status_at: object = None
+        self._status = self.status()
+
+    def tick(self, clock: float) -> None:
+        """Call every 10 to 50 ms."""
+        if self._clock is not None:
+            member, store = self.member, self.member.store
+            member.now += (passed_s := min(max(clock - self._clock, 0), member.tuning.longest_tick))
+            if store.applied < (member.commit if 0 < store.ready <= store.applied else member.released):
+                member.store = StoreProgress(store.applied, store.ready, store.busy_s + passed_s)
+        self._clock = self.member.clock = clock
+        self.raft.tick()
+
+    def from_peer(self, envelope: Envelope) -> None:
+        """May raise `Diverged`, after which this node must not be used."""
+        if envelope.to == self.member.id and envelope.sender in self.member.peers:
+            self.raft.receive(envelope)
+
+    def peer_lost(self, number: int) -> None:
+        self.raft.lose(number)
+
+    def from_client(self, client: int, message: FromStore) -> None:
+        """The driver numbers those that join from 1, and uses no number twice."""
+        match message:
+            case Propose():
+                self.propose(client, message)
+            case AskIndex():
+                self._new_reads.append((client, message.id))
+            case RenewLease():
+                self._ask([(client, message.id)], message.renewal)
+            case Join():
+                self._told[client] = None
+
+    def propose(self, client: int, proposal: Propose, ref: Ref | None = None) -> None:
+        """A driver may work out `ref_to(proposal.data)` itself, on another thread."""
+        member, leader, data = self.member, self.raft.leader, proposal.data
+        if leader is None or not member.current or len(data) > MAX_ENTRY_BYTES:
+            return
+        forward = Forward(data, proposal.urgent, f"{client} {proposal.stream}")
+        if len(data) >= member.tuning.payload_bytes and member.size > 1:
+            ref = ref or ref_to(data)
+            if not member.pool.offer(ref, data, member.quick_peers(), member.now):
+                return
+            forward = Forward(b"", forward.urgent, forward.stream, ref)
+        if self.raft.leading:
+            self.raft.leading.intake.add(member.id, forward)
+        else:
+            member.send(leader, forward)
+
+    def client_lost(self, client: int) -> None:
+        self._told.pop(client, None)
+
+    def from_store(self, message: FromStore) -> None:
+        match message:
+            case Propose() | AskIndex():
+                self.from_client(STORE, message)
+            case Applied() if self._feed:
+                self._feed.on_applied(message.index)
+                self.member.store = StoreProgress(message.index, message.ready, self.member.store.busy_s)
+            case Subscribe():
+                self.store_lost()
+                self._feed = Feed(self.member, message, self._path_of)
+                self._told[STORE], self.member.store = None, StoreProgress(message.after)
+            case Compact():
+                # A snapshot that is of no use is taken over too, so that its file gets deleted.
+                stamp = self.member.log.stamp_at(message.index) if message.index <= self.member.commit else None
+                self._adoptions.append(Adopt(message.index, stamp or 0, message.path))
+
+    def store_lost(self) -> None:
+        self._feed, self.member.store = None, StoreProgress()
+        self.client_lost(STORE)
+        for reads in [self._new_reads, *self._reads.values()]:  # The next store will use the same ids.
+            reads[:] = [read for read in reads if read[0] != STORE]
+
+    def disk_finished(self, results: list[Any]) -> None:
+        self.member.disk_trouble = ""
+        self.member.jobs.finish(results)
+
+    def disk_failed(self, reason: str) -> None:
+        """The driver keeps trying the same jobs."""
+        self.member.disk_trouble = reason
+
+    def adopted(self, snapshot: Snapshot) -> None:
+        member, log, leading = self.member, self.member.log, self.raft.leading
+        newer = snapshot.index > (log.snapshot.index if log.snapshot else 0)
+        if not newer or member.installing or log.stamp_at(snapshot.index) != snapshot.stamp:
+            return
+        base = log.back_from(snapshot.index, member.tuning.trailing_bytes)
+        floor = log.back_from(snapshot.index, max(member.tuning.catch_up_bytes, snapshot.size))
+        base = min([base, *(need for need in (leading.needs() if leading else []) if need >= floor)])
+        in_use = leading.snapshots_in_use() if leading else []
+        if self._feed and self._feed.restoring:
+            in_use.append(self._feed.restoring)
+        log.trim(snapshot, base)
+        member.jobs.submit(Trim(snapshot, base, in_use))
+
+    def override(self) -> str:
+        """Lets any majority of running replicas go on with the best log among them. Says what will happen."""
+        member = self.member
+        present = member.present()
+        if self.raft.leader is not None or quorum.warm(member.size, present.values()):
+            raise NoOverride("the cluster has a quorum, so there is nothing to override")
+        if len(present) < quorum.majority(member.size):
+            raise NoOverride(
+                f"only {len(present)} of {member.size} replicas are running and in touch; an override needs"
+                f" {quorum.majority(member.size)}, so start more, with empty disks if need be"
+            )
+        if not member.state.cluster and not any(p.cluster for n, p in member.peers.items() if n in present):
+            raise NoOverride("every disk here is empty and belongs to no cluster; only `rollcall init` makes one")
+        member.override_until = member.now + member.tuning.override_lasts
+        member.override_named = sorted(present)
+        return f"Replicas {', '.join(map(str, member.override_named))} go on with the longest history among them."
+
+    def status(self) -> LogStatus:
+        member, leader = self.member, self.raft.leader
+        role: Literal["leader", "follower", "candidate", "rejoining"] = "rejoining"
+        if member.current:
+            role = "leader" if self.raft.leading else "candidate" if leader is None else "follower"
+        serving = member.current and leader is not None
+        awaited, slow = waiting_for(member, leader), self.raft.slow
+        return LogStatus(member.id, role, member.term, leader, serving, awaited, self._presence(), slow)
+
+    def _presence(self) -> Presence:
+        member = self.member
+        present, stuck = member.present(), {*member.stuck(), *[member.id] * bool(member.disk_trouble)}
+        silent = tuple(number for number in range(member.size) if number not in present)
+        unready = tuple(sorted(n for n, standing in present.items() if standing is not Standing.CURRENT or n in stuck))
+        spare = len(present) - len(unready) - quorum.majority(member.size)
+        return Presence(member.size, silent, unready, max(spare, 0))
+
+    def ready(self) -> Ready:
+        member = self.member
+        self._ask_reads()
+        self.raft.flush()
+        ready = Ready(to_store=self._feed.take() if self._feed else [], adoptions=self._adoptions)
+        for client, message in self._for_clients():
+            if client == STORE and not isinstance(message, LeaseRenewed):
+                ready.to_store.append(message)
+            else:
+                ready.to_clients.append((client, message))
+        needs = self.raft.leading.needs() if self.raft.leading else []
+        member.log.evict(min([self._feed.sent if self._feed else member.commit, *needs]) + 1)
+        ready.to_peers, ready.jobs = member.outbox, member.jobs.take()
+        member.outbox, self._adoptions = [], []
+        return ready
+
+    def _ask_reads(self) -> None:
+        ids, self._new_reads = self._new_reads, []
+        self._ask(ids, None)
+
+    def _ask(self, ids: list[tuple[int, int]], renewal: Renewal | None) -> None:
+        if not ids or not self.member.current or (leader := self.raft.leader) is None:
+            return
+        self._token += 1
+        self._reads[self._token] = ids
+        self._reads.pop(self._token - _MOST_READ_BATCHES, None)
+        if self.raft.leading:
+            self.raft.leading.ask_read(leader, self._token, renewal)
+        else:
+            self.member.send(leader, AskRead(self._token, renewal))
+
+    def _for_clients(self) -> Iterator[tuple[int, ToClient]]:
+        answers, self.raft.read_answers = self.raft.read_answers, []
+        now = self.member.now, self.member.term, self.member.standing, self.raft.leader
+        if now != self._status_at:  # The rest of it can wait for the next tick.
+            self._status_at, self._status = now, self.status()
+        status = self._status
+        for client, told in self._told.items():
+            if told != status:
+                self._told[client] = status
+                yield client, status
+        for answer in answers:
+            for client, read in self._reads.pop(answer.token, ()):
+                if client in self._told and answer.lease:
+                    yield client, LeaseRenewed(read, answer.index, *answer.lease)
+                elif client in self._told:
+                    yield client, IndexIs(read, answer.index)
+
+
+class NoOverride(Exception):
+    """Why an override was refused. Nothing was changed."""

@@ -1,0 +1,31 @@
+"""Which sets of replicas may decide.
+
+Whatever was committed is on a majority's disks. A set may decide if it must hold one of those copies, intact.
+"""
+
+from collections.abc import Collection
+
+from rollcall.replica.log.core.messages import Standing
+
+
+def majority(size: int) -> int:
+    return size // 2 + 1
+
+
+def cold_size(size: int) -> int:
+    """One more than a majority, which outvotes one rolled-back disk."""
+    return min(majority(size) + 1, size)
+
+
+def warm(size: int, members: Collection[Standing]) -> bool:
+    return sum(standing is Standing.CURRENT for standing in members) >= majority(size)
+
+
+def cold(size: int, members: Collection[Standing], rolled_back: int) -> bool:
+    """`rolled_back` counts the members that are known to have an old disk."""
+    empty = sum(standing is Standing.EMPTY for standing in members)
+    if len(members) - empty - max(0, rolled_back - 1) >= cold_size(size):
+        return True
+    # With every replica here, waiting can turn up no better copy, and one is intact unless a majority of disks went
+    # bad. That is taken on trust only if some replica stayed up, since it can catch the others' disks going back.
+    return len(members) == size and Standing.CURRENT in members and empty + rolled_back < majority(size)

@@ -1,0 +1,306 @@
+"""Elections, and every change of role."""
+
+from dataclasses import dataclass, field
+from functools import partial
+
+from rollcall.replica.log.core import quorum
+from rollcall.replica.log.core.follower import Follower
+from rollcall.replica.log.core.leader import Leader
+from rollcall.replica.log.core.member import NEVER, Chase, Member
+from rollcall.replica.log.core.messages import (
+    Ack,
+    Append,
+    AskRead,
+    AskVote,
+    Beat,
+    Body,
+    Chunk,
+    ChunkAck,
+    Envelope,
+    Forward,
+    Hello,
+    ReadAt,
+    Reject,
+    Resign,
+    Spreading,
+    Standing,
+    Vote,
+)
+from rollcall.replica.log.core.spread import Spread
+
+_OVERRIDE_TERMS = 1000  # Skipped, to get above any term that only the absent replicas remember.
+
+
+@dataclass(slots=True)
+class Campaign:
+    term: int
+    trial: bool
+    votes: dict[int, Standing] = field(default_factory=dict)  # Each voter's standing when it voted.
+    no_longer: set[int] = field(default_factory=set)  # Those whose `Hello` of this term showed no longer log.
+
+
+class Raft:
+    def __init__(self, member: Member) -> None:
+        self.member = member
+        self.spread = Spread(member)
+        self.slow = False
+        self._disk = Chase()
+        self.leading: Leader | None = None
+        self.following: Follower | None = None  # Kept for the whole term, even while its leader is silent.
+        self.campaign: Campaign | None = None
+        self.read_answers: list[ReadAt] = []
+        self._campaign_at = 0.0
+        self._heartbeat_at = 0.0
+        self._fruitless = 0  # Terms since there was a leader. Each waits longer, in case disks are slow.
+
+    @property
+    def leader(self) -> int | None:
+        if self.leading:
+            return self.member.id
+        if self.following and self.member.now - self.following.heard_at < self.member.tuning.silence:
+            return self.following.leader
+        return None
+
+    def tick(self) -> None:
+        member = self.member
+        self.spread.tick()
+        if member.now >= self._heartbeat_at:
+            self._heartbeat_at = member.now + member.tuning.heartbeat
+            member.broadcast(member.hello())
+            self.spread.heartbeat()
+            self._watch_speed()
+            if self.leading:
+                self.leading.heartbeat()
+                self.leading.watch_disk()
+        if self.leading:
+            self.leading.leases.tick()
+        if self.leading and (not self.leading.has_quorum() or (member.disk_trouble and member.size > 1)):
+            self._stop_leading()
+        if self.leading and (self.leading.pace.own_store_lags() or (self.slow and self.leading.can_be_spared())):
+            self._stop_leading()
+            member.broadcast(Resign())
+            self._wait(2 * member.tuning.silence)  # Until the others have had their turn.
+        if self.leader is None and member.now >= self._campaign_at:
+            self._wait(member.tuning.retry)
+            if self._may_campaign():
+                skip = _OVERRIDE_TERMS if member.overridden() and not self._warm_possible() else 1
+                self._start(Campaign(member.term + skip, trial=True))
+
+    def lose(self, number: int) -> None:
+        """A hint that a peer has died. If it is wrong, the others refuse the pre-vote and nothing changes."""
+        self.member.peers[number].heard_at = NEVER
+        if self.following and self.leader == number:
+            self._succeed(self.following)
+
+    def receive(self, envelope: Envelope) -> None:
+        member, sender, body = self.member, envelope.sender, envelope.body
+        if not self._admit(envelope):
+            return
+        if isinstance(body, Hello):
+            member.peers[sender].greet(body)
+        if envelope.term > member.term:
+            self._enter_term(envelope.term, sender if self._deserves_vote(envelope) else None)
+        if envelope.to_boot != member.boot:
+            return
+        if isinstance(body, Hello):
+            self._compare(envelope, body)
+        elif isinstance(body, AskVote):
+            self._on_ask_vote(envelope, body)
+        elif isinstance(body, Vote):
+            self._count(sender, envelope.standing, body)
+        elif isinstance(body, ReadAt):
+            self.read_answers.append(body)
+        elif isinstance(body, Spreading):
+            self.spread.receive(sender, body)
+        elif isinstance(body, Forward):
+            if self.leading:
+                self.leading.intake.add(sender, body)
+        elif isinstance(body, Resign):
+            if envelope.term == member.term and self.following and self.leader == sender:
+                self.following.resigned = True
+                self._succeed(self.following)
+        elif envelope.term == member.term and isinstance(body, Beat | Append | Chunk):
+            self._from_leader(envelope, body)
+        elif envelope.term == member.term and self.leading:
+            self._from_follower(self.leading, sender, body)
+
+    def flush(self) -> None:
+        if self.leading:
+            self.leading.flush()
+            self.read_answers += self.leading.own_reads
+            self.leading.own_reads.clear()
+        elif self.following:
+            self.following.flush()
+        self.spread.flush()
+        if self.leader is not None and self.member.current:
+            self.member.override_until = NEVER
+
+    def _succeed(self, following: Follower) -> None:
+        """Survivors stand one by one, so as not to split the vote, and slow ones last."""
+        member = self.member
+        following.heard_at = NEVER
+        turn = (member.id - following.leader - 1) % member.size + member.size * member.was_slow
+        self._campaign_at = member.now + member.tuning.retry * (0.1 + turn / 2)
+
+    def _watch_speed(self) -> None:
+        member, tuning = self.member, self.member.tuning
+        link = self.leading.intake.lag() if self.leading else self.following.lag() / 2 if self.following else 0
+        if sum(hello.pull_rate > tuning.slower * member.pull_rate for hello in member.hellos()) <= member.size // 2:
+            link = 0  # Among equals a queue gathers somewhere too, and moving the work would only move it.
+        disk = self._disk.lag(member.log.synced, member.commit, member.now)
+        if member.current and self.leader is not None and (link > tuning.slow or disk > tuning.slow_disk):
+            member.slow_at = member.now
+        self.slow = member.now < member.slow_at + tuning.slow_disk
+
+    def _admit(self, envelope: Envelope) -> bool:
+        """Screens a message, and notes what it shows of its sender."""
+        member, sender = self.member, envelope.sender
+        peer = member.peers[sender]
+        if envelope.size != member.size:
+            peer.stranger = f"is configured for {envelope.size} replicas, not {member.size}"
+            return False
+        if envelope.cluster and member.state.cluster and envelope.cluster != member.state.cluster:
+            peer.stranger = f"belongs to cluster {envelope.cluster}, not {member.state.cluster}"
+            return False
+        if envelope.boot != peer.boot:
+            self.lose(sender)
+            self.spread.part_with(sender)
+            peer.boot, peer.standing, peer.hello = envelope.boot, envelope.standing, None
+            member.last_boot_seen_at = member.now
+            member.send(sender, member.hello())
+            if self.leading:
+                self.leading.meet(sender)
+        peer.standing = max(peer.standing, envelope.standing)
+        peer.heard_at, peer.cluster, peer.stranger = member.now, envelope.cluster, ""
+        return True
+
+    def _from_leader(self, envelope: Envelope, body: Beat | Append | Chunk) -> None:
+        member = self.member
+        if self.leading or (self.following and self.following.leader != envelope.sender):
+            # Two leaders of one term: only an override or a majority of bad disks leads here. Start a fresh term.
+            return self._enter_term(member.term + 1, None)
+        if not member.state.cluster:
+            member.save(cluster=envelope.cluster)
+        following = self.following = self.following or Follower(member, envelope.sender, self.spread)
+        if not following.resigned:
+            following.heard_at = member.now
+            self.campaign, self._fruitless = None, 0
+            self._campaign_at = member.now + member.tuning.silence + member.tuning.retry * (1 + member.id) / 2
+        if isinstance(body, Beat):
+            following.on_beat(body)
+        elif isinstance(body, Append):
+            following.on_append(body)
+        else:
+            following.on_chunk(body)
+
+    def _from_follower(self, leading: Leader, sender: int, body: Body) -> None:
+        progress = leading.followers[sender]
+        if isinstance(body, Ack):
+            progress.on_ack(body)
+        elif isinstance(body, Reject):
+            progress.on_reject(body)
+        elif isinstance(body, ChunkAck):
+            progress.on_chunk_ack(body)
+        elif isinstance(body, AskRead):
+            leading.ask_read(sender, body.token, body.renewal)
+
+    def _enter_term(self, term: int, vote: int | None) -> None:
+        self._stop_leading()
+        self.following = self.campaign = None
+        self.member.save(term=term, vote=vote)
+        self._fruitless += 1
+        self._wait_for_election()
+
+    def _stop_leading(self) -> None:
+        if self.leading:
+            for number in self.member.peers:
+                self.leading.part_with(number)
+            self.leading = None
+            self._wait(self.member.tuning.retry)
+
+    def _wait(self, seconds: float) -> None:
+        self._campaign_at = self.member.now + seconds * self.member.random.uniform(1, 2)
+
+    def _wait_for_election(self) -> None:
+        self._wait(self.member.tuning.retry * 2 ** min(self._fruitless, 4))
+
+    def _warm_possible(self) -> bool:
+        return quorum.warm(self.member.size, self.member.present().values())
+
+    def _may_campaign(self) -> bool:
+        member = self.member
+        if member.saving or member.installing or member.disk_trouble or not member.state.cluster:
+            return False
+        if self._warm_possible():
+            return member.current
+        settled = member.size == 1 or member.now >= member.last_boot_seen_at + member.tuning.settle
+        return settled and all(hello.last <= member.log.position for hello in member.hellos())
+
+    def _start(self, campaign: Campaign) -> None:
+        member = self.member
+        own_vote = partial(self._count, member.id, member.standing, Vote(campaign.term, campaign.trial))
+        if not campaign.trial:
+            self._enter_term(campaign.term, member.id)
+        self.campaign = campaign
+        member.broadcast(AskVote(campaign.term, campaign.trial, member.log.position))
+        if campaign.trial:
+            own_vote()
+        else:
+            member.save(own_vote)
+
+    def _deserves_vote(self, envelope: Envelope) -> bool:
+        ask = envelope.body
+        return isinstance(ask, AskVote) and not ask.trial and ask.last >= self.member.log.position
+
+    def _on_ask_vote(self, envelope: Envelope, ask: AskVote) -> None:
+        member, candidate = self.member, envelope.sender
+
+        def vote() -> None:
+            # While the vote was being synced, the election may have ended or its candidate restarted.
+            if member.term == ask.term and member.peers[candidate].boot == envelope.boot and not self.following:
+                member.send(candidate, Vote(ask.term, trial=False))
+                self._wait_for_election()
+
+        if ask.trial:
+            if ask.term > member.term and self.leader is None and ask.last >= member.log.position:
+                member.send(candidate, Vote(ask.term, trial=True))
+                if self.campaign is None or not self.campaign.trial or candidate < member.id:
+                    self._give_way()
+        elif ask.term == member.term and member.state.vote in (None, candidate) and self._deserves_vote(envelope):
+            member.save(vote, vote=candidate)
+
+    def _give_way(self) -> None:
+        if self.campaign and self.campaign.trial:
+            self.campaign = None
+        self._campaign_at = max(self._campaign_at, self.member.now + self.member.tuning.retry)
+
+    def _compare(self, envelope: Envelope, hello: Hello) -> None:
+        """A `Hello` of the campaign's term cannot be stale: its sender takes no more entries from earlier leaders.
+
+        Unlike a vote it needs no sync, so a replica with a full disk can give it.
+        """
+        campaign = self.campaign
+        if campaign and campaign.term == envelope.term and hello.last <= self.member.log.position:
+            campaign.no_longer.add(envelope.sender)
+            self._decide(campaign)
+
+    def _count(self, voter: int, standing: Standing, vote: Vote) -> None:
+        campaign = self.campaign
+        if campaign and (campaign.term, campaign.trial) == (vote.term, vote.trial):
+            campaign.votes[voter] = standing
+            self._decide(campaign)
+
+    def _decide(self, campaign: Campaign) -> None:
+        member = self.member
+        if member.id not in campaign.votes:
+            return
+        cold = not quorum.warm(member.size, campaign.votes.values())
+        override = cold and member.overridden()
+        if cold and (self._warm_possible() or not member.cold_quorum(campaign.votes, override)):
+            return
+        if campaign.trial:
+            self._start(Campaign(campaign.term, trial=False))
+        elif not override or member.override_among() <= {*campaign.votes, *campaign.no_longer}:
+            # An override's majority may be all bad disks, so it proves nothing of the logs outside it.
+            self.campaign, self._fruitless = None, 0
+            self.leading = Leader(member, self.spread, cold, override)

@@ -1,0 +1,188 @@
+"""Mutual-TLS connections between replicas.
+
+A replica sends only on connections that it dialled: one for each `Lane`, to each peer. Both ends of each
+say something several times a second, so a link that swallows packets is noticed and redialled.
+"""
+
+import asyncio
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from contextlib import suppress
+
+import structlog
+
+from rollcall.common.config import ServerConfig, split_address
+from rollcall.common.net import tls
+from rollcall.common.net.listener import Listener
+from rollcall.model.protocol.log import MAX_ENTRY_BYTES
+from rollcall.replica.log import revoked
+from rollcall.replica.log.core.messages import Envelope, Forward, Lane, lane_of
+from rollcall.replica.log.wire import Ping, Wire
+
+logger = structlog.get_logger()
+
+MAX_FRAME_BYTES = MAX_ENTRY_BYTES + (4 << 20)
+_LEAST_ROUND_TRIP = struct.Struct("=148xI")  # `tcpi_min_rtt` in Linux's `tcp_info`, in microseconds.
+_PING_SECONDS = 0.2
+_MISSED_PINGS = 8  # Counted, not timed, so that a stall of this process condemns no link.
+_MISSED_BESIDE_CONTROL = 25  # While the control lane is heard, another is far more likely crowded than dead.
+_REDIAL_SECONDS = 0.05
+_REFUSED_SECONDS = 1.0
+_DIAL_SECONDS = (1.0, 2.0, 1.0, 5.0)  # In turn: short to get past a healed partition, long for a slow path.
+_BACKLOG_BYTES = 256 << 20
+
+
+def _least_round_trip(wire: Wire) -> float:
+    plain = wire.transport.get_extra_info("socket")
+    try:
+        info = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LEAST_ROUND_TRIP.size)
+    except OSError:  # It has just closed.
+        return 0
+    return float(_LEAST_ROUND_TRIP.unpack(info.ljust(_LEAST_ROUND_TRIP.size, b"\0"))[0]) / 1e6
+
+
+class _Refused(Exception):
+    """A matter of configuration, which a quick redial will not cure."""
+
+
+class Peers:
+    def __init__(self, config: ServerConfig, deliver: Callable[[Envelope], None], lost: Callable[[int], None]) -> None:
+        self._config, self._deliver, self._lost = config, deliver, lost
+        self._addresses = {n: split_address(peer.log) for n, peer in enumerate(config.peers) if n != config.replica}
+        self._client = tls.context(config.credentials, server=False)
+        self._server = tls.context(config.credentials, server=True)
+        self._dialled: dict[tuple[int, Lane], Wire] = {}
+        self._accepted: dict[Wire, None] = {}
+        self._complaints: dict[str, None] = {}
+        self._revoked_version, self._revoked = revoked.version(config.data), revoked.read(config.data)
+
+    async def run(self) -> None:
+        listener = Listener(self._config.listen_log, self._server, self._accept)
+        listener.open()
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for number in self._addresses:
+                    for lane in Lane:
+                        tasks.create_task(self._keep_dialled(number, lane))
+                await self._keep_pinging()
+        finally:
+            listener.close()
+            for wire in [*self._dialled.values(), *self._accepted]:
+                wire.close()
+
+    def send(self, envelope: Envelope) -> None:
+        body = envelope.body
+        wire = self._dialled.get((envelope.to, lane_of(body)))
+        if wire is None or not wire.open:
+            return
+        if isinstance(body, Forward) and wire.forwarded_bytes > _BACKLOG_BYTES * (2 if body.urgent else 1):
+            return
+        wire.send(envelope)
+
+    def round_trips(self) -> dict[int, float]:
+        """To each replica, when nothing is queued on the way."""
+        wires = [wire for wire in self._dialled.values() if wire.open and wire.lane is Lane.CONTROL]
+        return {wire.peer: _least_round_trip(wire) for wire in wires if not wire.transport.is_closing()}
+
+    async def _keep_pinging(self) -> None:
+        while True:
+            await asyncio.sleep(_PING_SECONDS)
+            self._drop_revoked()
+            wires = [*self._dialled.values(), *self._accepted]
+            silent = {wire.peer for wire in wires if wire.lane is Lane.CONTROL and wire.missed >= _MISSED_PINGS}
+            for wire in wires:
+                beside = _MISSED_PINGS // 2 if wire.peer in silent else _MISSED_BESIDE_CONTROL
+                if wire.missed >= (_MISSED_PINGS if wire.lane is Lane.CONTROL else beside):
+                    wire.close("it fell silent")
+                wire.missed += 1
+                wire.send(Ping(wire.lane))
+
+    def _drop_revoked(self) -> None:
+        if (version := revoked.version(self._config.data)) != self._revoked_version:
+            self._revoked_version, self._revoked = version, revoked.read(self._config.data)
+            for wire in [*self._dialled.values(), *self._accepted]:
+                if wire.open and tls.peer(wire.transport).serial in self._revoked:
+                    wire.close("its certificate is revoked")
+
+    async def _keep_dialled(self, number: int, lane: Lane) -> None:
+        failures = 0
+        while True:
+            try:
+                await self._dial(number, lane, _DIAL_SECONDS[failures % len(_DIAL_SECONDS)])
+                failures = 0
+            except (ssl.SSLError, _Refused) as error:
+                self._complain(f"cannot use replica {number}: {error}")
+                await asyncio.sleep(_REFUSED_SECONDS)
+            except OSError as error:
+                failures += isinstance(error, TimeoutError)
+                self._complain(f"cannot reach replica {number}: {str(error) or 'no answer'}")
+            await asyncio.sleep(_REDIAL_SECONDS)
+
+    async def _dial(self, number: int, lane: Lane, patience: float) -> None:
+        """Returns when the connection has ended."""
+        closed = asyncio.Event()
+        wire = Wire(Ping, 64, lambda *_: None, on_close=lambda _: closed.set())
+        host, port = self._addresses[number]
+        async with asyncio.timeout(patience):
+            await asyncio.get_running_loop().create_connection(lambda: wire, host, port, ssl=self._client)
+        if (found := tls.peer(wire.transport))[:2] != ("replica", str(number)):
+            wire.close()
+            raise _Refused(f"{host}:{port} answers as {found.uri}")
+        if found.serial in self._revoked:
+            wire.close()
+            raise _Refused(f"its certificate {found.serial} is revoked")
+        wire.peer, wire.lane = number, lane
+        wire.send(Ping(lane))
+        self._dialled[number, lane] = wire
+        await closed.wait()
+        del self._dialled[number, lane]
+        if wire.error:
+            self._complain(f"dropped a link to replica {number}: {wire.error}")
+
+    def _accept(self) -> Wire:
+        wire: Wire = Wire(
+            Envelope | Ping,
+            MAX_FRAME_BYTES,
+            lambda _, message: self._on_message(wire, message),
+            lambda _: self._on_open(wire),
+            lambda _: self._on_close(wire),
+        )
+        return wire
+
+    def _on_open(self, wire: Wire) -> None:
+        found = tls.peer(wire.transport)
+        with suppress(ValueError):
+            wire.peer = int(found.name)
+        if found.serial in self._revoked:
+            self._complain(f"refused {found.uri}, whose certificate {found.serial} is revoked")
+            wire.close()
+        elif found.role == "replica" and wire.peer in self._addresses:
+            self._accepted[wire] = None
+        else:
+            self._complain(f"refused {found.uri}, which is not another replica of this cluster")
+            wire.close()
+
+    def _on_message(self, wire: Wire, message: Envelope | Ping) -> None:
+        if isinstance(message, Ping):
+            wire.lane = message.lane
+        elif message.sender == wire.peer:
+            self._deliver(message)
+        else:
+            wire.close(f"it spoke as replica {message.sender}")
+
+    def _on_close(self, wire: Wire) -> None:
+        if wire not in self._accepted:
+            return
+        del self._accepted[wire]
+        if wire.error:
+            self._complain(f"dropped a link from replica {wire.peer}: {wire.error}")
+        if wire.lane is Lane.CONTROL and (wire.peer, wire.lane) not in [(w.peer, w.lane) for w in self._accepted]:
+            self._lost(wire.peer)
+
+    def _complain(self, problem: str) -> None:
+        """Redialling is quick, so a problem is logged again only once others have displaced it."""
+        if problem not in self._complaints:
+            logger.warning("replica link", problem=problem)
+            self._complaints = dict.fromkeys([*self._complaints, problem][-16:])

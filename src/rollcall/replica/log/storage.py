@@ -1,0 +1,242 @@
+"""The write-ahead log: entries, terms and votes in numbered, append-only segments.
+
+Nothing is rewritten in place. An entry replaces those at and after its index, and each segment opens with the whole
+state, so that older segments can simply be deleted.
+"""
+
+from array import array
+from collections import deque
+from typing import Any, get_args
+
+import msgspec
+
+from rollcall.model.errors import BadInput
+from rollcall.replica.log import frames
+from rollcall.replica.log.core.disk import Install, Job, Read, ReadChunk, Save, State, Stored, Trim, Write, WriteChunk
+from rollcall.replica.log.core.messages import Kind, Record, Snapshot
+from rollcall.replica.log.core.tuning import Tuning
+from rollcall.replica.log.folder import Folder
+from rollcall.replica.log.frames import HEADER_BYTES, Damaged, Frame
+from rollcall.replica.log.snapshots import Snapshots
+
+_KINDS: tuple[Kind, ...] = get_args(Kind)
+_STATE, _RESET = 100, 101  # Frames that hold a `_Header`. A reset also discards every earlier entry.
+_SUFFIX = ".segment"
+
+
+class _Header(msgspec.Struct, frozen=True):
+    state: State
+    snapshot: Snapshot | None
+
+
+def _name(segment: int) -> str:
+    return f"{segment:012}{_SUFFIX}"
+
+
+class _Places:
+    """Where each entry from `first` on is."""
+
+    def __init__(self) -> None:
+        self.first = 1
+        self.segments, self.offsets, self.lengths = array("q"), array("q"), array("q")
+
+    def put(self, index: int, segment: int, offset: int, length: int) -> None:
+        if not self.first <= index <= self.first + len(self.offsets):
+            self.clear(index)
+        if (keep := index - self.first) < len(self.offsets):
+            del self.segments[keep:], self.offsets[keep:], self.lengths[keep:]
+        self.segments.append(segment)
+        self.offsets.append(offset)
+        self.lengths.append(length)
+
+    def clear(self, first: int) -> None:
+        self.first = first
+        del self.segments[:], self.offsets[:], self.lengths[:]
+
+    def drop_through(self, index: int) -> None:
+        count = max(0, index + 1 - self.first)
+        del self.segments[:count], self.offsets[:count], self.lengths[:count]
+        self.first += count
+
+
+class Storage:
+    def __init__(self, folder: Folder, replica: int, size: int, tuning: Tuning) -> None:
+        self._folder, self._tuning = folder, tuning
+        self.snapshots = Snapshots(folder)
+        self.notes: list[str] = []  # What `open` dropped or set aside, for the operator.
+        self._blank = State("", replica, size, empty=True)
+        self._forget(self._blank)
+
+    def open(self) -> Stored:
+        try:
+            return self._load()
+        except Damaged as damage:
+            self.set_aside(str(damage))
+            return Stored(self._header.state)
+
+    def set_aside(self, reason: str) -> None:
+        """Leaves an empty disk that still knows its cluster."""
+        self.notes.append(f"moved the log to {self._folder.set_aside()}, and will rejoin as an empty disk: {reason}")
+        self._forget(msgspec.structs.replace(self._blank, cluster=self._header.state.cluster))
+
+    def perform(self, jobs: deque[Job]) -> list[Any]:
+        """Does one or more jobs from the front, with one sync for neighbouring writes, and gives their results.
+
+        After an `OSError` the jobs are still there, and the call can be repeated. After `Damaged`, set the log aside.
+        """
+        writes: list[Save | Write] = []
+        size = 0
+        for job in jobs:
+            if not isinstance(job, Save | Write) or size >= self._tuning.segment_bytes:
+                break
+            writes.append(job)
+            size += sum(len(record.data) for record in job.records) if isinstance(job, Write) else 0
+        if writes:
+            self._write(writes)
+        results = [None] * len(writes) or [self._do(jobs[0])]
+        for _ in results:
+            jobs.popleft()
+        return results
+
+    def _do(self, job: Job) -> Any:
+        match job:
+            case Read():
+                return self._read(job.first, job.last)
+            case ReadChunk():
+                return self.snapshots.read(job.snapshot, job.offset, job.size)
+            case WriteChunk():
+                self.snapshots.write(job)
+            case Install():
+                return self._install(job.snapshot)
+            case Trim():
+                self._append([], _Header(self._header.state, job.snapshot))
+                self._drop_through(job.base)
+                self.snapshots.remove_older(job.snapshot, job.in_use)
+        return None
+
+    def _forget(self, state: State) -> None:
+        self._header = _Header(state, None)
+        self._places = _Places()
+        self._segment = 1
+        self._end = 0  # Everything in the newest segment up to here is synced.
+        self._spoiled = False  # A failed write may have left bytes beyond that.
+
+    def _write(self, jobs: list[Save | Write]) -> None:
+        states = [job.state for job in jobs if isinstance(job, Save)]
+        entries = [pair for job in jobs if isinstance(job, Write) for pair in enumerate(job.records, job.first)]
+        if states and states[-1].empty != self._header.state.empty and entries:
+            # The state is written first, so that no entry outlives its term. But "not empty" must follow its entries.
+            self._append(entries, _Header(msgspec.structs.replace(states[-1], empty=True), self._header.snapshot))
+            entries = []
+        self._append(entries, _Header(states[-1], self._header.snapshot) if states else None)
+
+    def _append(self, entries: list[tuple[int, Record]], header: _Header | None, kind: int = _STATE) -> None:
+        folder = self._folder
+        if self._spoiled and _name(self._segment) in folder.names():
+            folder.truncate(_name(self._segment), self._end)
+            folder.sync(_name(self._segment))
+        self._spoiled = False
+        if self._end >= self._tuning.segment_bytes or (kind == _RESET and self._end):
+            self._segment, self._end = self._segment + 1, 0
+        batch = [Frame(_KINDS.index(r.kind), index, r.stamp, self._end, r.data) for index, r in entries]
+        if header or not self._end:
+            batch.insert(0, Frame(kind, 0, 0, self._end, msgspec.msgpack.encode(header or self._header)))
+        self._spoiled = True
+        name = _name(self._segment)
+        folder.write(name, self._end, [part for frame in batch for part in (frames.header(frame), frame.body)])
+        folder.sync(name)
+        if not self._end:
+            folder.sync_names()
+        self._spoiled, self._header = False, header or self._header
+        for frame in batch:
+            if frame.number:
+                self._places.put(frame.number, self._segment, self._end, len(frame.body))
+            self._end += HEADER_BYTES + len(frame.body)
+
+    def _read(self, first: int, last: int) -> list[Record]:
+        places = self._places
+        records: list[Record] = []
+        at, stop = first - places.first, last - places.first + 1
+        while at < stop:
+            segment, start, end = places.segments[at], places.offsets[at], at + 1
+            while end < stop and places.segments[end] == segment:
+                end += 1
+            size = places.offsets[end - 1] + HEADER_BYTES + places.lengths[end - 1] - start
+            data = self._folder.read(_name(segment), start, size)
+            for place in range(at, end):
+                frame = frames.parse(data, places.offsets[place] - start)
+                if frame is None or frame.number != places.first + place:
+                    raise Damaged(f"entry {places.first + place} in {_name(segment)} fails its checksum")
+                records.append(Record(frame.stamp, _KINDS[frame.kind], frame.body))
+            at = end
+        return records
+
+    def _install(self, snapshot: Snapshot) -> bool:
+        if not self.snapshots.finish(snapshot):
+            return False
+        self._append([], _Header(self._header.state, snapshot), _RESET)
+        self._places.clear(snapshot.index + 1)
+        self._drop_through(snapshot.index)
+        return True
+
+    def _drop_through(self, base: int) -> None:
+        self._places.drop_through(base)
+        needed = self._places.segments[0] if self._places.segments else self._segment
+        for segment in self._segments():
+            if segment < needed:
+                self._folder.remove(_name(segment))
+
+    def _segments(self) -> list[int]:
+        stems = (name.removesuffix(_SUFFIX) for name in self._folder.names() if name.endswith(_SUFFIX))
+        return [int(stem) for stem in stems if stem.isdecimal()]
+
+    def _load(self) -> Stored:
+        segments = self._segments()
+        # A crash can undo some deletions and not others. If a needed segment is missing, the check below says so.
+        gaps = [at for at in range(1, len(segments)) if segments[at] != segments[at - 1] + 1]
+        stamps: dict[int, int] = {}
+        for segment in segments[max(gaps, default=0) :]:
+            self._replay(segment, stamps, newest=segment == segments[-1])
+        self._folder.sync_names()
+        state, snapshot, places = self._header.state, self._header.snapshot, self._places
+        if (state.replica, state.size) != (self._blank.replica, self._blank.size):
+            raise BadInput(
+                f"{self._folder.path('')} belongs to replica {state.replica} of {state.size},"
+                f" but the configuration says replica {self._blank.replica} of {self._blank.size}"
+            )
+        base = snapshot.index if snapshot else 0
+        if places.offsets and places.first > base + 1:
+            raise Damaged(f"entries {base + 1} to {places.first - 1} are missing")
+        if snapshot:
+            self.snapshots.verify(snapshot)
+        self.snapshots.remove_all_but(snapshot)
+        places.drop_through(base)
+        return Stored(state, snapshot, [(stamps[i], length) for i, length in enumerate(places.lengths, places.first)])
+
+    def _replay(self, segment: int, stamps: dict[int, int], newest: bool) -> None:
+        name = _name(segment)
+        data = self._folder.read(name, 0, self._folder.size(name))
+        self._segment, self._end = segment, 0
+        try:
+            for offset, frame in frames.scan(data):
+                if frame.number:
+                    self._places.put(frame.number, segment, offset, len(frame.body))
+                    stamps[frame.number] = frame.stamp
+                else:
+                    self._header = msgspec.msgpack.decode(frame.body, type=_Header)
+                    if frame.kind == _RESET:
+                        self._places.clear(1)
+                self._end = offset + HEADER_BYTES + len(frame.body)
+        except Damaged as damage:
+            raise Damaged(f"{name}: {damage}") from damage
+        if not newest and (self._end < len(data) or not data):
+            raise Damaged(f"{name}: byte {self._end} starts a bad frame that had been synced")
+        if self._end < len(data):
+            self.notes.append(f"dropped a torn write of {len(data) - self._end} bytes from the end of {name}")
+            self._folder.truncate(name, self._end)
+        if newest:
+            self._folder.sync(name)  # A killed process leaves writes that are readable but not yet safe.
+
+
+def create(folder: Folder, replica: int, size: int, cluster: str) -> None:
+    Storage(folder, replica, size, Tuning()).perform(deque([Save(State(cluster, replica, size))]))

@@ -1,0 +1,70 @@
+"""Does the disk's jobs on a thread, so that a slow sync holds up no heartbeat."""
+
+import asyncio
+import errno
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from queue import SimpleQueue
+from typing import Any
+
+from rollcall.common import heap
+from rollcall.replica.log.core.disk import Job
+from rollcall.replica.log.storage import Storage
+
+_RETRY_SECONDS = 0.2
+_TRIM_EVERY_SECONDS = 5
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+
+class Worker:
+    def __init__(
+        self,
+        storage: Storage,
+        finished: Callable[[list[Any]], None],
+        stuck: Callable[[str], None],
+        failed: Callable[[BaseException], None],
+    ) -> None:
+        self._storage, self._finished, self._stuck, self._failed = storage, finished, stuck, failed
+        self._loop = asyncio.get_running_loop()
+        self._queue: SimpleQueue[list[Job]] = SimpleQueue()
+        self._stopping = False
+        self._trimmed_at = time.monotonic()
+        self._thread = threading.Thread(target=self._run, name="disk", daemon=True)
+        self._thread.start()
+
+    def submit(self, jobs: list[Job]) -> None:
+        self._queue.put(jobs)
+
+    def stop(self) -> None:
+        self._stopping = True
+        self._queue.put([])
+        self._thread.join()
+
+    def _run(self) -> None:
+        jobs: deque[Job] = deque()
+        try:
+            while not self._stopping:
+                if jobs and self._queue.empty():
+                    self._perform(jobs)
+                    self._trim_heap()
+                else:
+                    jobs.extend(self._queue.get())
+        except Exception as error:  # After any other failure, nobody knows what is on the disk. Stop and look.
+            self._loop.call_soon_threadsafe(self._failed, error)
+
+    def _trim_heap(self) -> None:
+        """The arrays that hold a number for each entry move as they grow, and each move leaves a hole."""
+        if (now := time.monotonic()) > self._trimmed_at + _TRIM_EVERY_SECONDS:
+            self._trimmed_at = now
+            heap.trim()
+
+    def _perform(self, jobs: deque[Job]) -> None:
+        try:
+            self._loop.call_soon_threadsafe(self._finished, self._storage.perform(jobs))
+        except OSError as error:
+            if error.errno not in _NO_ROOM:
+                raise
+            self._loop.call_soon_threadsafe(self._stuck, error.strerror or "no room")
+            time.sleep(_RETRY_SECONDS)

@@ -1,0 +1,68 @@
+"""Turns what a released version stored into today's ledger, when a replica starts on it.
+
+Replicas cannot each convert their own folder beforehand, because none knows how much of its log is committed. So the
+log delivers its old snapshot and entries as usual, and they go to the released ledger instead of the store. The first
+entry of today's format ends that, at the same index on every replica. Nothing on disk changes until the store's next
+snapshot, so a crash at any moment only means doing it again.
+"""
+
+from typing import TYPE_CHECKING
+
+from rollcall.model.protocol import log
+from rollcall.replica.ledger.world import World
+
+if TYPE_CHECKING:
+    from rollcall.replica.migrate.released.ledger.world import World as OldWorld
+
+_OLD_ENTRY = b"\x01"
+_OLD_SNAPSHOTS = tuple(b"rollcall ledger %d\n" % number for number in (1, 2, 3))
+
+
+class Migration:
+    """Sees the log before the store does. The released ledger is imported only if something is meant for it."""
+
+    def __init__(self) -> None:
+        self._old: OldWorld | None = None
+        self._opening: list[log.Entry] | None = []  # The log's own entries, until the first data shows whose it is.
+
+    @property
+    def index(self) -> int:
+        """How far the old log has been applied; 0 if no migration is under way."""
+        return self._old.state.index if self._old else 0
+
+    def takes_snapshot(self, path: str) -> bool:
+        self._old = self._opening = None
+        with open(path, "rb") as file:
+            if file.readline(100) in _OLD_SNAPSHOTS:
+                from rollcall.replica.migrate.released.ledger import snapshot
+
+                file.seek(0)
+                self._old = snapshot.read(file)
+        return self._old is not None
+
+    def takes_entry(self, entry: log.Entry) -> bool:
+        if self._opening is not None and entry.kind != "data":
+            self._opening.append(entry)
+            return False
+        opening, self._opening = self._opening or [], None
+        if not (entry.data[:1] == _OLD_ENTRY if entry.kind == "data" else self._old):
+            return False
+        from rollcall.replica.migrate.released.ledger.apply import apply
+        from rollcall.replica.migrate.released.ledger.world import Effects, World
+
+        if not self._old and len(opening) + 1 != entry.index:
+            raise ValueError(f"entry {entry.index} is of a released version, but follows one of today's format")
+        self._old = self._old or World()
+        for each in (*opening, entry):
+            apply(self._old, each)
+        self._old.effects = Effects()
+        return True
+
+    def finish(self) -> World | None:
+        """Call before applying an entry that was not taken. Gives the converted ledger, if there was an old one."""
+        old, self._old = self._old, None
+        if not old:
+            return None
+        from rollcall.replica.migrate.convert import convert
+
+        return convert(old)

@@ -1,0 +1,86 @@
+"""From the released ledger to today's. Rows go in as reports do, so whatever is derived from them is derived anew."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec.structs import asdict, astuple
+
+from rollcall.model import blocks
+from rollcall.model.tables import COLUMNS
+from rollcall.replica.ledger import terms
+from rollcall.replica.ledger.state import Ending, Proof, Provenance, Release, State
+from rollcall.replica.ledger.world import World
+from rollcall.replica.migrate import itineraries
+from rollcall.replica.migrate.released.ledger import lobby, sessions
+from rollcall.replica.migrate.released.ledger.column import Numbers, view
+from rollcall.replica.migrate.released.ledger.reported import CURRENT
+from rollcall.replica.migrate.released.ledger.world import World as OldWorld
+
+_FROM_REPORTS = {"reported_hosts", "reported_subnets", "claimers", "usage"}
+_DERIVED = _FROM_REPORTS | {"backup_hosts", "backup_subnets", "backup_holders"}
+
+
+def convert(old: OldWorld) -> World:
+    lobby.admit_all(old)
+    for name in list(old.state.gateways):  # Their protocol has changed, so none of them is coming back.
+        sessions.expire(old, name)
+    old.catch_up()
+    state = msgspec.convert(_state(old), State)
+    for job in state.jobs.values():
+        state.open_terms |= dict.fromkeys(job.ids, terms.digest(job.request))
+    world = World(state)
+    for number, part in enumerate(_parts(old), 1):  # They have lost their own numbers, so take none that is to come.
+        world.backup.add(-number, part)
+    if not state.backup_missing:
+        world.backup.finish()
+        world.backup_changed()
+    for table in COLUMNS:  # Subnets come before addresses, whose role depends on them.
+        for numbers, origin, ending in _lots(old, table):
+            world.claims.add(blocks.encode({table: old.claims.columns.rows(table, numbers)}), origin, ending)
+    notes = world.claims.notes
+    notes.dropped_floor = notes.dropped_to = old.claims.notes.horizon
+    itineraries.derive(world)
+    return world
+
+
+def _parts(old: OldWorld) -> Iterator[bytes]:
+    columns = old.backup.columns
+    for table in COLUMNS:
+        for first in range(0, len(columns.keys[table]), blocks.BLOCK_ROWS):
+            yield from blocks.encode({table: columns.rows(table, slice(first, first + blocks.BLOCK_ROWS))})
+
+
+def _state(old: OldWorld) -> dict[str, Any]:
+    state = asdict(old.state) | {"has_settled": old.state.warm}
+    state["map"] = {name: value for name, value in asdict(old.state.map).items() if name not in _DERIVED}
+    state["releases"] = {subnet: _release(old, subnet) for subnet in old.state.released_subnets}
+    state["once_attested"] = list(old.state.attested)
+    state["sources"] = {
+        id: asdict(source) | {"lapse": (source.trouble_kind, source.trouble) if source.trouble_kind else None}
+        for id, source in old.state.sources.items()
+    }
+    plain: dict[str, Any] = msgspec.msgpack.decode(msgspec.msgpack.encode(state))
+    return plain
+
+
+def _release(old: OldWorld, subnet: str) -> Release:
+    """The old rules took an attested host for empty, so a release beside one proves nothing about what it may hold."""
+    index = old.state.released_subnets[subnet]
+    proof = Proof() if old.state.attested else Proof(old.state.released_rounds.get(subnet, 0), index)
+    return Release(index, proof)
+
+
+def _lots(old: OldWorld, table: str) -> Iterator[tuple[Numbers, Provenance, Ending | None]]:
+    """Runs of rows that came in one report, and ended together if at all. Oldest first."""
+    notes, reports = old.claims.notes, view(old.claims.report[table])
+    endings: dict[object, int] = {None: 0}
+    fates = np.where(view(old.claims.status[table]) == CURRENT, 0, -1)
+    for number, ending in notes.endings[table].items():
+        fates[number] = endings.setdefault(ending, len(endings))
+    ended = [None, *(Ending(*astuple(ending)) for ending in list(endings)[1:])]  # type: ignore[arg-type]
+    kept = np.flatnonzero(fates >= 0)
+    changes = np.flatnonzero((np.diff(reports[kept]) != 0) | (np.diff(fates[kept]) != 0)) + 1
+    for numbers in np.split(kept, changes) if len(kept) else ():
+        yield numbers, Provenance(*astuple(notes.reports[int(reports[numbers[0]])])), ended[fates[numbers[0]]]

@@ -1,0 +1,37 @@
+"""A released ledger kept no stays. Its rows show them, as far as history reaches."""
+
+import numpy as np
+
+from rollcall.model.travellers import POWER
+from rollcall.replica.ledger.column import view
+from rollcall.replica.ledger.reported import ENDED, Claim
+from rollcall.replica.ledger.state import Itinerary, Stay
+from rollcall.replica.ledger.world import World
+
+
+def derive(world: World) -> None:
+    """Call once every row is added."""
+    claims = world.claims
+    for table in ("vms", "ports"):
+        ended = claims.at(table, np.flatnonzero(view(claims.status[table]) == ENDED).tolist())
+        for name in dict.fromkeys(claim.row[0] for claim in ended if table == "vms" or not claim.row[2]):
+            if stays := _stays(world, table, claims.find(table, (name,))):
+                world.state.itineraries[table][name] = Itinerary(stays)
+                claims.touch(table, (name,))
+
+
+def _stays(world: World, table: str, rows: list[Claim]) -> list[Stay]:
+    stays, unbroken = [], dict[str, Stay]()
+    for claim in rows:
+        host, ending, power = claim.source.host, claim.ending, claim.row[POWER] if table == "vms" else ""
+        if host not in unbroken:
+            # A first report does not say whether the host saw it come, unless it was still coming.
+            seen = world.claims.provenance(table, claim).sequence > 1 or power == "migrating-in"
+            stays.append(unbroken.setdefault(host, Stay(host, seen=seen)))
+        stay = unbroken[host]
+        stay.landed |= power != "migrating-in"
+        stay.ran |= power != "stopped"
+        if ending and ending.why not in ("changed", "retired"):
+            stay.left, stay.after, stay.why = ending.log_index, ending.after, ending.why
+            del unbroken[host]
+    return stays

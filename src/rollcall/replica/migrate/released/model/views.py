@@ -1,0 +1,56 @@
+"""What the API answers."""
+
+from typing import Literal
+
+import msgspec
+
+State = Literal["live", "unknown", "absent", "reserved"]
+
+
+class View(msgspec.Struct, kw_only=True):
+    pass
+
+
+class Problem(View, kw_only=True):
+    """The body of every error, and the reason for a refusal."""
+
+    code: str
+    message: str
+    evidence: list[str] = []
+    next_step: str = ""
+
+
+class Provisioned(View, kw_only=True):
+    vm: str
+    outcome: Literal["created", "refused", "uncertain"]
+    host: str = ""
+    port: str = ""
+    ip: str = ""
+    proof: str = ""  # Why the address was free: roll-call, registrar, sealed or attested.
+    problem: Problem | None = None
+
+
+class Progress(View, kw_only=True):
+    """Of an applied plan. After the first failure no step is sent, and it ends when none is under way."""
+
+    plan: str
+    state: Literal["running", "done", "failed"]
+    done: int
+    steps: int
+    problem: Problem | None = None
+
+
+class Decided(View, kw_only=True):
+    index: int
+    summary: str
+    count: int = 0
+
+
+class AuditRecord(View, kw_only=True):
+    index: int
+    at: float
+    kind: Literal["decision", "refused-command", "turned-away"]
+    who: str
+    what: str
+    why: str = ""
+    count: int = 1

@@ -1,0 +1,213 @@
+"""What has changed since the backup, by project."""
+
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from itertools import compress, count
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields, row_key
+from rollcall.model.views import Diff, Difference
+from rollcall.replica.ledger import traced
+from rollcall.replica.ledger.column import Hashes, Numbers, view
+from rollcall.replica.ledger.columns import PARENT_COLUMN, Columns
+from rollcall.replica.ledger.hashing import hash_text
+from rollcall.replica.ledger.reported import CURRENT, FORGOTTEN, JUDGED
+from rollcall.replica.ledger.troubles import PARENT_TABLE, unseen_columns
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import census, losses, pairs, readings, withheld
+from rollcall.replica.queries.likeness import Grounds
+
+Change = Literal["created", "changed", "gone", "lost", "unknown"]
+CHANGES: tuple[Change, ...] = ("created", "changed", "gone", "lost", "unknown")
+
+
+def _compared(table: str) -> list[int]:
+    """The backup does not say which host has an address."""
+    columns = range(KEY_WIDTH[table], len(COLUMNS[table]))
+    return [at for at in columns if (table, COLUMNS[table][at]) != ("ips", "host")]
+
+
+def _suspects(world: World, found: census.Survey) -> census.Census:
+    """Entries that are not plainly as the backup has them."""
+    table, claim, label = found.rest.table, found.rest.claim, found.rest.label
+    label[label == census.ONCE_PROVEN] = census.RESERVED if table == "ips" else census.ABSENT  # It is still gone.
+    if table == "ips":  # Of some reserved addresses only the history is left, which must not pass for a holder.
+        reserved = np.flatnonzero((label == census.RESERVED) & (claim >= 0))
+        claim[reserved[view(world.claims.status[table])[claim[reserved]] != CURRENT]] = -1
+    same = world.claims.columns.same(table, _compared(table), slice(None), world.backup.columns, found.backup)
+    rows = np.flatnonzero(pairs.apply(_is_suspect, found.label, same.view(np.uint8)).view(np.bool_))
+    return found.census(rows, _is_suspect(label, census.at_rows(same, claim)))
+
+
+def _is_suspect(label: census.Labels, same: NDArray[np.uint8] | census.Flags) -> census.Flags:
+    return np.asarray(
+        (label != census.NO_ENTRY) & ((same == 0) | ~np.isin(label, (census.LIVE, census.RESERVED, census.ONCE_PROVEN)))
+    )
+
+
+class _Projects:
+    """Ports, addresses and attachments belong to their VM's project. Projects go by number; 0 is none."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self.numbers = {"": 0}
+
+    def of(self, table: str, claim: Numbers, listed: Numbers) -> Numbers:
+        """By the agent's row or, if that is missing or has no project, by the backup's."""
+        owner = self._of_rows(table, self._world.claims.columns, claim)
+        return owner + self._of_rows(table, self._world.backup.columns, np.where(owner == 0, listed, -1))
+
+    def _of_rows(self, table: str, columns: Columns, rows: Numbers) -> Numbers:
+        owner, present = np.zeros(len(rows), np.int64), np.flatnonzero(rows >= 0)
+        if table not in PARENT_TABLE:
+            names, places = columns.values(table, COLUMNS[table].index("project"), rows[present])
+            self.numbers.update(zip([name for name in names if name not in self.numbers], count(len(self.numbers))))
+            owner[present] = np.array(list(map(self.numbers.get, names)), np.int64)[places]
+        elif len(present):
+            above, parents = PARENT_TABLE[table], columns.hashes(table, PARENT_COLUMN[table], rows[present])
+            owner[present] = self._of_keys(above, parents)
+        return owner
+
+    def _of_keys(self, table: str, keys: Hashes) -> Numbers:
+        claims, backup = self._world.claims, self._world.backup
+        fresh = np.append(True, keys[1:] != keys[:-1])  # A parent's children mostly lie together.
+        keys, index = keys[fresh], claims.columns.index[table]
+        claim, status = index.newest(keys), view(claims.status[table])
+        at = np.flatnonzero(claim >= 0)
+        while len(at := at[status[claim[at]] == FORGOTTEN]):
+            claim[at] = index.before(claim[at])
+            at = at[claim[at] >= 0]
+        listed = np.where(claim < 0, backup.columns.index[table].newest(keys), -1)
+        return np.asarray(self.of(table, claim, listed)[fresh.cumsum() - 1])
+
+
+def _seen(table: str, row: Row) -> list[int]:
+    """The compared columns that the row's source can see."""
+    unseen = unseen_columns(row)
+    return [at for at in _compared(table) if COLUMNS[table][at] not in unseen]
+
+
+def _differing(table: str, row: Row | None, old: Row | None) -> list[int]:
+    return [at for at in _seen(table, row) if row[at] != old[at]] if row and old else []
+
+
+def _rows(world: World, table: str, claim: int, listed: int) -> tuple[Row | None, Row | None]:
+    row = world.claims.columns.row(table, claim) if claim >= 0 else None
+    old = world.backup.columns.row(table, listed) if listed >= 0 else None
+    return row, old
+
+
+def _counterparts(world: World, found: census.Census) -> Numbers:
+    """The backup's row to compare each with. For a shared address that is one with the same port, if there is any: of
+    several the least, because the backup's parts may arrive in any order."""
+    ours, theirs, listed = world.claims.columns, world.backup.columns, found.backup.copy()
+    if found.table != "ips":
+        return listed
+    at = np.flatnonzero((found.claim >= 0) & (listed >= 0))
+    at = at[ours.hashes("ips", 4, found.claim[at]) == np.uint64(hash_text("true"))]
+    rows, chosen = listed[at], dict[int, int]()
+    while len(at):
+        match = ours.same("ips", [2], found.claim[at], theirs, rows)
+        for entry, row in zip(at[match].tolist(), rows[match].tolist(), strict=True):
+            if entry not in chosen or theirs.row("ips", row) < theirs.row("ips", chosen[entry]):
+                chosen[entry] = row
+        rows = theirs.index["ips"].before(rows)
+        at, rows = at[rows >= 0], rows[rows >= 0]
+    listed[list(chosen)] = list(chosen.values())
+    return listed
+
+
+def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: census.Labels) -> NDArray[np.int8]:
+    """For each suspect, its place in `CHANGES`, or -1 if it has not changed after all."""
+    changes = np.full(len(claim), CHANGES.index("changed"), np.int8)
+    changes[listed < 0] = CHANGES.index("created")
+    changes[(label == census.ABSENT) | (claim < 0)] = CHANGES.index("gone")
+    changes[(label >= census.CONFLICT) & (label != census.ONCE_PROVEN)] = CHANGES.index("unknown")
+    changes[(listed < 0) & ((claim < 0) | (label == census.ABSENT))] = -1
+    # A suspect may differ only from another holder's row, or in a column that its agent cannot see.
+    changed, columns = np.flatnonzero(changes == CHANGES.index("changed")), world.claims.columns
+    attributes, places = columns.values(table, len(COLUMNS[table]), claim[changed])
+    views = [tuple(_seen(table, (text,))) for text in attributes]
+    for seen in set(views):
+        rows = changed[np.array([each == seen for each in views])[places]]
+        if seen:
+            rows = rows[columns.same(table, list(seen), claim[rows], world.backup.columns, listed[rows])]
+        changes[rows] = -1
+    return changes
+
+
+class _Found(NamedTuple):
+    """What has changed in one table."""
+
+    entries: census.Census
+    changes: NDArray[np.int8]  # Into `CHANGES`.
+    owners: Numbers  # Into `projects`.
+    projects: list[str]
+
+
+def _find(world: World, table: str, grounds: Grounds, project: str) -> _Found:
+    found, projects = _suspects(world, census.survey(world, table, grounds)), _Projects(world)
+    owners = projects.of(table, found.claim, found.backup)
+    found.backup = _counterparts(world, found)
+    changes = _changes(world, table, found.claim, found.backup, found.label)
+    # Even what is newer than the backup has been lost.
+    gone = np.flatnonzero((changes == CHANGES.index("gone")) | ((found.label == census.ABSENT) & (found.claim >= 0)))
+    changes[gone[losses.held_by(world, found.only(gone), losses.retired(world))]] = CHANGES.index("lost")
+    wanted = changes >= 0
+    if project:
+        wanted &= owners == projects.numbers.get(project, -1)
+    return _Found(found.only(wanted), changes[wanted], owners[wanted], list(projects.numbers))
+
+
+def _find_all(world: World, project: str) -> dict[str, _Found]:
+    """Addresses are half of the work. More threads would only hand the interpreter's lock to each other."""
+    grounds = Grounds(world)
+    world.judge()  # These bring summaries up to date, which only one thread may do.
+    while world.cover.prepare():
+        pass
+    traced.find(world)
+    with ThreadPoolExecutor(1) as pool:
+        addresses = pool.submit(_find, world, "ips", grounds, project)
+        others = {table: _find(world, table, grounds, project) for table in JUDGED if table != "ips"}
+    return {table: addresses.result() if table == "ips" else others[table] for table in JUDGED}
+
+
+def diff(world: World, project: str, limit: int, offset: int = 0) -> Diff:
+    result = Diff(index=world.state.index, totals={}, projects={}, differences=[])
+    by_project: defaultdict[str, dict[str, int]] = defaultdict(dict)
+    for table, (entries, changes, owners, projects) in _find_all(world, project).items():
+        kind = readings.KIND[table]
+        totals = result.totals[kind] = {}
+        for change in sorted(CHANGES):
+            counts, name = np.bincount(owners[changes == CHANGES.index(change)]).tolist(), f"{kind} {change}"
+            if counts:
+                totals[change] = sum(counts)
+            for owner, many in compress(zip(projects, counts, strict=False), counts):
+                by_project[owner][name] = many
+        page = range(offset, min(offset + limit - len(result.differences), len(changes)))
+        for at, hidden in zip(page, withheld.among(world, entries.only(np.array(page, np.int64))), strict=True):
+            row, old = _rows(world, table, int(entries.claim[at]), int(entries.backup[at]))
+            result.differences.append(_difference(table, projects[owners[at]], CHANGES[changes[at]], row, old, hidden))
+        offset = max(offset - len(changes), 0)
+    result.projects = {name: by_project[name] for name in sorted(by_project)}
+    return result
+
+
+def _difference(table: str, project: str, change: Change, row: Row | None, old: Row | None, hidden: bool) -> Difference:
+    ref = readings.ref_of(table, row_key(table, row or old or ()))
+    row = None if hidden and change == "unknown" else row  # What was lost with a host is listed as that host had it.
+    columns = _differing(table, row, old) if change == "changed" else []
+    sides = {"gone": (old, None), "lost": (row or old, None)}.get(change, (old, row))
+    before, after = (_fields(table, each, columns) for each in sides)
+    return Difference(
+        kind=ref.kind, id=ref.id, within=ref.within, project=project, change=change, before=before, after=after
+    )
+
+
+def _fields(table: str, row: Row | None, columns: list[int]) -> dict[str, str]:
+    if row and columns:
+        return {COLUMNS[table][at]: row[at] for at in columns}
+    return row_fields(table, row) if row else {}

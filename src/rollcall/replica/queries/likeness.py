@@ -1,0 +1,277 @@
+"""Which resources `verdicts.judge` cannot tell apart. A census judges one of each kind, and so holds no rule.
+
+A resource's traits are all that the rules read of it. Ids count only as equal or unequal. Log positions count only by
+their order: among themselves, and against the `Grounds`, which are all others that a rule compares them with. So a
+hundred thousand rows that ended at as many moments still fall into a few kinds. A trait too many only costs time.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Hashable, Iterable
+from functools import cached_property
+from itertools import combinations, product
+from operator import attrgetter
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rollcall.model.tables import Key, unpack_attributes
+from rollcall.replica.ledger import absences, suspects, traced, unplaced, unsure, verdicts
+from rollcall.replica.ledger.chains import Flags, Layer, distinct, layers, within
+from rollcall.replica.ledger.column import Hashes, Numbers, view
+from rollcall.replica.ledger.columns import Columns
+from rollcall.replica.ledger.cover import Windows
+from rollcall.replica.ledger.hashing import BLANK, hash_keys, hash_text, mix
+from rollcall.replica.ledger.index import Index
+from rollcall.replica.ledger.reported import BINDING, CURRENT, ENDED
+from rollcall.replica.ledger.state import Source
+from rollcall.replica.ledger.world import World
+
+UNREACHABLE, CLONED = 1, 2  # All that `judge` reads of the source of a claim that stands alone.
+_MIX = np.uint64(0x9E3779B97F4A7C15)
+
+
+class Grounds:
+    """What is the same for every table."""
+
+    def __init__(self, world: World) -> None:
+        state = world.state
+        standing, answered = bytearray(state.last_source + 1), [0] * (state.last_source + 1)
+        for sources in world.topology.sources.values():
+            for source in sources:
+                standing[source.id] = UNREACHABLE * (not source.reachable) + CLONED * (len(sources) > 1)
+        for source in state.sources.values():
+            answered[source.id] = source.round
+        self.standing, self.answered = np.frombuffer(standing, np.uint8), np.array(answered, np.int64)  # By source.
+        moments = {0, state.index, state.backup_index, *state.released.values()}
+        moments.update(source.round for source in state.sources.values())
+        moments.update(window.round for source in state.sources.values() for window in source.windows)
+        for proof in (*state.proofs.values(), *state.subnet_proofs.values()):
+            moments.update((proof.round, proof.index))
+        for release in state.releases.values():
+            moments.update((release.index, release.round, release.proof.round, release.proof.index))
+        self._moments = sorted(moments)
+        heard = {source.host for source in state.sources.values() if source.round and not source.retired}
+        self.unheard = [host for host in world.topology.hosts.keys() - heard if not absences.has_answered(world, host)]
+        self._ends = sorted({window.round for source in state.sources.values() for window in source.windows})
+
+    def spans(self, source: Source) -> Hashable:
+        """Its windows, by the calls that end anyone's."""
+        return tuple((bisect_right(self._ends, window.baseline), window.round) for window in source.windows)
+
+    def rank(self, index: int) -> int:
+        return bisect_left(self._moments, index) + bisect_right(self._moments, index)
+
+    def ranks(self, indexes: Numbers) -> Numbers:
+        moments = np.array(self._moments)
+        return np.searchsorted(moments, indexes) + np.searchsorted(moments, indexes, "right")
+
+
+class _Traits:
+    def __init__(self, count: int) -> None:
+        self.mixed, self._added = np.zeros(count, np.uint64), 0
+
+    def add(self, at: Numbers | slice, *traits: NDArray[Any]) -> None:
+        self._added += 1  # So that it also counts which traits a resource has.
+        self.mixed[at] = mix(self.mixed[at] * _MIX + np.uint64(self._added), *traits)
+
+
+def _numbered(values: Iterable[Hashable]) -> Numbers:
+    numbers: dict[Hashable, int] = {}
+    return np.array([numbers.setdefault(value, len(numbers)) for value in values], np.int64)
+
+
+def _by_text(side: Columns, table: str, column: int, rows: Numbers, trait: Callable[[str], Hashable]) -> Numbers:
+    texts, places = side.values(table, column, rows)
+    return _numbered(map(trait, texts))[places]
+
+
+def _looked_up(keys: Hashes, values: dict[Key, int]) -> Numbers:
+    """0 for a key that is not among them."""
+    places = Index.of(hash_keys(list(values))).newest(keys)
+    return np.array([*values.values(), 0], np.int64)[places]
+
+
+class _Row(NamedTuple):
+    """Of a layer: what is compared with the resource's other rows."""
+
+    at: Numbers
+    ids: list[NDArray[Any]]  # Its source and, for an address, its port.
+    moments: list[Numbers]  # When it began, was last seen and ended.
+
+
+class Likeness:
+    """For resources of one table, given by their keys' hashes."""
+
+    def __init__(self, world: World, grounds: Grounds, table: str, keys: Hashes) -> None:
+        self._world, self._grounds, self._table, self._keys = world, grounds, table, keys
+        self._traits, self._windows = _Traits(len(keys)), dict[int, tuple[Windows, Hashable]]()
+
+    def examples(self, reported: list[Layer], listed: list[Layer], troubles: Numbers, alone: Numbers) -> Numbers:
+        """For each resource the place of one that is like it. That one is its own example."""
+        self._traits.add(slice(len(troubles)), troubles)
+        self._traits.add(alone, self._keys[alone])
+        unclaimed = np.ones(len(self._keys), np.bool_)
+        rows = [self._reported(layer, unclaimed) for layer in reported]
+        for newer, older in combinations(rows, 2):
+            self._compare(newer, older)
+        for row in rows:
+            wanted = unclaimed[row.at]
+            self._traits.add(row.at[wanted], *(self._grounds.ranks(each[wanted]) for each in row.moments))
+        reported, listed = ([Layer(a[unclaimed[a]], r[unclaimed[a]]) for a, r in each] for each in (reported, listed))
+        for layer in listed:
+            self._listed(layer, rows)
+        for layer in reported if self._table == "attachments" else ():
+            self._migrated(layer)
+        self._held(np.flatnonzero(unclaimed))
+        for side, found in ((self._world.claims.columns, reported), (self._world.backup.columns, listed)):
+            if found and len(found[0].at):
+                self._surroundings(side, found[0])
+        return Index.of(self._traits.mixed).newest(self._traits.mixed)
+
+    def _reported(self, layer: Layer, unclaimed: Flags) -> _Row:
+        claims, table, (at, rows) = self._world.claims, self._table, layer
+        source, status = view(claims.source[table])[rows], view(claims.status[table])[rows]
+        reports = distinct(brought := view(claims.report[table])[rows])
+        began = np.array([claims.notes.reports[report].log_index for report in reports.tolist()], np.int64)
+        began = began[reports.searchsorted(brought)]
+        seen, (end, why) = self._grounds.answered[source], self._endings(table, rows, "log_index", "why")
+        seen[status == ENDED] = self._endings(table, rows[status == ENDED], "after")[0]
+        traits, ids, claimed = [status, why, self._grounds.standing[source]], [source], status == CURRENT
+        if table == "ips":
+            role, ports = view(claims.role)[rows], view(claims.parent[table])[rows]
+            shared = claims.columns.hashes(table, 4, rows) == np.uint64(hash_text("true"))
+            traits += [np.maximum(role, BINDING - 1), ports == np.uint64(BLANK), shared]
+            ids.append(ports)
+            claimed &= role < BINDING
+        unclaimed[at[claimed]] = False
+        self._traits.add(at, *traits, *(np.sign(a - b) for a, b in combinations((began, seen, end), 2)))
+        return _Row(at, ids, [began, seen, end])
+
+    def _migrated(self, layer: Layer) -> None:
+        """Attachments that left by migration also depend on who uses each export of their volume, and since when."""
+        claims, (at, rows) = self._world.claims, layer
+        ended = np.flatnonzero(view(claims.status["attachments"])[rows] == ENDED)
+        endings = map(claims.notes.endings["attachments"].__getitem__, rows[ended].tolist())
+        left = ended[np.array([ending.why == "migrated" for ending in endings], np.bool_)]
+        volumes = view(claims.columns.keys["attachments"])[rows[left]]
+        unused = within(volumes, suspects.unexplained(self._world, volumes))
+        self._traits.add(at[left], unused)
+        left = left[within(volumes, suspects.attached(self._world, volumes)) & ~unused]
+        found = claims.at("attachments", rows[left].tolist())
+        self._traits.add(at[left], _numbered(verdicts.may_be_awaited(self._world, c.row[0], [c]) for c in found))
+
+    def _endings(self, table: str, rows: Numbers, *fields: str) -> list[Numbers]:
+        """0 for a row that is current."""
+        claims, found = self._world.claims, [np.zeros(len(rows), np.int64) for _ in fields]
+        ended = np.flatnonzero(view(claims.status[table])[rows] == ENDED)
+        endings = list(map(claims.notes.endings[table].__getitem__, rows[ended].tolist()))
+        for column, field in zip(found, fields, strict=True):
+            values = map(attrgetter(field), endings)
+            column[ended] = _numbered(values) if field == "why" else np.fromiter(values, np.int64, len(ended))
+        return found
+
+    def _compare(self, newer: _Row, older: _Row) -> None:
+        places = np.searchsorted(newer.at, older.at)
+        order = np.zeros(len(places), np.int64)
+        for ours, theirs in product([moment[places] for moment in newer.moments], older.moments):
+            order = 3 * order + np.sign(ours - theirs)
+        same = (ours[places] == theirs for ours, theirs in zip(newer.ids, older.ids, strict=True))
+        self._traits.add(older.at, order, *same)
+
+    def _listed(self, layer: Layer, reported: list[_Row]) -> None:
+        listed, (at, rows) = self._world.backup.columns, layer
+        if self._table == "attachments":
+            return self._traits.add(at, _looked_up(listed.hashes("attachments", 2, rows), self._unheard))
+        if self._table != "ips":
+            return self._traits.add(at)
+        ports, index = listed.hashes("ips", 2, rows), listed.index["ports"]
+        self._traits.add(at, ports == np.uint64(BLANK))
+        known = np.flatnonzero((places := index.newest(ports)) >= 0)
+        places = places[known]
+        self._traits.add(at[known], (index.before(places) >= 0) * (places + 1))
+        if self._fates:
+            self._traits.add(at[known], _looked_up(listed.hashes("ports", 1, places), self._fates))
+        place_of = np.full(len(self._keys), -1, np.int32)
+        place_of[at] = np.arange(len(at))
+        for row in reported:
+            ours = np.flatnonzero((theirs := place_of[row.at]) >= 0)
+            self._traits.add(row.at[ours], row.ids[1][ours] == ports[theirs[ours]])
+        return None
+
+    def _held(self, at: Numbers) -> None:
+        """What other resources, or an operator, say of it."""
+        world, table, keys = self._world, self._table, self._keys[at]
+        if not len(at):
+            return
+        found = traced.find(world)
+        self._traits.add(at[found.holds(table, keys)])
+        self._traits.add(at[found.awaits(table, keys)])
+        noted: list[dict[Any, int]] = [dict.fromkeys(unsure.hidden_keys(world, table), 1)]
+        if table == "ips":
+            lasting = world.spaces.gateway_keys(), unplaced.unplaced_keys(world)
+            spared = {(subnet, ip): 1 for subnet, ips in world.state.spared.items() for ip in ips}
+            noted += [world.state.released, spared, *(dict.fromkeys(each, 1) for each in lasting)]
+        for values in filter(None, noted):
+            self._traits.add(at, _looked_up(keys, values))
+
+    def _surroundings(self, side: Columns, layer: Layer) -> None:
+        """An address's subnet; an attachment's volume and its exports; a volume's attachments."""
+        table, (at, rows) = self._table, layer
+        if table == "ips":
+            self._traits.add(at, _by_text(side, table, 0, rows, self._subnet))
+        elif table == "attachments":
+            volumes = side.hashes(table, 0, rows)
+            self._of_volumes(at, volumes, "volumes", {1: self._node, 5: lambda packed: _attribute(packed, "exports")})
+            self._of_volumes(at, volumes, "exports", {2: self._client})
+        elif table == "volumes":
+            stored = {3: lambda packed: bool(_attribute(packed, "backend_id"))}
+            self._of_volumes(at, self._keys[at], "attachments", stored)
+
+    def _of_volumes(self, at: Numbers, volumes: Hashes, table: str, told: dict[int, Callable[[str], Any]]) -> None:
+        claims, status = self._world.claims, view(self._world.claims.status[table])
+        found, crowded = layers(claims.columns.index[table], volumes, status)
+        self._traits.add(at[crowded], volumes[crowded])
+        for places, rows in found:
+            traits = [_by_text(claims.columns, table, column, rows, trait) for column, trait in told.items()]
+            ended = self._grounds.ranks(self._endings(table, rows, "log_index")[0])
+            self._traits.add(at[places], status[rows], ended, *traits)
+
+    def _shown_by(self, windows: Windows) -> Hashable:
+        """Many subnets share theirs. Keeping it keeps its id unique."""
+        if id(windows) not in self._windows:
+            lists = windows.missing, windows.attested, windows.unfenced, windows.unheard
+            heard = absences.all_once_answered(self._world, windows)
+            shown = *map(bool, lists), heard, windows.round, self._grounds.rank(windows.baseline)
+            self._windows[id(windows)] = windows, shown
+        return self._windows[id(windows)][1]
+
+    def _subnet(self, name: str) -> Hashable:
+        world, subnet = self._world, self._world.topology.subnet(name)
+        trusted = bool(subnet and verdicts.trusted_registrar(world, subnet))
+        remembered = world.state.subnet_proofs.get(name), world.state.releases.get(name)
+        return trusted, self._shown_by(world.cover.reach(subnet)), remembered
+
+    def _node(self, host: str) -> Hashable:
+        spans = tuple(map(self._grounds.spans, self._world.topology.sources.get(host, ())))
+        return self._shown_by(self._world.cover.host(host, "attachments")), spans, host in self._world.topology.unsure
+
+    def _client(self, name: str) -> Hashable:
+        return frozenset(map(self._node, self._world.topology.hosts_named(name)))
+
+    @cached_property
+    def _unheard(self) -> dict[Key, int]:
+        """The hosts that have never answered, by what they have shown."""
+        hosts = self._grounds.unheard
+        return dict(zip(zip(hosts), (1 + _numbered(map(self._node, hosts))).tolist(), strict=True))
+
+    @cached_property
+    def _fates(self) -> dict[Key, int]:
+        """Those, and until when others had neither answered nor been retired."""
+        world, unheard = self._world, set(self._grounds.unheard)
+        hosts = {*world.state.map.retired, *world.state.unheard_at_release, *unheard}
+        return {(host,): 2 * absences.accounted_after(world, host) + (host in unheard) for host in hosts}
+
+
+def _attribute(packed: str, name: str) -> str:
+    return unpack_attributes(packed).get(name, "")

@@ -1,0 +1,114 @@
+"""Filtered lists."""
+
+from functools import cache
+from operator import attrgetter
+
+import numpy as np
+
+from rollcall.model.errors import BadInput
+from rollcall.model.requests import Filter, Ref
+from rollcall.model.tables import COLUMNS, row_key
+from rollcall.model.views import Listing, Reading
+from rollcall.replica.ledger.columns import Columns
+from rollcall.replica.ledger.hashing import hash_text
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import census, readings, withheld
+from rollcall.replica.queries.likeness import Grounds
+from rollcall.replica.queries.scopes import Scopes
+
+_TRUE = hash_text("true")
+
+
+def check(wanted: Filter) -> None:
+    columns = COLUMNS.get(readings.TABLE.get(wanted.kind, f"{wanted.kind}s"), ())
+    for name in ("host", "project", "subnet"):
+        if getattr(wanted, name) and name not in columns:
+            raise BadInput(f"A {wanted.kind} has no {name} to filter by.")
+    states = ("blocked", "open", "complete") if wanted.kind == "scope" else sorted(set().union(*census.LABELS) - {""})
+    if wanted.state and wanted.state not in states:
+        raise BadInput(f"The state must be one of {', '.join(states)}.")
+
+
+def listing(world: World, wanted: Filter) -> Listing:
+    return Selection(world, wanted).page(0, wanted.limit)
+
+
+class Selection:
+    """What a filter lets through, in an order that pages can rely on. `wanted.state` may also name a reason."""
+
+    def __init__(self, world: World, wanted: Filter) -> None:
+        self._world = world
+        self._found = _select(world, wanted) if wanted.kind in readings.TABLE else _list_few(world, wanted)
+        self.total = len(self._found if isinstance(self._found, list) else self._found.label)
+
+    def page(self, offset: int, limit: int) -> Listing:
+        found, world, wanted = self._found, self._world, slice(offset, offset + limit)
+        shown = found[wanted] if isinstance(found, list) else _read_all(world, found.only(wanted))
+        return Listing(total=self.total, readings=shown, index=world.state.index)
+
+
+def _select(world: World, wanted: Filter) -> census.Census:
+    table = readings.TABLE[wanted.kind]
+    found = census.to_show(world, table, Grounds(world))
+    labels = [at for at, label in enumerate(census.LABELS) if not wanted.state or wanted.state in label]
+    rows, rest = census.labelled(found.label, labels), census.labelled(found.rest.label, labels)
+    for name in ("host", "project", "subnet"):
+        if text := getattr(wanted, name):
+            ours, listed = (_having(side.columns, table, name, text) for side in (world.claims, world.backup))
+            claim, backup = found.rest.claim, found.rest.backup
+            rows &= ours
+            rest &= np.where(claim >= 0, census.at_rows(ours, claim), census.at_rows(listed, backup))
+    chosen = found.census(np.flatnonzero(rows), rest)
+    if wanted.host or wanted.project or (wanted.subnet and table != "ips"):  # An address's subnet is part of its name.
+        chosen = chosen.only(~withheld.among(world, chosen))
+    return _each_once(world, chosen)
+
+
+def _each_once(world: World, found: census.Census) -> census.Census:
+    """A census has an entry for each holder of a shared address."""
+    if found.table != "ips" or not len(shared := np.flatnonzero(found.hashes(world, 4) == np.uint64(_TRUE))):
+        return found
+    kept = np.ones(len(found.label), np.bool_)
+    kept[shared] = False
+    kept[shared[np.unique(found.only(shared).hashes(world, (0, 1)), return_index=True)[1]]] = True
+    return found.only(kept)
+
+
+def _read_all(world: World, found: census.Census) -> list[Reading]:
+    """The census has the verdicts. Only what shows more than its state and one row of each side is judged again."""
+    table, listed, shown = found.table, world.backup.columns, []
+    claims = iter(world.claims.at(table, found.claim[found.claim >= 0].tolist()))
+    backups = iter(listed.rows(table, found.backup[found.backup >= 0]))
+    involved = found.label == census.ONCE_PROVEN
+    involved[found.backup >= 0] |= listed.index[table].before(found.backup[found.backup >= 0]) >= 0
+    overlaps = cache(lambda name: bool((subnet := world.topology.subnet(name)) and world.spaces.neighbours(subnet)))
+    kind, index, cells = readings.KIND[table], world.state.index, (found.claim >= 0, found.backup >= 0, found.label)
+    for reported, known, label, again in zip(*(each.tolist() for each in (*cells, involved)), strict=True):
+        claim, backup = next(claims) if reported else None, next(backups) if known else None
+        row = claim.row if claim else backup or ()
+        key = world.claims.names.own(table, row_key(table, row))
+        if again or (table == "ips" and (row[4] == "true" or overlaps(key[0]))):
+            shown.append(readings.read(world, readings.ref_of(table, key)))
+        else:
+            (state, reason), within = census.LABELS[label], key[0] if len(key) > 1 else ""
+            reading = Reading(kind=kind, id=key[-1], within=within, state=state, reason=reason, index=index)
+            shown.append(readings.show(world, reading, row, backup, claim))
+    return sorted(shown, key=attrgetter("within", "id"))
+
+
+def _having(columns: Columns, table: str, column: str, text: str) -> census.Flags:
+    found = np.zeros(len(columns.keys[table]), np.bool_)
+    found[columns.scan(table, COLUMNS[table].index(column), text)] = True
+    return found
+
+
+def _list_few(world: World, wanted: Filter) -> list[Reading]:
+    if wanted.kind == "scope":
+        scopes = [scope for scope in Scopes(world).all() if wanted.state in ("", scope.state)]
+        found = [readings.scope_reading(world, scope) for scope in scopes]
+    else:
+        names = sorted(world.topology.hosts) if wanted.kind == "host" else world.topology.subnet_names()
+        names = [name for name in names if (wanted.host or wanted.subnet) in ("", name)]
+        found = [readings.read(world, Ref(kind=wanted.kind, id=name)) for name in names]
+        found = [reading for reading in found if wanted.state in ("", reading.state, reading.reason)]
+    return found

@@ -1,0 +1,78 @@
+"""What goes with hosts that are retired, or are about to be."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import numpy as np
+
+from rollcall.model.tables import row_fields
+from rollcall.model.views import Losses
+from rollcall.replica.ledger import verdicts
+from rollcall.replica.ledger.column import view
+from rollcall.replica.ledger.decisions.hosts import is_silent
+from rollcall.replica.ledger.hashing import among, hash_text
+from rollcall.replica.ledger.reported import JUDGED
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import census, readings
+
+MAX_LISTED = 10_000
+
+
+class Written(NamedTuple):
+    """Those who are written off."""
+
+    hosts: list[str]
+    sources: list[int]
+    unheard: set[str]  # The hosts that never reported, so that the backup is all that is known of them.
+
+
+def _written(world: World, hosts: Collection[str], sources: list[int]) -> Written:
+    heard = {source.host for source in world.state.sources.values() if source.last_report} if hosts else set()
+    return Written(sorted(hosts), sources, set(hosts) - heard)
+
+
+def retired(world: World) -> Written:
+    state = world.state
+    return _written(world, state.map.retired, [source.id for source in state.sources.values() if source.retired])
+
+
+def to_be_retired(world: World, hosts: list[str]) -> Written:
+    sources = (source for host in hosts for source in world.topology.sources.get(host, ()))
+    return _written(world, hosts, [source.id for source in sources if is_silent(source)])
+
+
+def _not_live(world: World, table: str, written: Written) -> census.Census:
+    if not (written.hosts or written.sources):
+        return census.Census(table, np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.uint8))
+    found = census.take(world, table, *(label for label in range(len(census.LABELS)) if label != census.LIVE))
+    return found.only(held_by(world, found, written))
+
+
+def held_by(world: World, found: census.Census, written: Written) -> census.Flags:
+    """The entries that these hosts had to the last. An address goes with its port."""
+    table, claims, held = found.table, world.claims, np.zeros(len(found.label), np.bool_)
+    if not (written.hosts or written.sources):
+        return held
+    if table == "ips":
+        held[among(found.hashes(world, 2), set(_not_live(world, "ports", written).hashes(world, 0).tolist()))] = True
+        return held
+    held[among(found.hashes(world, verdicts.HOST_COLUMN[table]), set(map(hash_text, written.unheard)))] = True
+    at = np.flatnonzero(found.claim >= 0)
+    at = at[np.isin(view(claims.source[table])[found.claim[at]], written.sources)]
+    held[at] = [not row.ending or row.ending.why == "retired" for row in claims.at(table, found.claim[at].tolist())]
+    return held
+
+
+def losses(world: World, written: Written, racks: Collection[str] = ()) -> Losses:
+    found = {table: _not_live(world, table, written) for table in JUDGED}
+    vms = found["vms"].only(np.arange(min(len(found["vms"].label), MAX_LISTED)))
+    rows = world.claims.columns.rows("vms", vms.claim[vms.claim >= 0])
+    rows += world.backup.columns.rows("vms", vms.backup[vms.claim < 0])
+    listed = [row_fields("vms", row) for row in sorted(rows, key=lambda row: (row[3], row[2], row[0]))]
+    return Losses(
+        hosts=written.hosts,
+        racks=[rack for rack in racks if set(written.hosts).issuperset(world.topology.racks.get(rack, ()))],
+        unheard=len(written.unheard),
+        counts={readings.KIND[table]: len(each.label) for table, each in found.items()},
+        vms=[{name: fields[name] for name in ("vm", "name", "project", "host")} for fields in listed],
+    )

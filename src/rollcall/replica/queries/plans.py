@@ -1,0 +1,161 @@
+"""Drafting plans: the exact actions that would reach a goal. It may go through every row, so it belongs in a child."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import islice
+
+from rollcall.model.errors import BadInput, Refused
+from rollcall.model.requests import Goal
+from rollcall.model.signed import Changing
+from rollcall.model.tables import Key, unpack_attributes
+from rollcall.model.views import Plan, Step
+from rollcall.replica.ledger import verdicts
+from rollcall.replica.ledger.reported import Claim
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import census, conflicts, readings
+from rollcall.replica.queries import leftovers as left
+from rollcall.replica.queries.lookups import Lookups
+from rollcall.replica.queries.steps import Move, Steps
+
+MAX_STEPS = 10_000
+_MAX_NAMED = 100
+_THE_REST = f" (the first {MAX_STEPS:,} steps: apply it, and draft again for the rest)"
+
+
+def _plan(world: World, title: str, steps: list[Step]) -> Plan:
+    return Plan(generation=world.state.generation, index=world.state.index, title=title, steps=steps)
+
+
+def draft(world: World, goal: Goal) -> Plan:
+    if not world.state.reports_count:
+        raise Refused(f"Not yet: {verdicts.why_not_counting(world)}.", code="not-rebuilt")
+    in_bulk = {"hold": _legacy, "unhold": _legacy, "leftovers": leftovers, "conflicts": _of_a_class}
+    plan = in_bulk.get(goal.goal, _of_one)(world, goal)
+    if not plan.steps:
+        raise Refused(f"There is nothing to do for: {plan.title}.", code="nothing-to-do")
+    return plan
+
+
+def _of_one(world: World, goal: Goal) -> Plan:
+    kinds = {"resolve": readings.TABLE.keys(), "detach": ("attachment",)}.get(goal.goal, ("vm",))
+    if not goal.ref or goal.ref.kind not in kinds:
+        raise BadInput(f"{goal.goal} needs one of: {', '.join(kinds)}.")
+    table, rows = readings.TABLE[goal.ref.kind], Lookups(world)
+    key, steps = world.claims.names.own(table, readings.key_of(goal.ref)), Steps(rows)
+    title = f"{goal.goal} {goal.ref.kind} {' '.join(key)}" + (f", keeping {goal.keep}" if goal.keep else "")
+    claims = [claim for claim in rows.current(table, key) if not goal.hosts or claim.source.host in goal.hosts]
+    sides = _sides(rows, table, key, goal.keep) if goal.goal == "resolve" else {}
+    if sides:
+        moves = steps.removals(table, key, sides, goal.keep)
+    elif goal.goal == "stop":
+        moves = [("stop", claim) for claim in claims if claim.row[6] != "stopped"]
+    else:
+        moves = [("delete" if goal.goal == "delete" else "detach", claim) for claim in claims]
+    first = _keeping(steps.of(moves[:MAX_STEPS]), table, sides.get(goal.keep, []))
+    return _plan(world, title + _THE_REST * (len(moves) > MAX_STEPS), first + steps.of(steps.unexports(first)))
+
+
+def _keeping(steps: list[Step], table: str, side: list[Claim]) -> list[Step]:
+    """Have each step depend on the side that stays: on what uses the resource there, or else on a binding."""
+    for claim in sorted(side, key=lambda claim: claim.role != "claim")[:1]:
+        for step in steps:
+            step.kept = {"attachments" if table == "volumes" else table: [claim.row]}
+    return steps
+
+
+def _sides(rows: Lookups, table: str, key: Key, keep: str) -> conflicts.Sides:
+    trouble = verdicts.trouble(rows.world, table, key)
+    if not trouble or trouble.reason != "conflict":
+        raise Refused(f"{' '.join(key)} is in no conflict.", code="no-conflict")
+    if trouble.root != (table, key):
+        root = f"{readings.KIND[trouble.root[0]]} {' '.join(trouble.root[1])}"
+        raise Refused(f"Its conflict stems from that of {root}.", code="other-root", next_step="Resolve that one.")
+    sides = conflicts.sides(rows, table, key)
+    if keep not in sides:
+        raise Refused(f"{keep!r} is no side of this conflict.", code="no-such-side", evidence=[*sides][:_MAX_NAMED])
+    return sides
+
+
+def _rule(goal: Goal) -> str:
+    if not goal.like:
+        raise BadInput("Say which class of conflicts the plan is for.", next_step="`rollcall queue` names them.")
+    if not (rules := conflicts.CLASSES[goal.like].rules):
+        raise Refused(f"No plan ends {goal.like}.", code="by-hand", next_step="See `rollcall queue --like` for each.")
+    if (rule := goal.keep or rules[0] * (len(rules) == 1)) not in rules:
+        choices = [f"{name}: {conflicts.RULES[name]}" for name in rules]
+        raise BadInput(f"Say which side to keep of each of the {goal.like}.", evidence=choices)
+    return rule
+
+
+def _obstacle(world: World, steps: Steps, cause: conflicts.Cause, keep: str | None) -> str:
+    """Nobody looks at each conflict of a class. So the side that stays must be there now, and be beyond doubt."""
+    sources = [claim.source for claims in cause.sides.values() for claim in claims]
+    if not all(source.reachable and len(world.topology.sources[source.host]) == 1 for source in sources):
+        return "a host that is involved does not answer, or is a clone"
+    if keep is None:
+        return "the rule names no single side"
+    return "a host has no way to carry out its step" if steps.why_not(cause.table, cause.key, cause.sides, keep) else ""
+
+
+def _of_a_class(world: World, goal: Goal) -> Plan:
+    rule, rows, hosts = _rule(goal), Lookups(world), set(goal.hosts)
+    steps, chosen, covered, left_out = Steps(rows), list[Step](), 0, Counter[str]()
+    causes, room = [cause for cause in conflicts.lasting(rows) if cause.like == goal.like], MAX_STEPS
+    for place, cause in enumerate(causes):
+        keep = conflicts.kept_by(world, cause, rule)
+        obstacle = _obstacle(world, steps, cause, keep)
+        moves = [] if obstacle else steps.removals(cause.table, cause.key, cause.sides, keep or "")
+        if hosts and not hosts.issuperset(claim.source.host for _, claim in moves):
+            obstacle = "a side that would go is on another host"
+        if obstacle:
+            left_out[obstacle] += 1
+            continue
+        own = _keeping(steps.of(moves[:MAX_STEPS]), cause.table, cause.sides[keep or ""])
+        room -= len(moves) + sum(len(step.rows.get("attachments", ())) for step in own)  # Each may end an export.
+        if room < 0 and chosen:
+            left_out["the plan is full: apply it, and draft again"] += len(causes) - place
+            break
+        chosen += own
+        covered += 1
+    chosen += steps.of(steps.unexports(chosen))
+    title = f"resolve {covered:,} of {len(causes):,} {goal.like}, keeping {conflicts.RULES[rule]}"
+    notes = "; ".join(f"{count:,} left out because {why}" for why, count in left_out.items())
+    return _plan(world, f"{title} ({notes})" if notes else title, chosen)
+
+
+def _legacy(world: World, goal: Goal) -> Plan:
+    action: Changing = "hold" if goal.goal == "hold" else "unhold"
+    steps, found = Steps(Lookups(world)), []
+    for host in sorted(goal.hosts or world.topology.sources):
+        for source in world.topology.sources.get(host, ()):
+            row = world.state.map.reported_hosts.get(source.id)
+            held = unpack_attributes(row[-1]).get("held", "").split() if row else []
+            if (daemons := source.legacy if action == "hold" else held) and (source.reachable or goal.hosts):
+                found.append(steps.on(source, action, host, f"{action} {', '.join(daemons)}", {}))
+    return _plan(world, f"{action} the old management daemons", found)
+
+
+def _unheld(rows: Lookups) -> Iterator[tuple[Move, str]]:
+    """Each with the VM that it is a trace of, if any."""
+    world = rows.world
+    bindings = left.bindings(world, census.take(world, "ips", census.RESERVED))
+    yield from ((("unbind", claim), "") for claim in sorted(bindings, key=lambda claim: claim.row))
+    yield from ((("unexport", claim), "") for claim in sorted(left.exports(rows), key=lambda claim: claim.row))
+    for claim, vm in left.removable_traces(rows):
+        yield ("unbind" if claim.role == "binding" else "unexport", claim), vm
+
+
+def leftovers(world: World, goal: Goal) -> Plan:
+    subnet, hosts, rows = goal.ref.id if goal.ref else "", set(goal.hosts), Lookups(world)
+    steps, found = Steps(rows), []
+    wanted = (
+        ((action, claim), vm)
+        for (action, claim), vm in _unheld(rows)
+        if not subnet or (action, claim.row[0]) == ("unbind", subnet)
+        if (not hosts or claim.source.host in hosts) and steps.can_do(claim.source, action)
+    )
+    chosen = list(islice(wanted, MAX_STEPS + 1))
+    for move, vm in sorted(chosen[:MAX_STEPS], key=lambda each: (each[0][0], each[0][1].row)):
+        found.append(steps.step(*move))
+        found[-1].summary += f" (it is a trace of VM {vm}, which may be between hosts)" * bool(vm)
+    return _plan(world, "remove leftover bindings and exports" + _THE_REST * (len(chosen) > MAX_STEPS), found)

@@ -1,0 +1,200 @@
+"""Items about the store, and about hosts that do not answer or obey."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from rollcall.model.views import HostView, QueueItem, ScopeView
+from rollcall.replica.ledger import foreign, verdicts
+from rollcall.replica.ledger.cables import UNLISTED
+from rollcall.replica.ledger.cover import unknown_rack
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import census, explain, status
+from rollcall.replica.queries.queue.items import blocking, command, make_item, some
+from rollcall.replica.queries.scopes import UNSURE_GUEST
+
+MAX_HINTED = 500  # A hint takes some twenty lookups, and thousands of them were most of the queue's time.
+# What an item's commands would do. Some cannot be undone, and the queue may be all that a tired operator reads.
+_RETIRE = "`retire` is for machines that are gone for good: whatever only they held then reads absent."
+_FOREIGN = ["`--replace-backup` drops it. Add `--backup PATH` to load the right one in its place."]
+_ROSTER = [
+    "Confirm only after comparing the list with what stands in the racks: the backup lacks hosts added since.",
+    "Start the agent of any that is missing, or name it in a hosts.csv: `rollcall roster confirm FILE`.",
+]
+_SILENT_SWITCH = "Without the switch, only `rollcall roster confirm` can prove that its rack holds no unknown host."
+_HOST_ADVICE = {
+    "silent": [
+        "Best is to restore it: this item then clears by itself.",
+        "`attest` reopens its subnets, unless their registrar is silent. First make sure that it is off, and stays so.",
+        _RETIRE,
+    ],
+    "attested": ["When it is back, `readmit` it. Until then the cloud cannot be complete.", _RETIRE],
+    "blind": ["Mend what the agent reads, or its [machine] settings: this item then clears by itself."],
+    "clone": ["Enrol one of them under its own name, or stop its agent. Then `retire` forgets the silent copy."],
+    "declined": ["If a newer store exists, use that one. `epoch advance` fences every other store out."],
+    "returned": ["Addresses given out while it was attested may now be claimed twice. They will appear here."],
+    "unsure": ["What it could hold reads unknown. Mend what the agent reads: this item then clears by itself."],
+    "legacy": ["The plan holds those daemons, and touches no guest."],
+    "stale-generation": ["Its agent has no memory of this store, and the generation was signed over a day ago."],
+}
+
+
+def store_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
+    state = world.state
+    if state.rolled_back:
+        title = "The store was rolled back, and provisions nothing"
+        item = make_item("rolled-back", "", title, [verdicts.why_not_counting(world)], [command("epoch", "advance")])
+        yield blocking(item, list(scopes.values()))
+    elif evidence := foreign.once_reported(world):
+        commands = [command("rebuild", "--replace-backup"), command("rebuild", "--trust-backup")]
+        item = make_item("foreign-backup", "", "The backup seems to be of another cloud", evidence + _FOREIGN, commands)
+        yield blocking(item, list(scopes.values()))
+    elif status.needs_roster(world):
+        yield _roster_item(world, scopes)
+
+
+def _roster_item(world: World, scopes: dict[str, ScopeView]) -> QueueItem:
+    racks = world.cover.unlisted_racks()
+    evidence = [f"{len(world.topology.hosts):,} hosts are on record, have connected or are named by a witness."]
+    evidence += [f"{f'Rack {rack}' if rack else 'With no rack'}: {why}." for rack, why in list(racks.items())[:5]]
+    evidence += [f"Further racks that are not accounted for: {len(racks) - 5:,}."] * (len(racks) > 5)
+    commands = [command("hosts"), command("roster", "confirm")]
+    item = make_item("no-roster", "", "Nothing says that the list of hosts is whole", evidence + _ROSTER, commands)
+    _Waiting(scopes).hold(item, [UNLISTED])
+    return item
+
+
+class _Waiting:
+    """Which scopes wait for whom. Many share one list of names, so the work is not hosts times subnets."""
+
+    def __init__(self, scopes: dict[str, ScopeView]) -> None:
+        self._scopes, self._lists = scopes, dict[str, list[int]]()
+        alike: dict[int, list[ScopeView]] = {}
+        for scope in scopes.values():
+            alike.setdefault(id(scope.waiting_for), []).append(scope)
+        self._held = [blocking(make_item("", "", "", [], []), group) for group in alike.values()]
+        self._states = [Counter(scope.state for scope in group) for group in alike.values()]
+        for number, group in enumerate(alike.values()):
+            for name in group[0].waiting_for:
+                self._lists.setdefault(name, []).append(number)
+
+    def hold(self, item: QueueItem, names: Iterable[str]) -> Counter[str]:
+        """Give the item the scopes that wait for any of these. Returns how many there are, by state."""
+        groups = {number for name in names for number in self._lists.get(name, ())}
+        blocking(item, [self._scopes[name] for number in groups for name in self._held[number].blocks])
+        item.weight, states = sum(self._held[number].weight for number in groups), Counter[str]()
+        for number in groups:
+            states.update(self._states[number])
+        item.held = dict(states)
+        return states
+
+
+def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
+    """The cause, and what like hosts are grouped by."""
+    if view.status == "clone":
+        return "clone", view.host
+    if view.status in ("silent", "blind"):
+        switches = world.topology.cables(view.host)
+        cabled = next((known.rack for switch in switches if (known := world.topology.hosts.get(switch))), "")
+        return view.status, view.rack or cabled
+    if view.status == "declined":
+        return None if world.state.rolled_back else ("declined", "")
+    if view.attested:
+        return "returned", view.rack
+    source = world.topology.agent(view.host)
+    if source and source.reachable and world.state.signed and (source.legacy or not source.obeys):
+        return "legacy" if source.legacy else "stale-generation", ""
+    return ("unsure", "") if view.host in world.topology.unsure and source and source.reachable else None
+
+
+def host_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
+    groups: dict[tuple[str, str], list[HostView]] = {}
+    strange = world.state.map.backup_hosts if foreign.once_reported(world) else {}  # The backup's item covers those.
+    for view in status.hosts(world):
+        if (cause := _host_cause(world, view)) and (view.host not in strange or view.host in world.topology.sources):
+            groups.setdefault(cause, []).append(view)
+    waiting = _Waiting(scopes)
+    items, advices = [], {}
+    for (cause_name, name), views in groups.items():
+        item = _host_item(world, cause_name, name, views)
+        if (held := waiting.hold(item, (view.host for view in views)))["blocked"]:
+            item.evidence.insert(0, f"Scopes that wait for it: {held['blocked']:,} blocked, {held['open']:,} open.")
+        advice = "attested" if cause_name == "silent" and all(view.attested for view in views) else cause_name
+        items.append(item)
+        advices[item.id] = _HOST_ADVICE[advice]
+        if not world.state.roster and advice in ("silent", "blind") and _is_lone_switch(world, views):
+            advices[item.id] = [*advices[item.id], _SILENT_SWITCH]
+    for rack in world.topology.empty_racks():
+        title = f"A subnet reaches rack {rack}, but no agent is known there"
+        item = make_item("unknown-rack", rack, title, [], [command("retire", "--rack", rack)])
+        waiting.hold(item, [unknown_rack(rack)])
+        items.append(item)
+    if world.state.map.unsure_vms:
+        items.append(_unsure_vms_item(world, scopes))
+    if silent := [item for item in items if item.cause in ("silent", "blind")]:
+        max(silent, key=lambda item: item.weight).evidence += _unconfirmed_vms(world)
+    for item in items:
+        item.evidence += advices.get(item.id, [])
+        yield item
+
+
+def _is_lone_switch(world: World, views: list[HostView]) -> bool:
+    """Whether one of these is a switch whose rack still has hosts that answer."""
+    topology = world.topology
+    racks = {view.rack for view in views if view.kind == "switch"}
+    return any(topology.answers(host) for rack in racks for host in topology.racks[rack])
+
+
+def _host_item(world: World, cause: str, name: str, views: list[HostView]) -> QueueItem:
+    names = [view.host for view in views]
+    whole_rack = bool(name) and set(world.topology.racks.get(name, ())) <= set(names)
+    which = ["--rack", name] if whole_rack else [word for host in names for word in ("--host", host)]
+    who = f"Rack {name} ({len(names)} hosts)" if whole_rack else names[0] if len(names) == 1 else f"{len(names)} hosts"
+    who += f" in rack {name}" if name and not whole_rack and cause != "clone" else ""
+    alike: dict[str, list[str]] = {}
+    for view in views:
+        alike.setdefault(view.detail or view.status, []).append(view.host)
+    evidence = [f"{some(hosts)}: {detail}." for detail, hosts in list(alike.items())[:5]]
+    if vms := sum(view.vms for view in views):
+        evidence.append(f"VMs last reported there: {vms:,}.")
+    attested = all(view.attested for view in views)
+    attest = command("readmit" if attested else "attest", *which)
+    title, commands = {
+        "silent": (f"{who}: {'attested as off' if attested else 'no answer'}", [attest, command("retire", *which)]),
+        "blind": (f"{who}: the agent cannot read its machine", [command("explain", "host", names[0])]),
+        "unsure": (f"{who}: the agent cannot see everything", [command("explain", "host", names[0])]),
+        "clone": (f"Two machines report as {who}", [command("retire", *which)]),
+        "declined": (f"{who}: the agent refuses this store", [command("epoch", "advance")]),
+        "returned": (f"{who}: back after being attested as off", [command("readmit", *which)]),
+        "legacy": (f"{who}: old management daemons could still act", [command("plan", "hold", "--out", "hold.json")]),
+        "stale-generation": (f"{who}: obeys only a freshly signed generation", [command("epoch", "renew")]),
+    }[cause]
+    return make_item(cause, name, title, evidence, commands)
+
+
+def _unsure_vms_item(world: World, scopes: dict[str, ScopeView]) -> QueueItem:
+    vms, alike = sorted(world.state.map.unsure_vms.items()), dict[str, list[str]]()
+    for vm, rows in vms:
+        alike.setdefault(status.why_unsure(rows[0]), []).append(vm)
+    evidence = [f"{some(names)}: {why}." for why, names in list(alike.items())[:8]]
+    evidence.append("What the backup or history gives them reads unknown. This clears once their agents can see it.")
+    title = f"VMs whose ports or attachments cannot all be seen: {len(vms):,}"
+    item = make_item("unsure-vms", "", title, evidence, [command("explain", "vm", vms[0][0])])
+    return blocking(item, [scope for scope in scopes.values() if scope.because == UNSURE_GUEST])
+
+
+def _unconfirmed_vms(world: World) -> list[str]:
+    found = census.take(world, "vms")
+    entries = np.flatnonzero(found.label == census.UNCONFIRMED).tolist()
+    if not entries:
+        return []
+    sample = entries[:: math.ceil(len(entries) / MAX_HINTED)]
+    hints: Counter[str] = Counter()
+    for key in (found.key(world, entry) for entry in sample):
+        hints[explain.hint(world, "vms", key, verdicts.judge(world, "vms", key)).partition(":")[0]] += 1
+    hinted = ", ".join(f"{n / len(sample):.0%} {hint}" for hint, n in sorted(hints.items()) if "probably" in hint)
+    among = f", in a sample of {len(sample)}" if len(sample) < len(entries) else ""
+    said = [f"VMs that stay unconfirmed while any hypervisor is silent: {len(entries):,}."]
+    return said + [f"Witnesses hint{among}: {hinted}."] * bool(hinted)

@@ -1,0 +1,208 @@
+"""Items about conflicts, and about moves that do not end."""
+
+from functools import cache, partial
+from itertools import islice, repeat
+from operator import itemgetter
+
+from rollcall.model.requests import Like
+from rollcall.model.tables import Key, Row
+from rollcall.model.views import QueueItem, ScopeView
+from rollcall.replica.ledger import flights, verdicts
+from rollcall.replica.ledger.columns import PARENT_COLUMN
+from rollcall.replica.ledger.reported import JUDGED, Claim
+from rollcall.replica.ledger.troubles import PARENT_TABLE, Name, Place, places
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import conflicts, readings
+from rollcall.replica.queries.conflicts import Cause
+from rollcall.replica.queries.lookups import Lookups
+from rollcall.replica.queries.queue.items import Line, blocking, command, make_item, some
+from rollcall.replica.queries.scopes import scope_of
+from rollcall.replica.queries.steps import Steps
+
+MOST_APART = 10  # More of one class than this are one item.
+MOST_SIDES = 10  # That get a command each.
+_LOST_ADVICE = [
+    "If it is on its way, do nothing: this item clears when it arrives.",
+    "If it was lost or deleted, `abandon` it. It then reads absent, and its addresses reserved.",
+]
+_NOUNS = {"ports": "Port", "ips": "Address", "volumes": "Volume", "attachments": "The attachment of VM"}
+_CONFLICT_ADVICE = {
+    "vms": "deletes the other copy, running or not, and leaves its volumes' data",
+    "ports": "unplugs the other copy",
+    "ips": "takes the address from the other side",
+    "volumes": "detaches it from the other side",
+}
+
+
+def _id(cause: Cause) -> str:
+    return readings.item_id(cause.table, cause.key, "moving" if cause.like == "moves" else "conflict")
+
+
+class Troubles:
+    """There may be tens of thousands. So an item is weighed first, and written only if it is on the page."""
+
+    def __init__(self, world: World, scopes: dict[str, ScopeView]) -> None:
+        self._world, self._scopes, self._rows = world, scopes, Lookups(world)
+        self._causes: list[Cause] = []
+        self._steps, spread, halves = Steps(self._rows), dict[Name, set[Place]](), verdicts.halves_count(world)
+        for table, found in world.troubles.found.items():
+            # The ports of one VM, or its addresses in one subnet, mostly have one trouble and are in the same places.
+            subnets = map(itemgetter(0), found) if table == "ips" else repeat("")
+            for (trouble, _), key in dict(zip(zip(found.values(), subnets, strict=False), found, strict=True)).items():
+                if halves or trouble.reason != "half-moving":
+                    spread.setdefault(trouble.root, set()).update(places(table, key, trouble))
+        scope = cache(partial(scope_of, world))
+        self._spread = {root: {"cloud", *map(scope, found)} for root, found in spread.items()}
+
+    def lines(self, *, grouped: bool, like: str = "", id: str = "") -> list[Line]:
+        def only(table: str, key: Key) -> bool:
+            return not id.startswith(("conflict:", "moving:")) or id.partition(":")[2] == " ".join(
+                readings.words(table, key)
+            )
+
+        classes: dict[Like, list[Cause]] = {}
+        for cause in conflicts.lasting(self._rows, only):
+            if like in ("", cause.like):
+                classes.setdefault(cause.like, []).append(cause)
+        lines, self._causes = [], [cause for causes in classes.values() for cause in causes]
+        for name, causes in classes.items():
+            if grouped and len(causes) > MOST_APART:
+                lines.append(Line.of(self._group(name, causes)))
+            else:
+                lines += [
+                    Line(-len(self._spread[each[:2]]), _id(each), 1, partial(self._item, each)) for each in causes
+                ]
+        return lines
+
+    def look_up_holders(self) -> None:
+        """Before all the lines are written: the ports and VMs that their evidence names."""
+        held: dict[str, list[Row]] = {table: [] for table in JUDGED}
+        for cause in self._causes:
+            held[cause.table] += [claims[0].row for claims in islice(cause.sides.values(), MOST_SIDES)]
+        self._rows.fetch("ports", ports := [row[2:3] for row in held["ips"]])
+        vms = [claim.row[2:3] for port in ports for claim in self._rows.find("ports", port)]
+        self._rows.fetch("vms", vms + [row[1:2] for row in held["volumes"]])
+
+    def _holding_up(self, item: QueueItem, tainted: set[str]) -> QueueItem:
+        item = blocking(item, [self._scopes[name] for name in tainted if name in self._scopes])
+        item.weight = len(tainted)  # A conflict keeps scopes from completing, and never closes one.
+        return item
+
+    def _group(self, like: Like, causes: list[Cause]) -> QueueItem:
+        title, rules = conflicts.CLASSES[like]
+        rules = tuple(rule for rule in rules if self._world.state.backup or rule not in ("backup", "other"))
+        evidence = [f"Such as: {self._item(cause).title}." for cause in causes[:3]]
+        commands = [command("queue", "--like", like)]
+        for rule in rules:
+            evidence.append(f"`--keep {rule}` keeps {conflicts.RULES[rule]}.")
+            commands.append(command("plan", "conflicts", like, "--keep", rule, "--out", "plan.json"))
+        if rules:
+            advice = _CONFLICT_ADVICE.get(causes[0].table, _CONFLICT_ADVICE["volumes"])
+            evidence.append(f"`plan` only drafts. Once approved, for each of them it {advice}.")
+        item = make_item(
+            "moving" if like == "moves" else "conflict", "", f"{title}: {len(causes):,}", evidence, commands
+        )
+        item.id, item.count = f"like:{like}", len(causes)
+        return self._holding_up(item, set[str]().union(*(self._spread[cause[:2]] for cause in causes)))
+
+    def _item(self, cause: Cause) -> QueueItem:
+        world, rows, (table, key, like, sides) = self._world, self._rows, cause
+        words, claims = readings.words(table, key), (claim for claims in sides.values() for claim in claims)
+        evidence = [_describe(rows, table, claim) for claim in islice(claims, 8)] + _in_the_backup(world, table, key)
+        commands = [command("explain", *words)]
+        if like == "moves":
+            if not sides and (traveller := _traveller(world, table, key)):
+                evidence = _between_hosts(world, *traveller) + evidence + _LOST_ADVICE
+                commands.append(command("abandon", traveller[1][0]))
+            title = f"The migration of {words[0]} {words[1]} has not ended"
+        else:
+            refusals = {side: self._steps.why_not(table, key, sides, side) for side in _first_sides(world, cause)}
+            barred = {side: refusal for side, refusal in refusals.items() if refusal and refusal.code == "cannot"}
+            offered = [side for side in refusals if side not in barred]
+            commands += [command("resolve", *words, "--keep", side, "--out", "plan.json") for side in offered]
+            evidence += [f"{refusal.message} {refusal.next_step}" for refusal in barred.values()][:2]
+            title = _conflict_title(rows, table, key, len(sides))
+            if offered and table in _CONFLICT_ADVICE:
+                evidence.append(f"`resolve` only drafts a plan. Once approved, it {_CONFLICT_ADVICE[table]}.")
+            if len(sides) > len(refusals):
+                evidence.append(f"The commands name {len(refusals)} of the sides. `--keep` takes any.")
+        item = make_item("moving" if like == "moves" else "conflict", " ".join(words), title, evidence, commands)
+        return self._holding_up(item, self._spread[table, key])
+
+
+def _first_sides(world: World, cause: Cause) -> list[str]:
+    """The safest to keep come first: copies of a VM that are not stopped, then those that a rule would keep."""
+    likely = (conflicts.kept_by(world, cause, rule) for rule in conflicts.CLASSES[cause.like].rules)
+    sides = list(dict.fromkeys([*filter(None, likely), *cause.sides]))
+    if cause.table == "vms":
+        sides.sort(
+            key=lambda side: min((each.row[6] == "stopped", each.row[6] != "running") for each in cause.sides[side])
+        )
+    return sides[:MOST_SIDES]
+
+
+def _traveller(world: World, table: str, key: Key) -> Name | None:
+    """The VM or port whose open flight this is part of."""
+    flying = world.troubles.flying
+    if key in flying.get(table, ()) or table not in PARENT_TABLE:
+        return flying.get(table, {}).get(key)
+    parents = ((claim.row[PARENT_COLUMN[table]],) for claim in world.claims.find(table, key))
+    return next(filter(None, map(flying[PARENT_TABLE[table]].get, parents)), None)
+
+
+def _between_hosts(world: World, table: str, key: Key) -> list[str]:
+    history = world.claims.find(table, key)
+    holders = [claim.source.host for claim in history if not claim.ending]
+    stays = flights.stays_of(world.state, table, key[0])
+    lines = [
+        f"It left {stay.host} by migration{f' to {stay.destination}' if stay.destination else ''}."
+        for stay in flights.open_flights(stays, holders)[-3:]
+    ]
+    if not lines and not holders and flights.rival_flights(stays):
+        hosts = sorted({stay.host for stay in stays if stay.why not in ("migrated", "deleted")})
+        return [f"It migrated with no id, and what seems to be its arrival may have come from {some(hosts)} instead."]
+    if retired := sorted({claim.source.host for claim in history if claim.ending and claim.ending.why == "retired"}):
+        lines.append(f"The retired {some(retired)} had it. Nothing shows whether it was lost there or is on its way.")
+    if holders:
+        return [*lines, f"No host saw it arrive. What {some(holders)} reports may be a copy, and lacks this."]
+    return [*lines, "No host reports it now, and none saw it arrive and then be deleted."]
+
+
+def _vm(rows: Lookups, vm: str) -> str:
+    name = next((claim.row[2] for claim in rows.current("vms", (vm,))), "")
+    return f"VM {vm} ({name})" if name else f"VM {vm}"
+
+
+def _conflict_title(rows: Lookups, table: str, key: Key, sides: int) -> str:
+    what = _vm(rows, key[0]) if table == "vms" else f"{_NOUNS[table]} {key[-1]}"
+    if sides < 2 or table == "attachments":
+        return f"{what}: its reports disagree"
+    if table == "ips":
+        return f"{what} has {sides} holders"
+    attached = table == "volumes" and len(rows.current(table, key)) < 2
+    return f"{what} is attached in {sides} places" if attached else f"{what} is on {sides} hosts"
+
+
+def _describe(rows: Lookups, table: str, claim: Claim) -> str:
+    row, host = claim.row, claim.source.host + ("" if claim.source.reachable else ", which does not answer,")
+    if table == "vms":
+        return f"{host} has it, {row[6] or 'in an unknown state'}."
+    if table == "ips" and claim.role == "binding":
+        return f"The registrar {host} binds it to port {row[2]}."
+    if table == "ips":
+        vm = next((port.row[2] for port in rows.current("ports", (row[2],))), "")
+        return f"{host} has it on port {row[2]}" + (f", of {_vm(rows, vm)}." if vm else ".")
+    if table == "volumes" and len(rows.current(table, row[:1])) < 2:
+        return f"{host} has it attached to {_vm(rows, row[1])}."
+    return f"{host} has it."
+
+
+def _in_the_backup(world: World, table: str, key: Key) -> list[str]:
+    """It decides nothing, but says which side is the older one."""
+    if table == "volumes":
+        places = [f"attached to VM {row[1]}" for row in world.backup.find("attachments", key)]
+    elif table == "ips":
+        places = [f"on port {row[2]}" for row in world.backup.find(table, key) if row[2]]
+    else:
+        places = [f"on {row[verdicts.HOST_COLUMN[table]]}" for row in world.backup.find(table, key)]
+    return [f"The backup has it {some(places)}."] if places else []

@@ -1,0 +1,31 @@
+"""Items about addresses, bindings and exports that nothing uses."""
+
+from collections.abc import Iterator
+
+from rollcall.model.views import QueueItem
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import census, leftovers
+from rollcall.replica.queries.lookups import Lookups
+from rollcall.replica.queries.queue.items import command, make_item
+
+
+def leftover_items(world: World) -> Iterator[QueueItem]:
+    addresses = census.take(world, "ips", census.RESERVED)
+    if count := leftovers.releasable(world, addresses):
+        evidence = [
+            "The backup or a vanished port had them, and no live port or registrar does.",
+            "Any that a silent or attested host may have taken along read unknown, and are not among them.",
+            "Held back, they cost only capacity. Before you release them, think of machines that have no agent.",
+        ]
+        title = f"Reserved addresses that can be released: {count:,}"
+        yield make_item("reserved-addresses", "", title, evidence, [command("release", "--all")])
+    bindings, exports = leftovers.bindings(world, addresses), leftovers.exports(Lookups(world))
+    if bindings or exports:
+        evidence = [
+            f"{claim.source.host} binds {claim.row[1]} to the absent port {claim.row[2]}" for claim in bindings[:3]
+        ]
+        evidence += [f"{claim.source.host} serves {claim.row[0]} to {claim.row[2]}, unused" for claim in exports[:3]]
+        evidence = [f"{line}." for line in evidence] + ["The plan removes these records. It touches no VM and no data."]
+        kinds = {"address bindings": bindings, "volume exports": exports}
+        title = "Left over: " + ", ".join(f"{kind} ({len(found):,})" for kind, found in kinds.items() if found)
+        yield make_item("leftovers", "", title, evidence, [command("plan", "leftovers", "--out", "leftovers.json")])

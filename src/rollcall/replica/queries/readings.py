@@ -1,0 +1,161 @@
+"""One resource as the API shows it."""
+
+from typing import NamedTuple
+
+from rollcall.model.addresses import canonical_ip
+from rollcall.model.errors import BadInput
+from rollcall.model.requests import Kind, Ref
+from rollcall.model.tables import KINDS, Key, Row, row_fields, unpack_attributes
+from rollcall.model.views import Reading, ScopeView, State
+from rollcall.replica.ledger import dropped, identity, verdicts
+from rollcall.replica.ledger.columns import hash_key
+from rollcall.replica.ledger.reported import Claim
+from rollcall.replica.ledger.troubles import unseen_columns
+from rollcall.replica.ledger.volume_names import BY_VOLUME
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.queries.status import host_view
+
+TABLE: dict[Kind, str] = {"vm": "vms", "port": "ports", "ip": "ips", "volume": "volumes", "attachment": "attachments"}
+KIND: dict[str, Kind] = {table: kind for kind, table in TABLE.items()}
+_FEW_ROWS = 200
+
+
+class Judgement(NamedTuple):
+    """The verdict on a host or subnet."""
+
+    state: State
+    reason: str
+    because: str
+    source: str
+    row: Row | None
+    backup: Row | None
+    waiting_for: tuple[str, ...] = ()
+
+
+def key_of(ref: Ref) -> Key:
+    if ref.kind not in ("ip", "attachment"):
+        return (ref.id,)
+    if not ref.within:
+        raise BadInput(f"Say which {'subnet' if ref.kind == 'ip' else 'volume'} the {ref.kind} belongs to.")
+    return ref.within, canonical_ip(ref.id.strip()) if ref.kind == "ip" else ref.id
+
+
+def ref_of(table: str, key: Key) -> Ref:
+    return Ref(kind=KIND[table], id=key[-1], within=key[0] if len(key) > 1 else "")
+
+
+def item_id(table: str, key: Key, reason: str) -> str:
+    """Of a conflict or move in the queue."""
+    return f"{reason}:{' '.join(words(table, key))}"
+
+
+def words(table: str, key: Key) -> list[str]:
+    """As a command names it."""
+    within = ("--subnet" if table == "ips" else "--volume", key[0]) if len(key) > 1 else ()
+    return [KIND[table], key[-1], *within]
+
+
+def filled(table: str, row: Row, backup: Row | None) -> tuple[dict[str, str], list[str]]:
+    """A report's fields, with what no agent can see taken from the backup; and the names of those."""
+    fields = row_fields(table, row)
+    if not backup or backup is row or not (row[-1] or backup[-1]):
+        return fields, []
+    old = row_fields(table, backup)
+    names = [name for name in unpack_attributes(backup[-1]) if name not in fields]
+    names += [name for name in unseen_columns(row) if name in old]
+    return fields | {name: old[name] for name in names}, sorted(names)
+
+
+def judge_host(world: World, name: str) -> Judgement:
+    known, backup = world.topology.hosts.get(name), world.state.map.backup_hosts.get(name)
+    if not known:
+        if name in world.state.map.retired:
+            return Judgement("absent", "", "an operator retired it", "operator", backup, backup)
+        windows = world.cover.anywhere(*KINDS)
+        if world.state.reports_count and windows.whole():
+            return Judgement("absent", "", "no list or witness names it", "", None, None)
+        return Judgement(
+            "unknown", "unconfirmed", "nothing names it so far", "", None, None, windows.missing + windows.attested
+        )
+    view = host_view(world, name)
+    because = f"its agent is {view.status}" + (f": {view.detail}" if view.detail else "")
+    because += "; an operator attested that it is off" * view.attested
+    if view.status in ("reported", "covered"):
+        return Judgement("live", "", because, known.source, known.row, backup)
+    reason = "conflict" if view.status == "clone" else "unreachable"
+    return Judgement("unknown", reason, because, known.source, known.row, backup, (name,))
+
+
+def judge_subnet(world: World, name: str) -> Judgement:
+    subnet, backup = world.topology.subnet(name), world.state.map.backup_subnets.get(name)
+    row, source = (subnet.row, subnet.source) if subnet else (None, "")
+    reporters = world.topology.reporters(name)
+    if subnet and reporters:
+        speaker = next((reporter for reporter in reporters if reporter.reachable), reporters[0])
+        source = f"agent:{speaker.host}"
+        if subnet.contradicted:
+            return Judgement("unknown", "conflict", "agents describe it differently", source, row, backup)
+        if speaker.reachable:
+            return Judgement("live", "", "reachable agents report it", source, row, backup)
+        silent = tuple(reporter.host for reporter in reporters)
+        return Judgement("unknown", "unreachable", "no host that reported it answers", source, row, backup, silent)
+    windows = world.cover.reach(subnet)
+    if source != "operator" and not (world.state.reports_count and windows.whole()):
+        silent = windows.missing + windows.attested
+        return Judgement("unknown", "unconfirmed", "no agent reports it so far", source, row, backup, silent)
+    if subnet and not subnet.registrar:
+        return Judgement("reserved", "", "it is on record, and no agent holds an address in it", source, row, backup)
+    return Judgement("absent", "", "no agent reports it", source, row, backup)
+
+
+def scope_reading(world: World, scope: ScopeView) -> Reading:
+    fields = {"because": scope.because}
+    return Reading(kind="scope", id=scope.scope, state=scope.state, fields=fields, index=world.state.index)
+
+
+def is_brief(world: World, ref: Ref) -> bool:
+    """Whether it has few rows. An address that every clone of an image claims has thousands, as has a shared volume."""
+    if ref.kind not in TABLE:
+        return True
+    key, tables = key_of(ref), ("attachments", "exports") if TABLE[ref.kind] in BY_VOLUME else (TABLE[ref.kind],)
+    indexes = ((side.columns.index[table], table) for side in (world.claims, world.backup) for table in tables)
+    return all(len(index.find(hash_key(table, key))) <= _FEW_ROWS for index, table in indexes)
+
+
+def read(world: World, ref: Ref) -> Reading:
+    if ref.kind == "scope":
+        return scope_reading(world, Scopes(world).get(ref.id))
+    reading = Reading(kind=ref.kind, id=ref.id, within=ref.within, state="unknown", index=world.state.index)
+    if ref.kind in ("host", "subnet"):
+        standing = (judge_host if ref.kind == "host" else judge_subnet)(world, ref.id)
+        reading.state, reading.reason, reading.source = standing.state, standing.reason, standing.source
+        reading.fields = filled(f"{ref.kind}s", standing.row, standing.backup)[0] if standing.row else {}
+        _placed(reading)
+    else:
+        table, key = TABLE[ref.kind], key_of(ref)
+        verdict = verdicts.judge(world, table, identity.locate(world, table, key))
+        reading.id, reading.state, reading.reason = key[-1], verdict.state, verdict.reason
+        if verdict.proven:
+            reading.absent_index, reading.absent_at = verdict.proven.index, verdict.proven.at
+        if row := verdict.row:
+            show(world, reading, row, next(iter(verdict.backup), None), next(iter(verdict.shown), None))
+    return reading
+
+
+def show(world: World, reading: Reading, row: Row, backup: Row | None, claim: Claim | None) -> Reading:
+    """Give a reading that has its state the fields of this row, which is the claim's or else the backup's.
+    A claim that may be older than what reads have shown gives none."""
+    table = TABLE[reading.kind]
+    if claim and reading.state != "live" and dropped.is_outdated(world.claims, table, claim):
+        return reading
+    reading.fields = filled(table, row, backup)[0]
+    if table in BY_VOLUME:
+        (reading.fields["volume"],) = world.claims.names.own(table, row[:1])
+    reading.source = f"agent:{claim.source.host}" if claim else "backup"
+    return _placed(reading)
+
+
+def _placed(reading: Reading) -> Reading:
+    reading.host = reading.fields.get("host", "") if reading.state != "absent" else ""
+    return reading

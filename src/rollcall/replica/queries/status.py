@@ -1,0 +1,189 @@
+"""The state of the rebuild, and of each host."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from itertools import chain, compress, islice
+from operator import attrgetter, not_
+
+from rollcall.model.signed import Generation, contents
+from rollcall.model.tables import COLUMNS, Row, unpack_attributes
+from rollcall.model.views import HostView, Phase, ReplicaView, Status
+from rollcall.replica.control.planner import is_covered, is_settled
+from rollcall.replica.ledger import foreign, proofs, verdicts
+from rollcall.replica.ledger.roll import NEVER, host_status, is_fenced
+from rollcall.replica.ledger.topology import unsure_of
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries.scopes import Scopes
+
+HOSTS_PER_SLICE = 10_000
+MOST_DESCRIBED = 3000  # Hosts that `host_view` describes in one step.
+
+
+def why_unsure(row: Row) -> str:
+    """Of a host or a VM."""
+    why = unpack_attributes(row[-1]).get("unsure_why", "")[:500].rstrip(".")
+    return f"may have more {', '.join(unsure_of(row))} than are reported" + f": {why}" * bool(why)
+
+
+def host_view(world: World, name: str) -> HostView:
+    known, sources = world.topology.hosts.get(name), world.topology.sources.get(name, [])
+    if not known:
+        return HostView(host=name, kind="", rack="", status="retired", fenced=False)
+    view = HostView(
+        host=name,
+        kind=known.kind,
+        rack=known.rack,
+        status=host_status(sources),
+        fenced=bool(world.state.signed) and is_fenced(sources),
+        attested=name in world.state.attested,
+    )
+    for source in sources:
+        view.vms += world.state.map.usage.get(source.id, (0,))[0]
+        view.free_vcpus, view.free_ram_mb = proofs.room(world, source)
+        if source.lapse and not source.lapse.past:
+            view.detail = source.lapse.why
+        elif source.legacy:
+            view.detail = f"{', '.join(source.legacy)} could still act"
+        elif source.reachable and world.state.signed and not source.obeys:
+            view.detail = "takes no commands until the epoch is renewed"
+    if not view.detail and name in world.topology.unsure and world.topology.answers(name):
+        view.detail = why_unsure(known.row)
+    if not sources:
+        view.detail = f"never heard from; known from the {known.source}"
+    if not world.topology.answers(name) and (doubt := world.cover.misplacement(name)):
+        view.detail = f"{view.detail or view.status}; {doubt}"
+    return view
+
+
+def hosts(world: World) -> list[HostView]:
+    return in_order(list(chain.from_iterable(hosts_in_slices(world))))
+
+
+def hosts_in_slices(world: World) -> Iterator[list[HostView]]:
+    """As they stand now, however late the slices are taken. Most come from a copy of the roll's columns."""
+    state, roll = world.state, world.cover.roll()
+    special, fenced = {*state.attested, *world.reserved.hosts}, bool(state.signed)
+    others = special.union(compress(roll.names, map(not_, roll.plain)), state.map.retired)
+    described = [host_view(world, name) for name in others if name in world.topology.hosts or name in state.map.retired]
+    columns = zip(roll.names[:], roll.racks[:], roll.each_status(), roll.plain[:], strict=True)
+
+    def take() -> list[HostView]:
+        return [
+            HostView(
+                host=name, kind=p[0], rack=rack, status=status, fenced=fenced,
+                vms=p[1], free_vcpus=p[2], free_ram_mb=p[3],
+            )
+            for name, rack, status, p in islice(columns, HOSTS_PER_SLICE)
+            if p and name not in special
+        ]  # fmt: skip
+
+    return chain([described], (take() for _ in range(0, len(roll.names), HOSTS_PER_SLICE)))
+
+
+def in_order(views: list[HostView]) -> list[HostView]:
+    return sorted(views, key=attrgetter("host"))
+
+
+def hosts_are_quick(world: World) -> bool:
+    """Whether `hosts` is short enough for one step."""
+    return world.cover.roll().plain.count(None) <= MOST_DESCRIBED
+
+
+def scope_counts(world: World) -> dict[str, int]:
+    return count_states(Scopes(world).states())
+
+
+def count_states(states: Iterable[str]) -> dict[str, int]:
+    return {"blocked": 0, "open": 0, "complete": 0} | Counter(states)
+
+
+def _phase(world: World) -> Phase:
+    state = world.state
+    if state.rolled_back or not state.ordered:
+        return "rolled-back" if state.rolled_back else "empty"
+    return "observing" if not state.signed else "settled" if is_settled(world) else "rebuilding"
+
+
+def needs_roster(world: World) -> bool:
+    """Whether waiting will not account for every rack. While reports are coming in, cables may yet turn up."""
+    state = world.state
+    if state.roster or not state.map.backup_hosts:
+        return not state.roster
+    return (state.has_settled or not world.cover.awaits_reports()) and bool(world.cover.unlisted_racks())
+
+
+def _notices(world: World, counts: dict[str, int]) -> list[str]:
+    state, notices = world.state, []
+    if state.rolled_back:
+        notices.append(
+            f"Provisioning has stopped: {verdicts.why_not_counting(world)}. If a newer copy of the store exists, use "
+            "that. Otherwise run `rollcall epoch advance`: what the agents run is collected again, and decisions "
+            "made since this copy are lost."
+        )
+    elif counts.get("declined"):
+        notices.append(
+            f"{counts['declined']} agents refuse this store (see `rollcall hosts`). If no newer store exists, run "
+            "`rollcall epoch advance`."
+        )
+    if state.signed and state.backup_missing:
+        notices.append(f"{len(state.backup_missing)} parts of the backup are to come. If it stopped, run it again.")
+    if state.reports_count and needs_roster(world):
+        notices.append(
+            "Nothing proves the list of hosts whole. Check `rollcall hosts`, then run `rollcall roster confirm`."
+        )
+    if world.cover.progress().unfenced:
+        unfenced = world.cover.everyone().unfenced
+        notices.append(
+            f"{len(unfenced)} hosts are not fenced, because old management daemons could still act there "
+            f"({', '.join(unfenced[:5])}). Run `rollcall plan hold`."
+        )
+    return notices
+
+
+def replica_notices(replica: ReplicaView) -> list[str]:
+    facts = [f"Replica {number} does not answer." for number in replica.silent]
+    facts += [f"Replica {number} is rejoining, or cannot write." for number in replica.unready]
+    if not facts:
+        return []
+    margin = f"{replica.can_fail} more can fail." if replica.can_fail else "No more can fail: the store would stop."
+    return [" ".join([*facts, margin, "Run `rollcall doctor`."])]
+
+
+def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, int], exact: bool = True) -> Status:
+    """Unless `exact`, conflicts and moves are counted as far as their keys have been judged."""
+    state, everyone = world.state, world.cover.progress()
+    counts = dict(world.cover.statuses())
+    counts |= {"expected": len(world.topology.hosts), "fenced": counts.get("fenced", 0) if state.signed else 0}
+    roots, misfit = (world.troubles if exact else world.troubles_so_far).roots, foreign.once_reported(world)
+    return Status(
+        replica=replica,
+        stale=stale,
+        index=state.index,
+        store=state.store,
+        phase=_phase(world),
+        settled=is_settled(world),
+        generation=state.generation,
+        generation_signed_at=contents(state.signed, Generation).signed_at if state.signed else 0,
+        highest_generation=state.highest_generation,
+        backup=state.backup,
+        backup_parts=state.backup_parts,
+        backup_missing=sorted(state.backup_missing),
+        hosts=counts,
+        rows={table: world.claims.count(table) for table in COLUMNS},
+        scopes=scopes,
+        cloud=Scopes(world, hasty=not exact).get("cloud").state,
+        conflicts=roots["conflict"],
+        conflicts_behind=not exact,
+        moving=roots["moving"] + roots["half-moving"] * verdicts.halves_count(world),
+        provisioning=len(state.jobs),
+        gateways=len(state.gateways),
+        round=state.round,
+        answered=state.round if everyone.round == NEVER else everyone.round,
+        changed_index=state.changed_index,
+        returning=is_settled(world) and not is_covered(world),
+        hosts_whole=world.cover.hosts_whole(),
+        backup_foreign=misfit,
+        notices=["The backup seems to be of another cloud. See `rollcall queue`."] * bool(misfit)
+        + ["Conflicts are still being counted. Ask again in a few seconds."] * (not exact and is_settled(world))
+        + _notices(world, counts),
+    )

@@ -1,0 +1,113 @@
+"""The steps of a plan: one action on one host, with the rows that it would change."""
+
+from collections.abc import Iterable
+from functools import cached_property
+
+from rollcall.model.actions import subject
+from rollcall.model.errors import Refused
+from rollcall.model.signed import Changing
+from rollcall.model.tables import Key, Row, unpack_attributes
+from rollcall.model.views import Step
+from rollcall.replica.ledger.columns import PARENT_COLUMN
+from rollcall.replica.ledger.reported import Claim
+from rollcall.replica.ledger.state import Source
+from rollcall.replica.queries import conflicts, leftovers
+from rollcall.replica.queries.lookups import Lookups
+
+Move = tuple[Changing, Claim]
+_BY_HAND = {"unassign": "Change the address in the guest or in its network service, or plan to delete one of the VMs."}
+_REMOVAL: dict[str, Changing] = {"vms": "delete", "ports": "unplug", "volumes": "detach", "attachments": "detach"}
+# By action: the table of its claim, the column that names the resource, and what it does to that row.
+_ACTIONS = {
+    "stop": ("vms", 0, "stop VM {0} ({2})"),
+    "delete": ("vms", 0, "delete the {6} VM {0} ({2}), with its ports,"),
+    "unplug": ("ports", 0, "unplug port {0}"),
+    "detach": ("attachments", 0, "detach volume {0} from VM {1}"),
+    "unassign": ("ips", 1, "unassign {1} from port {2}"),
+    "unbind": ("ips", 1, "unbind {1} from port {2}"),
+    "unexport": ("exports", 0, "stop serving volume {0} to {2}"),
+}
+
+
+class Steps:
+    def __init__(self, rows: Lookups) -> None:
+        self._rows, self._world = rows, rows.world
+
+    @cached_property
+    def _cannot(self) -> dict[int, list[str]]:
+        hosts = self._world.state.map.reported_hosts.items()
+        return {source: unpack_attributes(row[-1]).get("cannot", "").split() for source, row in hosts if row[-1]}
+
+    @cached_property
+    def _all_can_unexport(self) -> bool:
+        return not any("unexport" in actions for actions in self._cannot.values())
+
+    def can_do(self, source: Source, action: Changing) -> bool:
+        return action not in self._cannot.get(source.id, ())
+
+    def check(self, source: Source, action: Changing, resource: str) -> None:
+        if not source.reachable:
+            message, next_step = f"The plan needs {source.host}, which does not answer.", "Restore it, or retire it"
+            raise Refused(message, code="host-unreachable", next_step=f"{next_step} if it is gone for good.")
+        if not self.can_do(source, action):
+            next_step = _BY_HAND.get(action, "Do it by hand on that host.")
+            raise Refused(f"{source.host} has no way to {action} {resource}.", code="cannot", next_step=next_step)
+
+    def on(self, source: Source, action: Changing, resource: str, summary: str, rows: dict[str, list[Row]]) -> Step:
+        self.check(source, action, resource)
+        summary = f"{summary} on {source.host}"
+        return Step(host=source.host, boot=source.boot, action=action, resource=resource, rows=rows, summary=summary)
+
+    def step(self, action: Changing, claim: Claim) -> Step:
+        source, (table, column, summary) = claim.source, _ACTIONS[action]
+
+        def find(table: str, column: int, value: str) -> Iterable[Row]:
+            if column == PARENT_COLUMN.get(table):
+                found = self._rows.own_children(source, table, value)
+            else:
+                found = self._rows.own(source, table, claim.row[:2] if table == "ips" else (value,))
+            return [each.row for each in found]
+
+        rows = subject(action, {table: [claim.row]}, find)
+        return self.on(source, action, claim.row[column], summary.format(*claim.row), rows)
+
+    def of(self, moves: Iterable[Move]) -> list[Step]:
+        return [self.step(*move) for move in moves]
+
+    def unexports(self, steps: list[Step]) -> list[Move]:
+        """End the exports that only the attachments removed by these steps were using."""
+        leaving: dict[str, set[Row]] = {}
+        for row in (row for step in steps for row in step.rows.get("attachments", ())):
+            leaving.setdefault(row[0], set()).add(row)
+        found, named = list[Move](), self._world.topology.hosts_named
+        for volume, rows in sorted(leaving.items()):
+            staying = {c.row[2] for c in self._rows.current("attachments", (volume,)) if c.row not in rows}
+            freed = {row[2] for row in rows} - staying
+            if freed and not leftovers.follows_clients(self._rows, volume):
+                exports = [export for export in self._rows.current("exports", (volume,)) if export.source.reachable]
+                exports = [export for export in exports if not freed.isdisjoint(named(export.row[2]))]
+                found += [("unexport", export) for export in sorted(exports, key=lambda export: export.row)]
+        return found
+
+    def removals(self, table: str, key: Key, sides: conflicts.Sides, keep: str) -> list[Move]:
+        """What removes every other side of a conflict."""
+        if conflicts.is_on_several_nodes(self._rows, table, key):
+            message = "Two storage nodes have this volume, and Rollcall never deletes data."
+            raise Refused(message, code="by-hand", next_step="Remove the stale copy on its storage node.")
+        losers = [claim for side, claims in sides.items() if side != keep for claim in claims]
+        if table != "ips":
+            return [(_REMOVAL[table], claim) for claim in losers]
+        losers = [claim for claim in losers if claim.role == "claim" or keep != claim.row[2]]
+        return [("unassign" if claim.role == "claim" else "unbind", claim) for claim in losers]
+
+    def why_not(self, table: str, key: Key, sides: conflicts.Sides, keep: str) -> Refused | None:
+        """What drafting a plan that keeps this side would be refused with."""
+        try:
+            moves = self.removals(table, key, sides, keep)
+            for action, claim in moves:
+                self.check(claim.source, action, claim.row[_ACTIONS[action][1]])
+            if not self._all_can_unexport and table != "ips":
+                self.of(self.unexports(self.of(moves)))
+        except Refused as refusal:
+            return refusal
+        return None

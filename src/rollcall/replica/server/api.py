@@ -1,0 +1,36 @@
+"""One API process of a replica."""
+
+import asyncio
+import gc
+from concurrent.futures import ThreadPoolExecutor
+from typing import cast
+
+import uvloop
+
+from rollcall.common.config import ServerConfig
+from rollcall.common.net import tls
+from rollcall.model.protocol.api import SOCKET
+from rollcall.model.service import Service
+from rollcall.replica.api.board import Board
+from rollcall.replica.api.checked import Checked
+from rollcall.replica.api.parts import Parts
+from rollcall.replica.api.proxy import Proxy, StoreLink
+from rollcall.replica.api.server import serve
+from rollcall.replica.log import revoked
+from rollcall.replica.log.admin import socket_address
+
+
+async def _main(config: ServerConfig, board: Board) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(2))  # More would only each keep a heap.
+    link = StoreLink(config.replica, len(config.peers), revoked.read(config.data))
+    link.open(socket_address(config.data, SOCKET))
+    parts = Parts(cast(Service, Proxy(link)), socket_address(config.data))
+    service = Checked(link, parts, tls.operator_public_key(config.credentials))
+    await serve(cast(Service, service), link, board, config)
+    gc.freeze()
+    gc.set_threshold(5_000, 10, 100)
+    await asyncio.Event().wait()
+
+
+def run(config: ServerConfig, board: Board, slot: int) -> None:
+    uvloop.run(_main(config, board.take(slot)))

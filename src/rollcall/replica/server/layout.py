@@ -1,0 +1,165 @@
+"""What `rollcall init` writes, and the folders that `rollcall enroll` adds.
+
+SITE/authority/       the CA keys and the operator's key: keep it off the replicas
+SITE/replica-N/       server.toml, credentials/ and data/: move it to that replica's machine
+SITE/clients/ROLE/    client.toml and credentials/; for `operate` also operator.key
+"""
+
+import secrets
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from rollcall.common import config
+from rollcall.common.config import AgentConfig, ClientConfig, GatewayConfig, Peer, ServerConfig, split_address
+from rollcall.common.net import pki
+from rollcall.model.errors import BadInput
+
+CLIENT_ROLES = ("read", "provision", "operate")
+BASE_PORT = 7400
+LOOPBACK = "127.0.0.1"
+
+
+class Addresses(msgspec.Struct, frozen=True, kw_only=True):
+    """Where one replica is reached, each as HOST:PORT. An empty one is turned off."""
+
+    api: str
+    agents: str
+    log: str
+    store: str
+    enroll: str = ""
+    health: str = ""
+
+    @classmethod
+    def on(cls, host: str, port: int = BASE_PORT) -> "Addresses":
+        """Six ports in a row, in the order of the fields."""
+        return cls(**{name: join_address(host, port + n) for n, name in enumerate(cls.__struct_fields__)})
+
+
+class _Record(msgspec.Struct, frozen=True):
+    format: Literal[1]
+    cluster: str
+    replicas: list[Addresses]
+
+
+def join_address(host: str, port: int | str) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def place(hosts: Sequence[str], port: int = BASE_PORT) -> list[Addresses]:
+    """Addresses for one replica on each host. Replicas that share a host get ports ten apart.
+
+    The health port asks for no certificate, so it stays on loopback, where hosts may turn out to be one machine.
+    """
+    placed = []
+    for n, host in enumerate(hosts):
+        own = Addresses.on(host, port + 10 * hosts[:n].count(host))
+        local = own if host.startswith("127.") else Addresses.on(LOOPBACK, port + 10 * n)
+        placed.append(msgspec.structs.replace(own, health=local.health))
+    return placed
+
+
+@dataclass(frozen=True)
+class Site:
+    """A cluster as its operator holds it. Each `write_` method returns the path of the config file that it wrote."""
+
+    directory: Path
+    authority: pki.Authority
+    cluster: str
+    replicas: list[Addresses]
+
+    @classmethod
+    def load(cls, directory: Path) -> "Site":
+        path = directory / "authority" / "site.json"
+        try:
+            record = msgspec.json.decode(path.read_bytes(), type=_Record)
+        except (OSError, msgspec.DecodeError) as error:
+            raise BadInput(f"cannot use {path}: {error}", next_step="Name the folder that `init` wrote.") from error
+        return cls(directory, pki.Authority.load(path.parent), record.cluster, record.replicas)
+
+    def server_config(self, replica: int) -> Path:
+        return self.directory / f"replica-{replica}" / "server.toml"
+
+    def client_config(self, role: str = "operate") -> Path:
+        return self.directory / "clients" / role / "client.toml"
+
+    def write_replica(self, folder: Path, replica: int, gateways: int = 2, bind: str = "") -> Path:
+        """Config and credentials, but no log: started like this, the replica rejoins as a replacement."""
+        own = self.replicas[replica]
+        credentials = folder / "credentials"
+        self.authority.issue(credentials, "replica", str(replica), hosts={split_address(own.api)[0], "localhost"})
+        if own.enroll:
+            self.authority.agents.save(credentials, "agents")
+        listen: dict[str, Any] = {
+            f"listen_{name}": join_address(bind, split_address(address)[1]) if bind and address else address
+            for name, address in msgspec.structs.asdict(own).items()
+        }
+        listen["listen_health"] = own.health
+        peers = [Peer(log=peer.log, store=peer.store) for peer in self.replicas]
+        return _save(ServerConfig(replica=replica, peers=peers, gateways=gateways, **listen), folder / "server.toml")
+
+    def write_gateway(
+        self, folder: Path, name: str, listen_agents: str, stores: Sequence[str] = (), processes: int = 2
+    ) -> Path:
+        split_address(listen_agents)
+        self.authority.issue(folder / "credentials", "gateway", name)
+        stores = list(stores) or [replica.store for replica in self.replicas]
+        gateway = GatewayConfig(stores=stores, listen_agents=listen_agents, processes=processes)
+        return _save(gateway, folder / "gateway.toml")
+
+    def write_agent(
+        self, folder: Path, host: str, gateways: Sequence[str] = (), machine: Mapping[str, Any] | None = None
+    ) -> Path:
+        agent = AgentConfig(host=host, gateways=self.agent_gateways(gateways), machine=dict(machine or {}))
+        self.authority.issue(folder / "credentials", "agent", host)
+        return _save(agent, folder / "agent.toml")
+
+    def agent_gateways(self, named: Sequence[str]) -> list[str]:
+        for address in named:
+            split_address(address)
+        return list(named) or [replica.agents for replica in self.replicas]
+
+    def write_client(self, folder: Path, role: str, name: str, *, signs: bool = False) -> Path:
+        """With `signs`, the client gets a copy of the operator's key."""
+        self.authority.issue(folder / "credentials", role, name)
+        client = ClientConfig(servers=[replica.api for replica in self.replicas])
+        if signs:
+            client.operator_key = Path("operator.key")
+            pki.write_private(folder / client.operator_key, pki.key_pem(self.authority.operator_key))
+        return _save(client, folder / "client.toml")
+
+
+def _save(value: config.Config, path: Path) -> Path:
+    config.save(value, path)
+    return path
+
+
+def require_empty(folder: Path) -> None:
+    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+        raise BadInput(f"{folder} is not an empty folder. Nothing was changed.", next_step="Name a new folder.")
+
+
+def init(directory: Path, replicas: Sequence[Addresses] = (), *, gateways: int = 2, bind: str = "") -> Site:
+    """Create a cluster; by default three replicas on loopback. `bind` is a host to listen on instead of their own."""
+    from rollcall.replica.log import admin  # Only this function needs the log's code.
+
+    replicas = list(replicas) or place([LOOPBACK] * 3)
+    for replica in replicas:
+        for address in filter(None, msgspec.structs.astuple(replica)):
+            split_address(address)
+    require_empty(directory)
+    cluster = secrets.token_hex(8)
+    site = Site(directory, pki.Authority.create(f"rollcall {cluster}"), cluster, replicas)
+    site.authority.save(directory / "authority")
+    (directory / "authority" / "site.json").write_bytes(msgspec.json.encode(_Record(1, cluster, replicas)))
+    for number in range(len(replicas)):
+        data = site.write_replica(site.server_config(number).parent, number, gateways, bind).parent / "data"
+        data.mkdir(mode=0o700)
+        admin.create(data, number, len(replicas), cluster)
+    for role in CLIENT_ROLES:
+        name = {"read": "reader", "provision": "provisioner", "operate": "operator"}[role]
+        site.write_client(site.client_config(role).parent, role, name, signs=role == "operate")
+    return site

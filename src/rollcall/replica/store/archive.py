@@ -1,0 +1,269 @@
+"""The export archive that `rollcall.model.service.Service.export` describes.
+
+A tar member begins with its size, and a CSV file with the names of all its attributes. So each large table is gone
+through twice, a slice at a time: once to measure it, and once to write it. Only a few slices' text exists at once.
+"""
+
+import tarfile
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import partial
+from itertools import chain
+from typing import BinaryIO
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import zstandard
+from numpy.typing import NDArray
+
+from rollcall.common import heap
+from rollcall.export.threads import map_ahead
+from rollcall.model.tables import COLUMNS
+from rollcall.replica.ledger import proofs
+from rollcall.replica.ledger.column import Numbers, view
+from rollcall.replica.ledger.reported import JUDGED
+from rollcall.replica.ledger.state import Provenance
+from rollcall.replica.ledger.volume_names import BY_VOLUME
+from rollcall.replica.ledger.world import World
+from rollcall.replica.queries import census, readings, withheld
+from rollcall.replica.queries.likeness import Grounds
+from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.store import cells, child
+
+FORMAT = 1
+VERDICT_COLUMNS = ("state", "reason", "source", "report", "from_backup")
+THREADS = 4  # Each holds several copies of a slice. The reader is no faster than these.
+SLICE_ROWS = 1 << 15  # Numbered in 16 bits.
+MANY_SUBNETS = 5000
+_OURS = (*VERDICT_COLUMNS, "proof")
+
+
+@dataclass(frozen=True, slots=True)
+class _File:
+    size: int
+    pieces: Iterable[bytes | memoryview]
+    rows: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class _Extras:
+    """A slice's attributes, and what the backup fills in. Rows that come out alike are of one kind."""
+
+    kind: NDArray[np.uint16]  # Of each row.
+    fields: dict[str, pa.Array]  # By column, one for each kind.
+    unseen: dict[str, list[int]]  # By column, the kinds that take it from the backup.
+
+
+def _header(attribute: str) -> str:
+    return f"attribute_{attribute}" if attribute in _OURS else attribute
+
+
+def _report(origin: Provenance | None) -> str:
+    return f"{origin.session}.{origin.sequence}@{origin.log_index}" if origin else ""
+
+
+def _slices(found: census.Survey) -> list[Callable[[], census.Census]]:
+    """Agents' rows, then those that only the backup has, each in the order in which they lie in memory.
+
+    Each is listed only when it is wanted, since the whole list would be four times the size of `found`."""
+    rest = found.rest.only(found.rest.claim >= 0)
+    found.label[rest.claim], found.backup[rest.claim] = rest.label, rest.backup
+    listed = found.rest.only(found.rest.claim < 0)
+    listed = listed.only(np.argsort(listed.backup))
+    wanted = found.label != census.NO_ENTRY
+
+    def reported(first: int) -> census.Census:
+        return found.census(first + np.flatnonzero(wanted[first : first + SLICE_ROWS]), slice(0))
+
+    slices = [partial(reported, at) for at in range(0, len(wanted), SLICE_ROWS) if wanted[at : at + SLICE_ROWS].any()]
+    return [
+        *slices,
+        *(partial(listed.only, slice(at, at + SLICE_ROWS)) for at in range(0, len(listed.label), SLICE_ROWS)),
+    ]
+
+
+def _extras(world: World, part: census.Census) -> _Extras:
+    table, claim, backup = part.table, part.claim, part.backup
+    # No attributes hash to 0, and that must differ from no row in the backup.
+    last, pair = len(COLUMNS[table]), (backup >= 0).astype(np.uint64)
+    for columns, rows in ((world.claims.columns, claim), (world.backup.columns, backup)):
+        pair *= np.uint64(1_000_003)
+        pair[rows >= 0] += columns.hashes(table, last, rows[rows >= 0])
+    _, first, places = np.unique(pair, return_index=True, return_inverse=True)
+    extras: list[dict[str, str]] = []
+    unseen: dict[str, list[int]] = {}
+    for kind, entry in enumerate(first.tolist()):
+        old = world.backup.columns.row(table, int(backup[entry])) if backup[entry] >= 0 else None
+        bare = (*old[:-1], "") if old else ()  # So that a row of the backup's own names its attributes as filled in.
+        row = world.claims.columns.row(table, int(claim[entry])) if claim[entry] >= 0 else bare
+        fields, names = readings.filled(table, row, old)
+        for name in set(names) & set(COLUMNS[table]):
+            unseen.setdefault(name, []).append(kind)
+        extra = {_header(name): value for name, value in fields.items() if name not in COLUMNS[table]}
+        extras.append(extra | {"from_backup": " ".join(names)})
+    by_column = {name: cells.from_rows([[extra.get(name, "") for extra in extras]], 1) for name in set().union(*extras)}
+    return _Extras(places.astype(np.uint16), by_column, unseen)
+
+
+def _own_columns(world: World, part: census.Census, extras: _Extras) -> pa.Array:
+    table, width, listed = part.table, len(COLUMNS[part.table]), world.backup.columns
+    side, rows = (world.claims.columns, part.claim) if part.claim[0] >= 0 else (listed, part.backup)
+    shown = cells.from_pool(side, side.matrix(table).take(rows, axis=0)[:, :width].ravel())
+    if extras.unseen:
+        wanted = np.stack([np.isin(extras.kind, extras.unseen.get(name, [])) for name in COLUMNS[table]], axis=1)
+        filled = cells.from_pool(listed, listed.matrix(table)[part.backup, :width][wanted])
+        shown = pc.replace_with_mask(shown, wanted.ravel(), filled)
+    if table in BY_VOLUME and (groups := world.claims.names.groups):
+        stored, own = (
+            pa.array([f"{name}\0" for name in names], shown.type) for names in (groups, (g[0] for g in groups.values()))
+        )
+        found = pc.index_in(shown, stored)
+        renamed = pc.and_(found.is_valid(), np.arange(len(shown)) % width == 0)
+        shown = pc.replace_with_mask(shown, renamed, own.take(found.filter(renamed)))
+    return cells.fields(shown, width)
+
+
+def _only_named(world: World, found: census.Census) -> list[dict[str, str]]:
+    """Rows of a key and a verdict alone."""
+    rows = {}
+    for entry, label in enumerate(found.label.tolist()):
+        key, (state, reason) = found.key(world, entry), census.LABELS[label]
+        rows[key] = dict(zip(COLUMNS[found.table], key, strict=False)) | {"state": state, "reason": reason}
+    return list(rows.values())
+
+
+class _Resources:
+    """The tables that are too large for a Python call a row."""
+
+    def __init__(self, world: World) -> None:
+        self._world, self._grounds = world, Grounds(world)
+        self._labels = cells.from_rows(census.LABELS, 2)
+        reports = sorted(world.claims.notes.reports.items())
+        self._report_numbers = np.array([number for number, _ in reports], np.int64)
+        origins = ((f"agent:{world.state.sources[origin.source].host}", _report(origin)) for _, origin in reports)
+        self._origins = cells.from_rows(chain(origins, [("backup", "")]), 2)
+
+    def file(self, table: str) -> _File:
+        found = census.to_show(self._world, table, self._grounds)
+        bare = _only_named(self._world, withheld.take_out(self._world, found))
+        slices = _slices(found)
+        heap.trim()
+        measured = list(map_ahead(lambda part: self._measure(part()), slices, THREADS))
+        names = ["from_backup", *sorted({name for extras, _ in measured for name in extras.fields} - {"from_backup"})]
+        columns = (*COLUMNS[table], *VERDICT_COLUMNS[:-1], *names)
+        header = _text([columns, *(tuple(row.get(name, "") for name in columns) for row in bare)])
+        commas = sum(len(extras.kind) * (len(names) - len(extras.fields)) for extras, _ in measured)
+        jobs = zip(slices, (extras for extras, _ in measured), strict=True)
+        return _File(
+            size=len(header) + sum(size for _, size in measured) + commas,
+            pieces=chain([header], map_ahead(lambda job: self._lines(job[0](), job[1], names), jobs, THREADS)),
+            rows=len(bare) + sum(len(extras.kind) for extras, _ in measured),
+        )
+
+    def _origin(self, part: census.Census) -> Numbers:
+        if part.claim[0] < 0:
+            return np.full(len(part.claim), len(self._origins) - 1)
+        return np.searchsorted(self._report_numbers, view(self._world.claims.report[part.table])[part.claim])
+
+    def _measure(self, part: census.Census) -> tuple[_Extras, int]:
+        """The size leaves out the columns that only other slices have."""
+        extras = _extras(self._world, part)
+        size = cells.size(_own_columns(self._world, part, extras))
+        size += cells.size(self._labels, part.label) + cells.size(self._origins, self._origin(part))
+        return extras, size + sum(cells.size(column, extras.kind) for column in extras.fields.values())
+
+    def _lines(self, part: census.Census, extras: _Extras, names: list[str]) -> memoryview:
+        empty = cells.from_rows([[""] * len(extras.fields["from_backup"])], 1)
+        last = cells.side_by_side([extras.fields.get(name, empty) for name in names]).take(extras.kind)
+        verdict = self._labels.take(part.label), self._origins.take(self._origin(part))
+        return cells.lines([_own_columns(self._world, part, extras), *verdict, last])
+
+
+def _text(rows: list[tuple[str, ...]]) -> memoryview:
+    return cells.lines([cells.from_rows(rows, len(rows[0]))])
+
+
+def _from_dicts(columns: Iterable[str], rows: list[dict[str, str]]) -> _File:
+    names = tuple(dict.fromkeys([*columns, *sorted({name for row in rows for name in row})]))
+    text = _text([names, *(tuple(row.get(name, "") for name in names) for row in rows)])
+    return _File(len(text), [text], len(rows))
+
+
+def _described(
+    world: World, table: str, names: Sequence[str], judge: Callable[[World, str], readings.Judgement]
+) -> list[dict[str, str]]:
+    rows = []
+    for name in names:
+        standing = judge(world, name)
+        if standing.row:
+            fields, filled = readings.filled(table, standing.row, standing.backup)
+            source = world.topology.agent(standing.source.partition(":")[2])
+            report = _report(source.last_report if source else None)
+            verdict = (standing.state, standing.reason, standing.source, report, " ".join(filled))
+            rows.append({_header(n): v for n, v in fields.items()} | dict(zip(VERDICT_COLUMNS, verdict, strict=True)))
+    return rows
+
+
+def _proof(world: World, name: str) -> str:
+    subnet = world.topology.subnet(name)
+    proof = proofs.address_proof(world, subnet) if subnet and world.state.reports_count else ""
+    return proof if isinstance(proof, str) else ""
+
+
+def _small_table(world: World, name: str) -> _File:
+    topology = world.topology
+    if name == "scopes":
+        scopes = [{"scope": s.scope, "state": s.state, "because": s.because} for s in Scopes(world).all()]
+        return _from_dicts(("scope", "state", "because"), scopes)
+    if name == "hosts":
+        rows = _described(world, name, sorted({*topology.hosts, *topology.map.retired}), readings.judge_host)
+        return _from_dicts((*COLUMNS[name], *VERDICT_COLUMNS), rows)
+    rows = _described(world, name, topology.subnet_names(), readings.judge_subnet)
+    return _from_dicts((*COLUMNS[name], *_OURS), [row | {"proof": _proof(world, row["subnet"])} for row in rows])
+
+
+def _elsewhere(world: World, name: str) -> Callable[[], _File]:
+    def work() -> tuple[bytes, int]:
+        file = _small_table(world, name)
+        return b"".join(file.pieces), file.rows
+
+    result = child.meanwhile(work, tuple[bytes, int])
+
+    def file() -> _File:
+        text, rows = result()
+        return _File(len(text), [text], rows)
+
+    return file
+
+
+def _members(world: World) -> Iterator[tuple[str, _File]]:
+    state, resources, counts = world.state, _Resources(world), {}
+    begun: dict[str, Callable[[], _File]] = {}
+    if len(world.topology.subnet_names()) > MANY_SUBNETS:  # These three then take a second of Python each.
+        begun = {name: _elsewhere(world, name) for name in ("subnets", "scopes")}
+        addresses = resources.file("ips")
+        begun["ips"] = lambda: addresses
+    for name in ("hosts", "subnets", *JUDGED, "scopes"):
+        file = begun[name]() if name in begun else resources.file(name) if name in JUDGED else _small_table(world, name)
+        counts[name] = file.rows
+        yield f"{name}.csv", file
+    manifest = {"format": FORMAT, "index": state.index, "generation": state.generation, "rows": counts}
+    manifest["hosts_whole"] = world.cover.hosts_whole()
+    for name, text in (("epoch.txt", b"%d\n" % state.generation), ("manifest.json", msgspec.json.encode(manifest))):
+        yield name, _File(len(text), [text])
+
+
+def write(world: World, out: BinaryIO) -> None:
+    """Not through `tarfile`, which would copy every byte three times."""
+    compressor = zstandard.ZstdCompressor(level=1, threads=4, write_checksum=True)
+    with compressor.stream_writer(out, closefd=False) as stream:
+        for name, file in _members(world):
+            member = tarfile.TarInfo(name)
+            member.size, member.mtime = file.size, int(world.state.at)
+            stream.write(member.tobuf())
+            if (written := sum(map(stream.write, file.pieces))) != file.size:
+                raise RuntimeError(f"{name} came to {written} bytes, and was measured as {file.size}")
+            stream.write(bytes(-file.size % tarfile.BLOCKSIZE))
+        stream.write(bytes(2 * tarfile.BLOCKSIZE))

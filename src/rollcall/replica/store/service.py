@@ -1,0 +1,272 @@
+"""The API's view of the store: each call waits for its place in the log, then asks the ledger."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
+
+import msgspec
+
+from rollcall.model import requests, views
+from rollcall.model.addresses import canonical_ip
+from rollcall.model.errors import Refused, Revoked, RollcallError, Unavailable
+from rollcall.model.protocol.gateway import Turned
+from rollcall.replica.control.node import Done
+from rollcall.replica.ledger import entries, jobs, parts, terms, tracker
+from rollcall.replica.ledger.decisions.hosts import retirable
+from rollcall.replica.ledger.world import JUDGED_KEYS, World
+from rollcall.replica.queries import diff, explain, losses, plans, queue, readings, search, status
+from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.store.driver import PASSES, Driver, is_gathering
+from rollcall.replica.store.scope_counter import FOLLOW_S, ScopeCounter
+from rollcall.replica.store.steps import lasting
+from rollcall.replica.store.surveys import Surveys
+
+WRITE_S = 15.0
+ROLL_CALL_S = 5.0
+JUDGE_S = 3.0
+MAX_WRITES = 256  # Waiting at one replica. More would only lengthen the wait, so they are shed.
+MAX_JOBS = 20_000
+MAX_SCOPES_LISTED_HERE = 1000  # About 30 ms.
+TURNED_EVERY_S = 0.2
+
+
+class StoreService:
+    def __init__(self, driver: Driver) -> None:
+        self._driver, self._node = driver, driver.node
+        self._surveys = Surveys(self._judged_world, lambda: self._node.status.replica)
+        self._turned_at, self._judging = 0.0, asyncio.Lock()
+        self._scope_counter = ScopeCounter()
+
+    def replica(self) -> views.ReplicaView:
+        fields = msgspec.structs.asdict(self._node.status)
+        presence = msgspec.structs.asdict(fields.pop("presence"))
+        steps = self._driver.steps
+        return views.ReplicaView(
+            **fields, **presence, longest_step_s=round(steps.longest_s, 3), long_steps=steps.long_steps
+        )
+
+    def revoked(self, serial: str) -> bool:
+        return serial in self._node.world.state.revoked
+
+    def revocations(self) -> Collection[str]:
+        return self._node.world.state.revoked
+
+    def turned_away(self, peer: str, reason: str) -> None:
+        if (now := time.monotonic()) > self._turned_at + TURNED_EVERY_S:
+            self._turned_at = now
+            self._node.propose(Turned(peer, reason), time.time())
+
+    async def _wait(self, start: Callable[[Done], None]) -> bool:
+        future: asyncio.Future[bool] = self._driver.loop.create_future()
+        start(lambda ok: None if future.done() else future.set_result(ok))
+        self._driver.soon()
+        return await future
+
+    def _no_quorum(self) -> Unavailable:
+        waiting = self._node.status.waiting_for or "a quorum to answer"
+        return Unavailable(f"Replica {self._node.status.replica} is waiting for: {waiting}", code="no-quorum")
+
+    async def _confirmed(self) -> bool:
+        return await self._wait(lambda done: self._node.read(done, time.monotonic()))
+
+    async def _world(self) -> World:
+        if not await self._confirmed():
+            raise self._no_quorum()
+        self._node.world.check_sound()
+        return self._node.world
+
+    async def _judge_all(self, patience_s: float = JUDGE_S) -> bool:
+        """In slices, one caller at a time, so that reads pass. Returns whether that was done in time."""
+        deadline = time.monotonic() + patience_s
+        while (world := self._node.world).cover.behind or not world.judge(0):
+            if time.monotonic() > deadline:
+                return False
+            async with self._judging:
+                with lasting():
+                    if self._node.world.judge(JUDGED_KEYS) and not self._node.world.cover.behind:
+                        break
+                for _ in range(PASSES + 1):
+                    await asyncio.sleep(0)
+        return True
+
+    async def _judged_world(self) -> World:
+        """For a child, which judges whatever is left. In a storm that is all, since the store would do it again."""
+        if not is_gathering(await self._world()):
+            await self._judge_all()
+        return self._node.world
+
+    async def _write(self, id: str, written: entries.Written, serial: str, taken: Callable[[], bool] = bool) -> bool:
+        entry = entries.ByClient(serial, id, written)
+        now, wall = time.monotonic(), time.time()
+        deadline = now + WRITE_S
+        return await self._wait(
+            lambda done: self._node.write(id, entry, done, now=now, wall=wall, deadline=deadline, taken=taken)
+        )
+
+    async def _follow_traces(self) -> None:
+        """Scopes need them. What is left if news keeps coming is done in one step."""
+        deadline = time.monotonic() + FOLLOW_S
+        while time.monotonic() < deadline and (world := self._node.world).state.has_settled:
+            if world.judge(JUDGED_KEYS) and not tracker.of(world).step():
+                break
+            await asyncio.sleep(0)
+
+    async def status(self) -> views.Status:
+        stale = not await self._confirmed()
+        world = self._node.world
+        world.check_sound()
+        exact = (not is_gathering(world) or world.unjudged <= JUDGED_KEYS) and await self._judge_all()
+        if exact and (world := self._node.world).state.has_settled and Scopes(world).cloud_rests_on_traces():
+            await self._follow_traces()
+        answer = status.status(world := self._node.world, self.replica(), stale, {}, exact)
+        if not stale:  # Without a quorum, `waiting_for` says it all.
+            answer.notices += status.replica_notices(answer.replica)
+        answer.scopes, answer.scopes_behind = await self._scope_counter.count(world)
+        return answer
+
+    async def hosts(self) -> list[views.HostView]:
+        if status.hosts_are_quick(world := await self._world()):
+            found: list[views.HostView] = []
+            for some in status.hosts_in_slices(world):
+                found += some
+                await asyncio.sleep(0)
+            return status.in_order(found)
+        return await self._surveys.ask(status.hosts)
+
+    async def scopes(self) -> list[views.ScopeView]:
+        await self._follow_traces()
+        await self._world()
+        if await self._judge_all() and len((scopes := Scopes(self._node.world)).names()) <= MAX_SCOPES_LISTED_HERE:
+            return scopes.all()
+        return await self._surveys.ask(lambda world: Scopes(world).all())
+
+    async def read_together(self, refs: Sequence[requests.Ref]) -> list[views.Reading | Exception]:
+        world, results = await self._world(), list[views.Reading | Exception]()
+        if any(ref.kind == "scope" for ref in refs):
+            await self._judge_all(WRITE_S)
+            world = self._node.world
+        for ref in refs:
+            try:
+                results.append(readings.read(world, ref))
+            except Exception as error:
+                if world.spoiled:  # A failure in judging is the store's. Any other is this caller's alone.
+                    raise
+                results.append(error)
+        return results
+
+    async def explain(self, ref: requests.Ref) -> views.Explanation:
+        if explain.is_brief(world := await self._world(), ref):
+            return explain.explain(world, ref)
+        return await self._surveys.ask(lambda world: explain.explain(world, ref))
+
+    async def search(self, text: str) -> list[views.Reading]:
+        return await self._surveys.ask(lambda world: search.search(world, text))
+
+    async def listing(self, wanted: requests.Filter) -> views.Listing:
+        return await self._surveys.listing(wanted)
+
+    async def queue(self) -> list[views.QueueItem]:
+        return await self._surveys.ask(queue.queue)
+
+    async def queue_page(self, wanted: requests.QueueQuery) -> views.QueuePage:
+        return await self._surveys.ask(lambda world: queue.page(world, wanted))
+
+    async def audit(self, kind: str, limit: int) -> list[views.AuditRecord]:
+        state = (await self._world()).state
+        records = [record for record in state.decisions + state.refusals if kind in ("", record.kind)]
+        if kind in ("", "provision") and (room := limit - len(records)) > 0:  # They push nothing else off the list.
+            records += state.provisions[-room:]
+        return sorted(records, key=lambda record: record.index)[-limit:]
+
+    async def diff(self, project: str, limit: int, offset: int) -> views.Diff:
+        return await self._surveys.ask(lambda world: diff.diff(world, project, limit, offset))
+
+    async def losses(self) -> views.Losses:
+        return await self._surveys.ask(lambda world: losses.losses(world, losses.retired(world)))
+
+    async def write_off(self, what: requests.Retire) -> views.Losses:
+        return await self._surveys.ask(
+            lambda world: losses.losses(world, losses.to_be_retired(world, retirable(world, what)), what.racks)
+        )
+
+    async def draft(self, goal: requests.Goal) -> views.Plan:
+        return await self._surveys.ask(lambda world: plans.draft(world, goal))
+
+    async def progress(self, plan: str) -> views.Progress:
+        if not (run := (await self._world()).state.runs.get(plan)):
+            raise Refused("No plan with that id has been applied.", code="no-such-plan")
+        return run.progress
+
+    def export(self) -> AsyncIterator[bytes]:
+        return self._surveys.export()
+
+    def _not_done(self, serial: str) -> RollcallError:
+        return Revoked.certificate(serial) if self.revoked(serial) else self._no_quorum()
+
+    async def _decide(self, id: str, entry: entries.Written, serial: str) -> views.Decided:
+        is_written = await self._write(id, entry, serial)
+        if is_written and isinstance(entry, entries.Decide):
+            terms.check(self._node.world.state, entry.decision)
+        if not is_written or id not in self._node.world.state.decided:
+            raise self._not_done(serial)
+        decided, problem = self._node.world.state.decided[id]
+        if problem or not decided:
+            raise Refused(**msgspec.structs.asdict(problem or views.Problem(code="refused", message="Refused.")))
+        return decided
+
+    async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> views.Decided:
+        id = secrets.token_hex(16)
+        return await self._decide(id, entries.Begin(id, who, order), serial)
+
+    async def part_wanted(self, backup: str, number: int) -> bool:
+        state = self._node.world.state
+        if not parts.belongs(state, backup, number):
+            state = (await self._world()).state
+        if not parts.belongs(state, backup, number):
+            raise Refused("That is no part of the backup that the rebuild was ordered with.", code="other-backup")
+        return parts.wanted(state, backup, number)
+
+    async def part_saved(self, backup: str, number: int, *, serial: str) -> None:
+        if await self.part_wanted(backup, number):
+            id, deadline = entries.part_id(backup, number), time.monotonic() + WRITE_S
+            if self.revoked(serial) or not await self._wait(lambda done: self._node.watch(id, done, deadline)):
+                raise self._not_done(serial)
+            if await self.part_wanted(backup, number):
+                raise self._not_done(serial)
+
+    async def decide(self, decision: requests.Decision, who: str, *, serial: str) -> views.Decided:
+        if isinstance(decision.what, requests.Seal | requests.Release):
+            await self._await_roll_call()
+            await self._judge_all(WRITE_S)  # Or else applying it would, in one step.
+        return await self._decide(decision.id, entries.Decide(who, decision), serial)
+
+    async def _await_roll_call(self) -> None:
+        """Give one that is due the time to end, so that what an operator gets does not depend on how fast they type."""
+        state, deadline = (await self._world()).state, time.monotonic() + ROLL_CALL_S
+        due = max(state.round_wanted, state.removed_index)
+        while not self._node.world.cover.progress().answered(due) and time.monotonic() < deadline:
+            await asyncio.sleep(0.05)
+
+    async def provision(self, request: requests.Provision, who: str, *, serial: str) -> views.Provisioned:
+        node = self._node
+        if request.ip:
+            request = msgspec.structs.replace(request, ip=canonical_ip(request.ip.strip()))
+        terms.check(node.world.state, request)
+
+        def taken() -> bool:
+            job = node.world.state.jobs.get(request.vm)
+            return job is not None and request.request in job.ids
+
+        if not taken() and (node.writes_waiting >= MAX_WRITES or len(node.world.state.jobs) >= MAX_JOBS):
+            raise Unavailable("Too many provisions are under way.", code="overloaded")
+        finished = await self._write(request.request, node.ask(request, who), serial, taken)
+        if outcome := jobs.outcome(node.world.state, request):
+            return outcome
+        if not taken() and (not finished or self.revoked(serial)):
+            raise self._not_done(serial)
+        message = "An agent has not said whether it carried out its order. The reservation stands until it does."
+        if (job := node.world.state.jobs.get(request.vm)) and not job.host:
+            message = "The request is saved, and still waits for hosts to answer. It may yet be carried out."
+        problem = views.Problem(code="unanswered", message=message, next_step="Send the same request again later.")
+        return views.Provisioned(vm=request.vm, outcome="uncertain", problem=problem)

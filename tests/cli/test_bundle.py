@@ -1,0 +1,194 @@
+"""A bundle, run by the shell as a host would, against real replicas."""
+
+import json
+import os
+import shlex
+import shutil
+import signal
+import subprocess
+import sys
+import zipfile
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import pytest
+
+from rollcall.agent.bundle import build, install
+from rollcall.client import Client
+from rollcall.model.errors import BadInput, Unavailable
+from tests.api.scripted import eventually, make_site
+
+ROLLCALL = [sys.executable, "-m", "rollcall"]
+PLAYBOOK = Path(__file__).parents[2] / "deploy/agents.yml"
+ANSIBLE = shutil.which("ansible-playbook")
+ODD = "../it's $odd"
+HOSTS = ["h1", "h2", "h3", "a1", "a2", "service", ODD]
+TEMPLATE = """
+[hypervisor]
+sources = [{ type = "exec", command = ["echo", '{"vms": [{"vm": "on-{host}", "power": "running"}]}'] }]
+"""
+
+
+class Cloud:
+    def __init__(self, folder):
+        self.folder, self.site = folder, make_site(folder / "rollcall-site", gateways=1)
+        self.client = Client.from_file(self.site.client_config())
+        (folder / "hosts.csv").write_text("host,kind,rack\n" + "".join(f"{host},hypervisor,r1\n" for host in HOSTS))
+        (folder / "sources.toml").write_text(TEMPLATE)
+
+    def run(self, *command, **environment):
+        environment = os.environ | {"ROLLCALL_PYTHON": os.path.realpath(sys.executable)} | environment
+        options = {"cwd": self.folder, "env": environment, "stdin": subprocess.DEVNULL}
+        return subprocess.run(command, capture_output=True, text=True, **options)
+
+    def rollcall(self, line):
+        return self.run(*ROLLCALL, *shlex.split(line))
+
+    def install(self, line, bundle="agent.run", **environment):
+        return self.run("sh", bundle, *shlex.split(line), **environment)
+
+    def agents(self, under=""):
+        def is_ours(arguments):
+            return len(arguments) == 4 and arguments[2].startswith(str(self.folder / under))
+
+        return [each for each in psutil.process_iter(["cmdline"]) if is_ours(each.info["cmdline"] or [])]
+
+    def sees(self, kind, name):
+        def found():
+            ran = self.rollcall(f"get {kind} {shlex.quote(name)} --json")
+            return ran.returncode == 0 and '"live"' in ran.stdout and ran.stdout
+
+        return eventually(found, 60)
+
+
+@pytest.fixture(scope="module")
+def cloud(tmp_path_factory):
+    cloud = Cloud(tmp_path_factory.mktemp("bundle"))
+    commands = [[*ROLLCALL, "server", "--config", cloud.site.server_config(number)] for number in range(3)]
+    servers = [subprocess.Popen(command, stderr=subprocess.DEVNULL) for command in commands]
+
+    def serving():
+        with suppress(Unavailable):
+            return cloud.client.status(allow_stale=False)
+
+    try:
+        made = cloud.rollcall("enroll bundle --roster hosts.csv --template sources.toml --out agent.run")
+        assert made.returncode == 0, made.stderr
+        eventually(serving, 60)
+        assert cloud.rollcall("rebuild").returncode == 0
+        yield cloud
+    finally:
+        for process in (*cloud.agents(), *servers):
+            process.terminate()
+        for server in servers:
+            server.wait()
+
+
+def test_it_is_small_private_and_holds_no_key_or_heavy_library(cloud):
+    path = cloud.folder / "agent.run"
+    assert path.stat().st_size < 30e6 and path.stat().st_mode & 0o077 == 0
+    with zipfile.ZipFile(path) as archive:
+        parts = {part for name in archive.namelist() for part in name.split("/")}
+        assert not parts & {"numpy", "pyarrow", "aiohttp", "native", "libkernel.so", "key.pem"}
+        assert b"PRIVATE KEY" not in archive.read("manifest.json")
+
+
+def test_agents_share_one_copy_and_a_second_run_starts_only_the_dead(cloud):
+    line = f"--dir shared --host h1 --host h2 --host {shlex.quote(ODD)}"
+    assert cloud.install(line).stdout.count("Started") == 3
+    for host in ("h1", "h2", ODD):
+        cloud.sees("vm", f"on-{host}")
+    assert sorted(path.name[:5] for path in (cloud.folder / "shared").iterdir()) == ["code-", "hosts"]
+    assert 'rack = "r1"' in (cloud.folder / "shared/hosts/h1/agent.toml").read_text()
+    dead, *others = cloud.agents("shared")
+    dead.send_signal(signal.SIGKILL)
+    eventually(lambda: len(cloud.agents("shared")) == 2)
+    assert cloud.install(line).stdout.count("Started") == 1
+    assert set(others) < set(cloud.agents("shared"))
+    (key := cloud.folder / "shared/hosts/h1/credentials/key.pem").write_text("")
+    assert "Started: h1" in cloud.install(line).stdout and key.read_text()
+    assert cloud.install(line + " --stop").returncode == 0 and not cloud.agents("shared")
+
+
+def test_a_host_newer_than_the_roster_is_told_the_one_command(cloud):
+    refused = cloud.install("--dir new --host newer")
+    assert refused.returncode and not cloud.agents("new")
+    command = refused.stderr.partition("for it: rollcall ")[2].replace("KIND RACK", "hypervisor r9")
+    assert cloud.rollcall(command).returncode == 0
+    assert cloud.install("--dir new --host newer", "new.run").returncode == 0
+    cloud.sees("vm", "on-newer")
+
+
+def test_the_libvirt_source_runs_from_the_bundle(cloud):
+    try:
+        build._libvirt_files()
+    except BadInput:
+        pytest.skip("needs python3-libvirt")
+    vm = "11111111-2222-3333-4444-555555555555"
+    domain = f"<name>web</name><uuid>{vm}</uuid><memory>8192</memory><os><type>hvm</type></os>"
+    (cloud.folder / "node.xml").write_text(f"<node><domain type='test'>{domain}</domain></node>")
+    source = f'{{ type = "libvirt", uri = "test://{cloud.folder}/node.xml" }}'
+    (cloud.folder / "libvirt.toml").write_text(f"[hypervisor]\nsources = [{source}]")
+    assert cloud.rollcall("enroll bundle --add kvm hypervisor r1 --template libvirt.toml --out kvm.run").returncode == 0
+    assert (cloud.folder / "kvm.run").stat().st_size < 30e6
+    (cloud.folder / "broken").mkdir()
+    (cloud.folder / "broken/libvirt.so.0").write_text("")
+    refused = cloud.install("--dir kvm --host kvm", "kvm.run", LD_LIBRARY_PATH=str(cloud.folder / "broken"))
+    assert "cannot load libvirt" in refused.stderr and not cloud.agents("kvm")
+    assert cloud.install("--dir kvm --host kvm", "kvm.run").returncode == 0
+    assert "web" in cloud.sees("vm", vm)
+    code = next((cloud.folder / "kvm").glob("code-*"))
+    sources = [path for path in (code / "rollcall/agent/machines").rglob("*.py") if path.stem != "ceph_probe"]
+    modules = [".".join(path.relative_to(code).with_suffix("").parts) for path in sources]
+    script = f"import sys; sys.path.insert(0, {str(code)!r}); import {', '.join(modules)}"
+    assert cloud.run(sys.executable, "-IS", "-c", script).stderr == ""
+
+
+def test_a_host_without_the_python_or_a_whole_file_is_refused(cloud):
+    assert f"needs Python {build.PYTHON}" in cloud.install("--dir none --host h3", ROLLCALL_PYTHON="false").stderr
+    data = (cloud.folder / "agent.run").read_bytes()
+    (cloud.folder / "cut.run").write_bytes(data[:-1000])
+    assert "not whole" in cloud.install("--dir none --host h3", "cut.run").stderr
+    assert not (cloud.folder / "none").exists()
+    (cloud.folder / "bad.run").write_bytes(data[:3_000_000] + bytes(100) + data[3_000_100:])
+    assert "damaged" in cloud.install("--dir none --host h3", "bad.run").stderr
+    assert cloud.install("--dir none --host h3").returncode == 0
+    cloud.sees("vm", "on-h3")
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [("", "--roster"), ("--add s storage r1", "[storage] table"), ("--add s toaster r1", "toaster")],
+)
+def test_a_bundle_that_could_not_start_every_host_is_not_made(cloud, options, cause):
+    assert cause in cloud.rollcall(f"enroll bundle {options} --out no.run").stderr
+    assert not (cloud.folder / "no.run").exists()
+
+
+def test_the_service_is_restarted_only_after_a_change(cloud, tmp_path, monkeypatch):
+    (tmp_path / "systemctl").write_text(f'#!/bin/sh\necho "$1" >> {tmp_path}/calls\n')
+    (tmp_path / "systemctl").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    monkeypatch.setattr(install, "STATE", tmp_path / "state")
+    monkeypatch.setattr(install, "UNIT", tmp_path / install.UNIT.name)
+    manifest = zipfile.Path(cloud.folder / "agent.run", "manifest.json").read_bytes()
+    for _ in range(2):
+        install.main(manifest, Path("/opt/code"), ["service"], background=False, stop=False)
+    assert (tmp_path / "calls").read_text().split() == ["daemon-reload", "enable", "restart", "enable", "is-active"]
+    unit = install.UNIT.read_text()
+    assert f"-IS /opt/code {tmp_path}/state/agent.toml\n" in unit and "KillMode=process" in unit
+
+
+@pytest.mark.skipif(not ANSIBLE, reason="needs ansible-core")
+def test_the_playbook_starts_every_host_and_changes_nothing_the_second_time(cloud):
+    hosts = {name: {"rollcall_dir": str(cloud.folder / "by ansible" / name)} for name in ("a1", "a2", "third")}
+    hosts["third"]["rollcall_host"] = "service"
+    shared = {"ansible_connection": "local", "rollcall_bundle": str(cloud.folder / "agent.run")}
+    (cloud.folder / "inventory.json").write_text(json.dumps({"all": {"hosts": hosts, "vars": shared}}))
+    for changed in (1, 0):
+        home = {"ANSIBLE_HOME": str(cloud.folder / "ansible"), "ANSIBLE_REMOTE_TMP": str(cloud.folder / "ansible")}
+        ran = cloud.run(ANSIBLE, "-i", "inventory.json", PLAYBOOK, LC_ALL="C.UTF-8", **home)
+        assert ran.returncode == 0 and ran.stdout.count(f"changed={changed}") == 3, ran.stdout + ran.stderr
+    for host in ("a1", "a2", "service"):
+        cloud.sees("vm", f"on-{host}")

@@ -1,0 +1,83 @@
+"""A ledger of 0.3.0 kept no stays, so the migration works out from its rows which flights are open."""
+
+import pytest
+from msgspec import msgpack
+
+from rollcall.model import requests
+from rollcall.model.protocol import log
+from rollcall.replica.ledger import entries
+from rollcall.replica.migrate import Migration
+from rollcall.replica.migrate.released.ledger import entries as released_entries
+from rollcall.replica.migrate.released.ledger.apply import apply
+from rollcall.replica.migrate.released.ledger.state import RULES
+from rollcall.replica.migrate.released.ledger.world import World
+from rollcall.replica.migrate.released.model.requests import Rebuild
+from tests.formats.test_formats import agents_return
+from tests.ledger.desk import Desk, host_row, rows, vm
+
+
+class ReleasedDesk(Desk):
+    """Writes the log of 0.3.0, and applies it to that version's ledger."""
+
+    def _append(self, kind, data):
+        if not self.log:
+            self.world = World()
+        self.log.append(log.Entry(len(self.log) + 1, 1, kind, data))
+        apply(self.world, self.log[-1])
+
+    def commit(self, entry):
+        if isinstance(entry, entries.Begin):
+            order = Rebuild(**{name: getattr(entry.order, name) for name in Rebuild.__struct_fields__})
+            entry = released_entries.Begin(entry.id, entry.who, order, RULES)
+        self._append("data", released_entries.FORMAT + msgpack.encode((self.now, entry)))
+
+
+def played(story, thing):
+    """It starts on a. Steps are `+b` (it comes to b), `a>` (leaves by migration) and `b!` (is deleted)."""
+    desk = ReleasedDesk(rows(hosts=map(host_row, "abc")), roster=False)
+    for host in "abc":
+        desk.join(host, thing(host) if host == "a" else {})
+    desk.settle()
+    for step in story.split():
+        if step[0] == "+":
+            desk.report(step[1], thing(step[1]))
+        else:
+            desk.report(step[0], removed=thing(step[0]), why={">": "migrated", "!": "deleted"}[step[1]])
+        desk.roll_call()
+    return desk
+
+
+def migrated(old):
+    migration = Migration()
+    assert [entry.kind for entry in old.log if not migration.takes_entry(entry)] == ["cold"]
+    return migration.finish()
+
+
+THINGS = {
+    "vm": lambda host: vm("v", host),
+    "port": lambda host: rows(ports=[{"port": "v", "host": host}]),
+}
+STORIES = {
+    "a>": "unknown moving",
+    "a> +b b>": "unknown moving",
+    "a> +b b> +a a>": "unknown moving",
+    "a> +b": "live",
+    "+b a>": "live",
+    "a> +b b> +a": "live",
+    "a> +b b!": "absent",
+    "a> +b b> +c c!": "absent",
+}
+
+
+@pytest.mark.parametrize("kind", THINGS)
+@pytest.mark.parametrize(("story", "expected"), STORIES.items())
+def test_a_flight_is_open_after_the_upgrade_only_if_it_was_before(story, expected, kind):
+    desk = agents_return(migrated(played(story, THINGS[kind])))
+    desk.decide(requests.Roster())
+    desk.roll_call()
+    assert desk.read(kind, "v") == expected
+    if expected == "unknown moving":  # An arrival ends it, as it would have before.
+        desk.report("c", THINGS[kind]("c"))
+        desk.report("c", removed=THINGS[kind]("c"), why="deleted")
+        desk.roll_call()
+        assert desk.read(kind, "v") == "absent"

@@ -1,0 +1,101 @@
+"""Simulated machines with the agent's real inventory, at a `Desk`. A test says when each one reports."""
+
+from msgspec.structs import replace
+
+from rollcall.agent.core.inventory import Inventory
+from rollcall.drill.machine import Machine, Subnets
+from rollcall.model.machine import Change, Scan
+from rollcall.model.protocol import agent
+from rollcall.replica.ledger import entries
+from tests.ledger.desk import Desk, host_row, merged, rows, vm
+
+SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
+LIVE, MOVING, GONE = ["live"] * 4, ["unknown moving"] * 4, ["absent", "absent", "absent", "reserved"]
+
+
+def on(host, power="running"):
+    return vm("v", host, power, ip="10.0.0.5", volume="vol")
+
+
+class Racks:
+    """`journal` is what a machine tells a restarted agent: its `numbered` changes, the same `unnumbered`, or `none`."""
+
+    def __init__(self, held, backup=None, hosts="abcd", journal="numbered"):
+        listed = rows(hosts=[host_row(host) for host in hosts], subnets=[SUBNET])
+        self.desk, self.journal = Desk(merged(listed, backup or {})), journal
+        self.machines, self.history, self.agents, self.told, self.quiet = {}, {}, {}, {}, set()
+        for host in hosts:
+            own = merged(rows(hosts=[host_row(host) | {"aliases": f"{host}.example"}]), held.get(host, {}))
+            self.machines[host], self.history[host] = Machine(host, own, Subnets(own.get("subnets", ()))), []
+            self.start(host)
+        self.desk.settle()
+
+    def start(self, host):
+        self.agents[host] = Inventory()
+        history = self.history[host] if self.journal != "none" else []
+        self.agents[host].apply(Scan(self.machines[host].whole(), history), 0)
+        self.reconnect(host, f"boot-{self.desk.world.state.index}")
+
+    def kill(self, host):
+        self.desk.cut(host)
+        del self.agents[host]
+
+    def reconnect(self, host, boot=""):
+        boot = boot or self.desk.source(host).boot
+        if host in self.desk.connections:
+            self.desk.cut(host)
+        self.desk.connect(host, boot)
+        inventory, held = self.agents[host], self.desk.world.claims.rows_of(self.desk.source(host))
+        self._send(host, inventory.against(held), inventory.oldest)
+
+    def tell(self, host):
+        self.quiet.discard(host)
+        self._send(host, self.agents[host].since(self.told[host]), self.told[host])
+
+    def _send(self, host, difference, since):
+        inventory, source = self.agents[host], self.desk.source(host)
+        report = agent.Report(source.session, source.sequence + 1, source.digest, inventory.digest)
+        news = {"added": difference.added, "removed": difference.removed, "departures": difference.departures}
+        self.desk.say(host, replace(report, **news, version=inventory.version, passages=inventory.passages(since)))
+        self.told[host] = inventory.version
+
+    def change(self, host, **fields):
+        change = self.machines[host].apply(Change(**fields))
+        change = change if self.journal == "numbered" else replace(change, serial=0)
+        self.history[host].append(change)
+        if host in self.agents:
+            self.agents[host].apply(Scan(None, [change]), 0)
+            if host not in self.quiet:
+                self.tell(host)
+
+    def play(self, story):
+        """Steps such as `+b` (it comes to b), `a>` (leaves by migration), `b!` (deleted), `b?` (no cause),
+        `b=stopped`, `+b=stopped`, `a>b#m1` (with destination and id), `call`, `slow:a`, `tell:a` and `trim`."""
+        for step in story.split():
+            step, _, migration = step.partition("#")
+            self._step(step, migration)
+        return self
+
+    def _step(self, step, migration):
+        verb, colon, host = step.partition(":")
+        if step == "call":
+            self.desk.roll_call(*(host for host in self.desk.connections if host not in self.quiet))
+        elif step == "trim":
+            self.desk.commit(entries.Forget(self.desk.world.state.index - 1))
+            self.desk.restart()
+        elif colon:
+            (self.quiet.add if verb == "slow" else getattr(self, verb))(host)
+        elif step[0] == "+":
+            self.change(step[1], added=on(step[1], step[3:] or "running"), migration=migration)
+        else:
+            host, what, rest = step[0], step[1], step[2:]
+            now = self.machines[host].own_rows()["vms"]
+            if what == "=":
+                return self.change(host, removed={"vms": now}, added={"vms": on(host, rest)["vms"]})
+            why = {">": "migrated", "!": "deleted", "?": ""}[what]
+            self.change(host, removed=on(host) | {"vms": now}, why=why, migration=migration, destination=rest)
+        return None
+
+    def readings(self):
+        names = [("vm", "v"), ("port", "v-port"), ("attachment", "v", "vol"), ("ip", "10.0.0.5", "s")]
+        return [self.desk.read(*name) for name in names]

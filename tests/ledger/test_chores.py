@@ -1,0 +1,109 @@
+"""Work that is applied in slices must end as it would in one step, whatever comes between the slices."""
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.model.signed import Generation, sign
+from rollcall.replica.control.planner import is_settled
+from rollcall.replica.ledger import chores, entries
+from rollcall.replica.ledger.decisions import roster
+from tests.ledger.desk import KEY, Desk, host_row, rows
+
+HOSTS = [f"hv-{n}" for n in range(5)]
+SUBNETS = [f"s{n}" for n in range(5)]
+
+
+@pytest.fixture(autouse=True)
+def slices_of_two(monkeypatch):
+    monkeypatch.setattr(chores, "KINDS", {kind: (2, *rest) for kind, (_, *rest) in chores.KINDS.items()})
+
+
+@pytest.fixture
+def desk():
+    desk = Desk(rows(hosts=map(host_row, HOSTS), subnets=[{"subnet": s, "cidr": "10.0.0.0/24"} for s in SUBNETS]))
+    for host in HOSTS:
+        desk.join(host)
+    desk.settle()
+    return desk
+
+
+def begin(desk, what, id="slow"):
+    desk.commit(entries.Decide("operator", requests.Decision(id=id, what=what)))
+
+
+def advance_epoch(desk):
+    state = desk.world.state
+    return desk.decide(requests.Epoch(generation=sign(Generation(state.generation + 1, state.store, 0), KEY)))
+
+
+@pytest.mark.parametrize(("what", "record"), [(requests.Seal(), "sealed"), (requests.Release(), "releases")])
+def test_a_decision_is_answered_once_after_its_last_slice(desk, what, record):
+    begin(desk, what)
+    begin(desk, what)
+    assert len(getattr(desk.world.state, record)) == 2 and "slow" not in desk.world.effects.finished
+    desk.restart()
+    desk.run(0.1)
+    state = desk.world.state
+    assert list(getattr(state, record)) == SUBNETS and state.decided["slow"][0].count == 5 and not state.chores
+    assert desk.world.effects.finished.count("slow") == 1
+
+
+def test_each_slice_needs_its_own_evidence(desk):
+    begin(desk, requests.Seal())
+    desk.cut("hv-0")
+    desk.run(0.1)
+    assert list(desk.world.state.sealed) == SUBNETS[:2] and desk.world.state.decided["slow"][0].count == 2
+
+
+def test_a_seal_that_a_new_generation_undid_is_not_reported(desk):
+    begin(desk, requests.Seal())
+    advance_epoch(desk)
+    desk.run(0.3)
+    assert not desk.world.state.sealed and desk.world.state.decided["slow"][0].count == 0
+
+
+def test_old_sessions_all_end_with_the_generation_and_new_ones_follow(desk):
+    index = advance_epoch(desk).index
+    assert [desk.source(host).session for host in HOSTS] == [index, index, 0, 0, 0]
+    assert not any(desk.source(host).reachable for host in HOSTS) and not is_settled(desk.world)
+    desk.connect("hv-4")
+    own = desk.source("hv-4").session
+    desk.run(0.1)
+    assert all(desk.source(host).session >= index for host in HOSTS) and desk.source("hv-4").session == own
+
+
+def test_a_host_that_comes_back_between_the_slices_of_a_retirement_is_spared(desk):
+    for host in HOSTS:
+        desk.cut(host)
+    begin(desk, requests.Retire(hosts=HOSTS))
+    assert list(desk.world.state.map.retired) == HOSTS[:2] and "slow" not in desk.world.state.decided
+    desk.restart()
+    desk.connect("hv-3")
+    desk.run(0.1)
+    state = desk.world.state
+    assert list(state.map.retired) == ["hv-0", "hv-1", "hv-2", "hv-4"] and state.decided["slow"][0].count == 4
+
+
+def test_a_rack_is_retired_with_its_last_host(desk):
+    for host in HOSTS:
+        desk.cut(host)
+    begin(desk, requests.Retire(racks=[rack := desk.world.topology.hosts["hv-0"].rack]))
+    assert not desk.world.state.map.retired_racks
+    desk.run(0.1)
+    assert list(desk.world.state.map.retired_racks) == [rack] and not desk.world.topology.hosts
+
+
+@pytest.mark.parametrize("last_kind", ["switch", "toaster"])
+def test_a_long_roster_counts_only_once_it_is_all_in_and_a_bad_row_changes_nothing(last_kind, monkeypatch):
+    monkeypatch.setattr(roster, "HOSTS_PER_PIECE", 2)
+    desk, listed = Desk(roster=False), [{"host": f"new-{n}", "rack": "r1"} for n in range(10)]
+    begin(desk, requests.Roster(hosts=[*listed, {"host": "last", "kind": last_kind}]))
+    while desk.world.state.chores:
+        assert not desk.world.state.roster and "slow" not in desk.world.state.decided
+        desk.restart()
+        desk.commit(entries.Continue())
+    decided, problem = desk.world.state.decided["slow"]
+    if last_kind == "switch":
+        assert desk.world.state.roster and decided.count == len(desk.world.topology.hosts) == 11
+    else:
+        assert "toaster" in problem.message and not desk.world.state.roster and not desk.world.topology.hosts

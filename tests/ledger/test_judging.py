@@ -1,0 +1,158 @@
+"""Judging one key on demand, or thousands in a batch, must find what judging each in turn does."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+
+from rollcall.model.tables import row_key
+from rollcall.replica.ledger import entries, judging
+from rollcall.replica.ledger.apply import apply
+from rollcall.replica.ledger.reported import JUDGED
+from rollcall.replica.ledger.troubles import Troubles
+from rollcall.replica.ledger.world import World
+from tests.faults.test_fuzz_ledger import Fuzzer
+from tests.ledger.desk import Desk, rows, vm
+from tests.ledger.test_model import play
+from tests.sim.truth import merged
+
+HOSTS = ("hv1", "hv2", "hv3")
+CAUSES = ("", "deleted", "migrated", "migrated", "detached")
+
+
+def guest(number, host, random):
+    """Two ports with four addresses each, of which one now and then differs from its neighbours."""
+    name, found = f"vm{number}", []
+    for port in range(2):
+        ips = [
+            {
+                "subnet": "st"[at % 2],
+                "ip": f"10.{at % 2}.{number}.{4 * port + at}",
+                "port": f"{name}-{port}",
+                "host": host,
+            }
+            for at in range(4)
+        ]
+        random.choice(ips).update(random.choice([{}, {}, {"shared": "true"}, {"ip": "10.0.0.0", "subnet": "s"}]))
+        found.append(rows(ports=[{"port": f"{name}-{port}", "host": host, "vm": name}], ips=ips))
+    return merged(vm(name, host, random.choice(["running"] * 5 + ["migrating-out"]), volume=f"disk{number}"), *found)
+
+
+def twins(random):
+    desk, held, bound = Desk(), {}, {}
+    registrar = rows(subnets=[{"subnet": "s", "cidr": "10.0.0.0/16", "registrar": "sw"}])
+    for host in (*HOSTS, "sw"):
+        desk.join(host)
+    registered = False
+    for _ in range(40):
+        number, host, step = random.randrange(3), random.choice(HOSTS), random.random()
+        if step < 0.5 and (number, host) in held:
+            left = held.pop((number, host))
+            if random.random() < 0.2:
+                held[number, host] = left | {"ips": left["ips"][2:]}
+                left = {"ips": left["ips"][:2]}
+            desk.report(host, removed=left, why=random.choice(CAUSES))
+        elif step < 0.5:
+            desk.report(host, held.setdefault((number, host), guest(number, host, random)))
+        elif step < 0.7 and number in bound:
+            desk.report("sw", removed=bound.pop(number))
+        elif step < 0.7:
+            ips = [row for row in guest(number, "sw", random)["ips"] if row[0] == "s" and random.random() < 0.9]
+            ips = [(*row[:2], random.choice([row[2]] * 8 + ["", "other"]), *row[3:]) for row in ips]
+            desk.report("sw", bound.setdefault(number, {"ips": ips}))
+        elif step < 0.8:
+            desk.report("sw", *([None] if registered else []), registrar)
+            registered = not registered
+        elif step < 0.95:
+            desk.roll_call(*random.sample(HOSTS, 2))
+        else:
+            desk.commit(entries.Forget(random.randrange(1, desk.world.state.index)))
+    return desk.log
+
+
+def fuzzed(random):
+    fuzzer = Fuzzer(random.randrange(10**6))
+    fuzzer.run()
+    return fuzzer.desk.log
+
+
+def modelled(random):
+    return play(random, CAUSES)[0].log
+
+
+def kept(world):
+    troubles = world.troubles
+    unbound = {name: ips for name, ips in troubles.unbound.items() if world.topology.registrars[name]}
+    return troubles.found, +troubles.roots, troubles.spread, unbound, troubles.flying, troubles.carried
+
+
+def of_key(troubles, table, key):
+    return (
+        troubles.found[table].get(key),
+        troubles.flying.get(table, {}).get(key),
+        key in troubles.carried.get(table, ()),
+    )
+
+
+@pytest.mark.parametrize("seed", range(25))
+@pytest.mark.parametrize("story", [twins, fuzzed, modelled])
+def test_no_way_of_judging_finds_anything_else(story, seed, monkeypatch):
+    random = Random(seed)
+    each, batched, lazy = World(), World(), World()
+    monkeypatch.setattr(judging, "_FREED_AT_ONCE", random.choice([1, 1000]))
+    monkeypatch.setattr(judging, "_UNBOUND_AT_ONCE", random.choice([2, 1000]))
+    for entry in (log := story(random)):
+        for world, least in ((each, 10**9), (batched, 1), (lazy, random.choice([1, 5]))):
+            monkeypatch.setattr(judging, "WORTH_A_BATCH", least)
+            apply(world, entry)
+            if world is each or (world is batched and (random.random() < 0.4 or entry is log[-1])):
+                assert kept(world) == kept(each)
+        lazy.judge(random.choice([0, 0, 0, 1, 3]))
+        if random.random() < 0.2:
+            lazy.judge_ahead()
+        for table in random.sample(JUDGED, 2):
+            found = each.claims.columns.rows(table, slice(None))
+            for row in random.sample(found, min(len(found), 3)):
+                key = each.claims.names.own(table, row_key(table, row))
+                assert of_key(lazy.troubles_of(table, key), table, key) == of_key(each.troubles, table, key)
+                if table == "ips" and each.topology.registrars.get(key[0]):
+                    assert lazy.has_unbound(key[0]) == (key[0] in each.troubles.unbound)
+    assert kept(lazy) == kept(each)
+
+
+@pytest.fixture
+def judged(monkeypatch):
+    counts, judge = Counter(), Troubles.judge
+    monkeypatch.setattr(Troubles, "judge", lambda self, table, keys: counts.update([table]) or judge(self, table, keys))
+    return counts
+
+
+def guests(host):
+    names = [f"vm{number}" for number in range(100)]
+    ips = [
+        {"subnet": "s", "ip": f"10.0.{number}.{at}", "port": f"{name}-port", "host": host}
+        for number, name in enumerate(names)
+        for at in range(10)
+    ]
+    return merged(*(vm(name, host) for name in names), rows(ips=ips))
+
+
+def test_a_read_judges_only_its_own_key_and_those_that_it_belongs_to(judged):
+    desk = Desk()
+    desk.join("hv1", guests("hv1"))
+    desk.join("hv2", guests("hv2"))
+    assert desk.read("ip", "10.0.7.3", "s") == "unknown conflict"
+    assert judged == {"vms": 1, "ports": 1, "ips": 1}
+    assert len(desk.world.troubles.found["ips"]) == 1000
+    assert judged["ips"] <= 102  # One for each port.
+
+
+def test_what_a_vm_took_along_is_not_judged_once_its_move_is_over(judged):
+    desk = Desk()
+    desk.join("hv1", guests("hv1"))
+    desk.join("hv2")
+    desk.report("hv1", removed=guests("hv1"), why="migrated")
+    desk.report("hv2", guests("hv2"))
+    desk.roll_call()
+    assert not any(desk.world.troubles.found.values())
+    assert judged == {"vms": 100}

@@ -1,0 +1,108 @@
+"""A VM that nobody saw deleted is not absent while a binding or an export is still in place for it."""
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.replica.queries import plans, queue
+from rollcall.replica.queries.scopes import Scopes
+from tests.ledger.desk import merged, rows
+from tests.ledger.racks import GONE, LIVE, SUBNET, Racks, on
+from tests.ledger.test_model import everything
+
+TRACES = {
+    "sw": rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "v-port", "host": "sw"}]),
+    "st": rows(exports=[{"volume": "vol", "host": "st", "client": "b"}]),
+}
+UNKNOWN = ["unknown unconfirmed"] * 4
+
+
+def estate(witness, held=None, backup=None):
+    own = {"sw": rows(subnets=[SUBNET | {"registrar": "sw"}]), "st": rows(volumes=[{"volume": "vol", "host": "st"}])}
+    own[witness] = merged(own[witness], TRACES[witness])
+    return Racks(own | (held or {}), backup, hosts=["a", "b", "sw", "st"])
+
+
+def before_the_order(witness):
+    return estate(witness, backup=on("a"))
+
+
+def with_no_cause(witness):
+    return estate(witness, {"a": on("a")}).play("a? call")
+
+
+def beside_a_deleted_copy(witness):
+    return estate(witness, {"a": on("a"), "b": on("b")}).play("b! a? call")
+
+
+@pytest.fixture(params=[before_the_order, with_no_cause, beside_a_deleted_copy])
+def left(request):
+    return request.param
+
+
+def items(racks):
+    everything(racks.desk.world)  # Bulk answers agree with single ones.
+    return {item.cause: item for item in queue.queue(racks.desk.world)}
+
+
+@pytest.mark.parametrize("witness", TRACES)
+def test_a_trace_keeps_a_vm_and_all_that_it_had_unknown(left, witness):
+    racks = left(witness).play("trim")
+    racks.desk.decide(requests.Release())
+    assert racks.readings() == UNKNOWN
+    assert [Scopes(racks.desk.world).get(name).state for name in ("cloud", "subnet:s")] == ["open", "open"]
+    assert racks.desk.provision("new", ip="10.0.0.5").outcome == "refused"
+    assert racks.desk.provision("other", volume="vol").outcome == "refused"
+    found = items(racks)
+    assert "leftovers" not in found and found["traces"].commands[-1] == "rollcall abandon v"
+    assert racks.play("+b call").readings() == LIVE
+    assert "traces" not in items(racks)
+
+
+@pytest.mark.parametrize("witness", TRACES)
+def test_a_plan_that_removes_the_trace_ends_the_doubt(left, witness):
+    racks = left(witness)
+    (step,) = plans.leftovers(racks.desk.world, requests.Goal(goal="leftovers")).steps
+    assert step.host == witness and "trace of VM v" in step.summary
+    racks.change(witness, removed=step.rows)
+    assert racks.play("call").readings() == GONE
+    assert Scopes(racks.desk.world).get("cloud").state == "complete"
+
+
+@pytest.mark.parametrize("witness", TRACES)
+def test_so_does_abandoning_the_vm(left, witness):
+    racks = left(witness)
+    assert "traces" in items(racks)
+    racks.desk.decide(requests.Abandon(vm="v"))
+    assert racks.play("call trim").readings() == GONE
+    found = items(racks)
+    assert "leftovers" in found and "traces" not in found
+
+
+@pytest.mark.parametrize("witness", TRACES)
+@pytest.mark.parametrize("story", ["a!", "+b a? b!"])
+def test_a_vm_that_was_seen_deleted_is_absent_whatever_it_left(witness, story):
+    racks = estate(witness, {"a": on("a")}, on("a")).play(f"{story} call call trim")
+    assert racks.readings() == GONE
+    assert "traces" not in items(racks)
+
+
+def test_an_export_that_an_attachment_explains_is_no_trace():
+    other = rows(vms=[{"vm": "w", "host": "b"}], attachments=[{"volume": "vol", "vm": "w", "host": "b"}])
+    racks = estate("st", {"b": other}, on("a"))
+    assert racks.readings() == GONE
+    assert "traces" not in items(racks)
+
+
+def test_retiring_a_host_writes_off_its_own_copy_only():
+    racks = estate("sw", {"a": on("a"), "b": on("b")}).play("kill:b")
+    racks.desk.decide(requests.Retire(hosts=["b"]))
+    assert racks.play("a? call").readings() == UNKNOWN
+    racks = estate("sw", {"b": on("b")}).play("kill:b")
+    racks.desk.decide(requests.Retire(hosts=["b"]))
+    assert racks.play("call").readings() == GONE
+
+
+def test_no_plan_removes_a_trace_while_a_hypervisor_is_silent():
+    racks = with_no_cause("sw").play("kill:b call")
+    assert "traces" not in items(racks)
+    assert not plans.leftovers(racks.desk.world, requests.Goal(goal="leftovers")).steps

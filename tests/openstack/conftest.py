@@ -1,0 +1,22 @@
+import pytest
+
+from rollcall.backup.openstack import write_repair
+from tests.openstack.samples import Export, dump_text
+
+
+@pytest.fixture
+def repair(tmp_path):
+    """Returns the script and the report. `approve` is the text of the operator's list of what may be deleted."""
+
+    def repair(export, text=None, approve=None):
+        (tmp_path / "dump.sql").write_text(text or dump_text())
+        (tmp_path / "approved.txt").write_text(approve or "")
+        write_repair(export.folder, [tmp_path / "dump.sql"], tmp_path / "out", approve and tmp_path / "approved.txt")
+        return [(tmp_path / "out" / name).read_text() for name in ("repair.sql", "report.txt")]
+
+    return repair
+
+
+@pytest.fixture
+def complete(tmp_path):
+    return Export("complete", tmp_path / "export")

@@ -1,0 +1,136 @@
+"""All that the checks and the simulated people may ask of a ledger. Answers are the API's own views, so a new way of
+storing, admitting or merging rows changes at most this file."""
+
+from random import Random
+
+from msgspec.structs import asdict
+
+from rollcall.model import requests
+from rollcall.model.protocol import gateway, log
+from rollcall.model.tables import COLUMNS
+from rollcall.model.views import ReplicaView
+from rollcall.replica.control.node import Node
+from rollcall.replica.ledger import entries, jobs
+from rollcall.replica.queries import diff, explain, lists, plans, queue, readings, status
+from rollcall.replica.queries.scopes import Scopes
+
+_CHANGE_NO_VERDICT = (gateway.Probe, entries.Ask, entries.CallRound, entries.Reserve, entries.Refuse)
+_REPLICA = ReplicaView(replica=0, role="leader", term=0, leader=0, serving=True)
+
+
+def row_of(table, fields):
+    """Without further attributes."""
+    return tuple(fields.get(column, "") for column in COLUMNS[table])
+
+
+class Reader:
+    """Valid until its ledger applies another entry. A resource's name is (table, key)."""
+
+    def __init__(self, world):
+        world.judge()
+        self._world, self.index = world, world.state.index
+
+    def read(self, name):
+        return self.get(readings.ref_of(*name))
+
+    def get(self, ref):
+        return readings.read(self._world, ref)
+
+    def explain(self, name):
+        return explain.explain(self._world, readings.ref_of(*name))
+
+    def rows(self, name):
+        """What agents have reported under this name, ended or not. For a volume, its exports too. `explain` shows the
+        same at three times the cost, and the audit compares the two for one name at each state."""
+        table, key = name
+        tables = (table, "exports") if table == "volumes" else (table,)
+        return [(table, claim) for table in tables for claim in self._world.claims.find(table, key)]
+
+    def describe(self, kind, id):
+        return explain.explain(self._world, requests.Ref(kind=kind, id=id))
+
+    def is_exported(self, volume):
+        return any(claim.current and claim.role == "export" for claim in self.describe("volume", volume).claims)
+
+    def listing(self, table):
+        return lists.listing(self._world, requests.Filter(kind=readings.KIND[table])).readings
+
+    def scopes(self, names):
+        scopes = Scopes(self._world)
+        return {name: scopes.get(name).state for name in names}
+
+    def status(self):
+        return status.status(self._world, _REPLICA, False, {})
+
+    def hosts(self):
+        return {view.host: view for view in status.hosts(self._world)}
+
+    def queue(self):
+        return queue.queue(self._world)
+
+    def diff(self):
+        return diff.diff(self._world, "", 1000)
+
+    def draft(self, goal):
+        return (plans.leftovers if goal.goal == "leftovers" else plans.draft)(self._world, goal)
+
+    def plans(self):
+        return [run.progress for run in self._world.state.runs.values()]
+
+    def scanned_after(self, host):
+        """The grant or call after which, the store believes, the scan that it holds of this host began.
+        The API does not show this."""
+        source = self._world.topology.agent(host)
+        return max(source.session, source.round)
+
+    def answered(self, host):
+        """The last call that it has answered."""
+        source = self._world.topology.agent(host)
+        return source.round if source else 0
+
+
+def outcome(world, request):
+    """Like the API after a write, these three do not bring the rows up to date."""
+    return jobs.outcome(world.state, request)
+
+
+def has_in_hand(world, request):
+    return (job := world.state.jobs.get(request.vm)) is not None and request.request in job.ids
+
+
+def decision(world, id):
+    return world.state.decided[id]
+
+
+class Witness:
+    """The checks' own ledger, which follows the committed log. They read this one at every step, so that the replicas
+    merge their rows only when the product would."""
+
+    def __init__(self):
+        self._node = Node(0, Random(0))
+        self.expired = set()  # Gateways whose lease ran out. A cold start drops them too, but cannot shorten a lease.
+
+    @property
+    def index(self):
+        return self._node.world.state.index
+
+    def follow(self, committed):
+        """Returns whether any verdict may have changed."""
+        self._node.on_log(log.Committed(committed))
+        self._node.to_log.clear()
+        contents = {entry.index: entries.decode(entry.data)[1] for entry in committed if entry.kind == "data"}
+        lists = {entry.index for entry in committed if entry.kind == "member"}
+        self.expired |= {name for name, index in self._node.world.state.expired.items() if index in lists}
+        return any(not isinstance(contents.get(entry.index), _CHANGE_NO_VERDICT) for entry in committed)
+
+    def reader(self):
+        return Reader(self._node.world)
+
+    def orders(self):
+        """The ids of those that agents may be carrying out."""
+        return [task.order.id for source in self._node.world.state.sources.values() for task in source.tasks]
+
+    def memory(self):
+        """All that it remembers besides rows, by field."""
+        fields = asdict(self._node.world.state)
+        return asdict(fields.pop("map")) | fields

@@ -1,0 +1,26 @@
+"""What was made after the copy from which the store is restored is owed again in the next generation."""
+
+import pytest
+
+from rollcall.model import requests
+from tests.sim.chaos import roll_back
+from tests.sim.stage import copy_of_store, rebuilt, refusal
+
+
+@pytest.mark.parametrize(("subnet", "code"), [("flat", "subnet-blocked"), ("wide", "ip-taken")])
+def test_a_dark_host_keeps_what_the_lost_history_gave_it(subnet, code):
+    sim = rebuilt()
+    assert sim.decide(requests.Seal(subnets=["flat"])).count == 1
+    copy = copy_of_store(sim)
+    made = sim.provision(host="hv1", subnet=subnet, volume="v1")
+    sim.cut("hv1")
+    roll_back(sim, *copy)
+    assert refusal(sim, host="hv2") == "rolled-back"
+    assert not sim.promises.owed.is_owed(("vms", (made.vm,)))
+    sim.operator.epoch(advance=True)
+    sim.clock.run(12)
+    assert sim.promises.owed.is_owed(("vms", (made.vm,)))
+    assert sim.read("vm", made.vm) == "unknown unconfirmed"
+    assert refusal(sim, host="hv2", subnet=subnet, ip=made.ip) == code
+    assert refusal(sim, host="hv2", subnet="wide", volume="v1") == "volume-taken"
+    sim.recover()
