@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -70,7 +71,8 @@ class RemoteMachine:
 
 
 def serve(host, described):
-    machine, _ = open_machine(AgentConfig(host=host, gateways=[], machine=msgspec.json.decode(described)))
+    config = AgentConfig(host=host, gateways=[], state=Path("/run/agent-state"), machine=msgspec.json.decode(described))
+    machine, _ = open_machine(config)
     answers, sys.stdout = sys.stdout, sys.stderr
     for line in sys.stdin:
         method, *arguments = msgspec.json.decode(line)

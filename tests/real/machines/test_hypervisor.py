@@ -8,6 +8,7 @@ from itertools import groupby
 
 import pytest
 
+from rollcall.agent.machines.processes import is_stopped
 from rollcall.model.machine import ActionFailed, Blind
 from tests.machines.samples import NETWORK, SUBNET, Guest, addresses, causes, create_order, find, one, some_uuid
 from tests.real.lab.hypervisor import start_libvirt
@@ -179,6 +180,7 @@ def test_a_hung_or_dead_libvirt_is_blind_and_its_return_is_a_new_baseline(hv1):
         whole = machine.whole()
         libvirtd = daemon(hv1, "libvirtd")
         libvirtd.suspend()
+        wait_for("every thread to stop", lambda: is_stopped(libvirtd.pid))  # The signal only starts that.
         with pytest.raises(Blind):
             machine.scan()
         libvirtd.kill()

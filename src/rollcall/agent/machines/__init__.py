@@ -1,5 +1,7 @@
 """Real machines: collectors that only read, and actuators that act once the agent's guards have passed."""
 
+from pathlib import Path
+
 import msgspec
 
 from rollcall.agent.machines import settings
@@ -16,18 +18,19 @@ def open_machine(config: AgentConfig) -> tuple[Collector, Actuator]:
         described = msgspec.convert(config.machine, settings.Machine)
     except msgspec.ValidationError as error:
         raise BadInput(f"cannot use the [machine] table: {error}", next_step="See docs/machines.md.") from error
-    machine = Machine(config.host, described, [_open(config.host, source) for source in described.sources])
+    sources = [_open(config.host, source, config.state) for source in described.sources]
+    machine = Machine(config.host, described, sources)
     return machine, machine
 
 
-def _open(host: str, source: settings.AnySource) -> Source:
+def _open(host: str, source: settings.AnySource, state: Path) -> Source:
     match source:
         case settings.Exec():
             from rollcall.agent.machines.script import Script
 
             return Script(host, source)
         case settings.Libvirt():
-            return _open_libvirt(host, source)
+            return _open_libvirt(host, source, state)
         case settings.Ovs():
             from rollcall.agent.machines.network.service_ports import ServicePorts
 
@@ -54,7 +57,7 @@ def _open(host: str, source: settings.AnySource) -> Source:
             return Targets(host, source)
 
 
-def _open_libvirt(host: str, source: settings.Libvirt) -> Source:
+def _open_libvirt(host: str, source: settings.Libvirt, state: Path) -> Source:
     try:
         from rollcall.agent.machines.hypervisor.source import Hypervisor
     except ImportError as error:
@@ -62,4 +65,4 @@ def _open_libvirt(host: str, source: settings.Libvirt) -> Source:
             f"the libvirt source needs libvirt-python: {error}",
             next_step='Install libvirt-dev, then run pip install ".[libvirt]" in the Rollcall source folder.',
         ) from error
-    return Hypervisor(host, source)
+    return Hypervisor(host, source, state)

@@ -4,12 +4,16 @@ import os
 import re
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import Literal
 
 from rollcall.agent.machines.source import Fields
 from rollcall.model.ids import UUID
 
 _SHARED_FILESYSTEMS = ("nfs", "cifs", "smb", "ceph", "glusterfs", "gfs", "ocfs", "lustre", "gpfs", "fuse", "autofs")
 _NOVAS_OWN = re.compile(rf"({UUID}_)?disk(\.\w+)*")  # Root, swap, ephemeral and rescue disks, and the config drive.
+
+# How a VM holds an image that is not one of its present disks.
+Role = Literal["", "backing-store", "copy-target", "next-boot"]
 
 
 @dataclass
@@ -22,6 +26,7 @@ class Disk:
     volume: str = ""
     access: Fields = field(default_factory=dict)
     serial: str = ""
+    role: Role = ""
 
     @property
     def name(self) -> str:
@@ -30,9 +35,8 @@ class Disk:
     @property
     def stored_as(self) -> str:
         """The id in its image's name. A volume that cinder has migrated keeps its own id, but gets another image."""
-        named = re.search(f"volume-({UUID})", self.source)
-        named = named or (re.search("/volume-([^/]+)$", self.source) if self.protocol == "rbd" else None)
-        return named[1] if named else ""
+        named = re.search("/volume-([^/]+)$", self.source) if self.protocol == "rbd" else None
+        return next(iter(volumes_in(self.source)), named[1] if named else "")
 
     def identify(self) -> str:
         """Nova gives the volume's id as the serial. CloudStack gives its first 20 digits, and names the image by it."""
@@ -42,10 +46,20 @@ class Disk:
         return self.name if is_abridged else self.stored_as
 
 
+def volumes_in(text: str) -> list[str]:
+    """The ids in names like `volume-UUID`. The device mapper doubles each hyphen of a logical volume's name."""
+    return re.findall(f"volume-({UUID})", text.replace("--", "-"))
+
+
 def unmatched(disks: Iterable[Disk], is_novas: bool) -> list[Disk]:
     """Those that may be a volume, though nothing tells which."""
     nameless = [disk for disk in disks if not disk.volume and disk.kind in ("disk", "lun")]
-    return [disk for disk in nameless if not (is_novas and _NOVAS_OWN.fullmatch(disk.name)) and not _is_local(disk)]
+    return [disk for disk in nameless if not (is_novas and _is_novas_own(disk)) and not _is_local(disk)]
+
+
+def _is_novas_own(disk: Disk) -> bool:
+    """Nova's disks rest on its cache of images."""
+    return disk.role == "backing-store" or bool(_NOVAS_OWN.fullmatch(disk.name))
 
 
 def _is_local(disk: Disk) -> bool:

@@ -1,7 +1,8 @@
 """What a domain's XML says, with nova's metadata or our own where there is some."""
 
 import json
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
 from xml.etree.ElementTree import Element, fromstring
 
 from rollcall.agent.machines.hypervisor import features
@@ -24,7 +25,7 @@ class Nic:
     port: str = ""
     mtu: str = ""
     model: str = ""
-    pinned: list[str] = field(default_factory=list)  # Addresses that its traffic filter names.
+    pinned: list[str] = field(default_factory=list)  # Addresses that its definition gives the guest.
     kind: str = ""
     features: str = ""
 
@@ -36,6 +37,8 @@ class Domain:
     fields: Fields = field(default_factory=dict)  # Of its `vms` row.
     nics: list[Nic] = field(default_factory=list)
     disks: list[Disk] = field(default_factory=list)
+    further_disks: list[Disk] = field(default_factory=list)  # Each has a role.
+    next_nics: list[Nic] = field(default_factory=list)  # Of the definition that it will next start with.
     # Port -> fixed addresses, as nova last wrote them. It is a cache: a later change to the port does not show.
     listed: dict[str, list[str]] = field(default_factory=dict)
     created: dict[str, list[Fields]] = field(default_factory=dict)  # The rows that Rollcall created it from.
@@ -61,6 +64,13 @@ class Domain:
     def manager(self) -> str:
         return self.fields.get("manager", "none")
 
+    def add_next_boot(self, saved: "Domain") -> None:
+        """A running VM's saved definition may have devices that the guest lacks until it restarts."""
+        present = {disk.source for disk in self.disks + self.further_disks}
+        later = [disk for disk in saved.disks + saved.further_disks if disk.source not in present]
+        self.further_disks += [replace(disk, role=disk.role or "next-boot") for disk in later]
+        self.next_nics = saved.nics
+
 
 def parse(xml: str, power: str) -> Domain:
     root = fromstring(xml)
@@ -68,6 +78,7 @@ def parse(xml: str, power: str) -> Domain:
     domain = Domain(root.findtext("uuid", ""), power, {"name": name, "manager": "none"})
     domain.nics = [_nic(element) for element in root.iterfind("devices/interface")]
     domain.disks = [disk for element in root.iterfind("devices/disk") if (disk := _disk(element)).source]
+    domain.further_disks = [disk for element in root.iterfind("devices/disk") for disk in _images_behind(element)]
     for element in root.iterfind("metadata/*"):
         if element.tag.startswith(_NOVA_NAMESPACE):
             _read_nova(domain, element)
@@ -106,10 +117,28 @@ def _nic(element: Element) -> Nic:
         port=_attribute(element, "virtualport/parameters", "interfaceid"),
         mtu=_attribute(element, "mtu", "size"),
         model=_attribute(element, "model", "type"),
-        pinned=list(addresses_in(each.get("value", "") for each in element.iterfind(".//parameter[@name='IP']"))),
+        pinned=list(dict.fromkeys(addresses_in(_named_addresses(element)))),
         kind=element.get("type", ""),
         features=features.beyond(features.INTERFACE, element),
     )
+
+
+def _named_addresses(nic: Element) -> Iterator[str]:
+    """In its traffic filter, as the far end of a routed tap, or as the guest's own."""
+    yield from (each.get("value", "") for each in nic.iterfind(".//parameter") if each.get("name") in ("IP", "IPV6"))
+    yield from (each.get("peer", "") for each in nic.iterfind("source/ip"))
+    yield from (each.get("address", "") for each in nic.iterfind("ip"))
+
+
+def _images_behind(element: Element) -> Iterator[Disk]:
+    """The image that a disk is being copied to, and those under its snapshots."""
+    top = _disk(element)
+    for image in map(_disk, element.iterfind("mirror")):
+        if image.source:
+            yield replace(image, device=top.device, kind=top.kind, role="copy-target")
+    for image in map(_disk, element.iterfind(".//backingStore")):
+        if image.volume or (image.source and not top.volume):  # A volume's nameless base is storage's own template.
+            yield replace(image, device=top.device, kind=top.kind, role="backing-store")
 
 
 def _disk(element: Element) -> Disk:
@@ -167,5 +196,5 @@ def _read_ours(domain: Domain, ours: Element) -> None:
     domain.created = created
     domain.fields = domain.created["vms"][0] | {"manager": "rollcall"}
     volumes = {as_uuid(attachment["volume"]): attachment["volume"] for attachment in domain.created["attachments"]}
-    for disk in domain.disks:
+    for disk in domain.disks + domain.further_disks:
         disk.volume = volumes.get(disk.volume, disk.volume)

@@ -7,9 +7,8 @@ from dataclasses import dataclass
 import psutil
 
 from rollcall.agent.machines import processes
-from rollcall.agent.machines.hypervisor.disks import Disk
+from rollcall.agent.machines.hypervisor.disks import Disk, volumes_in
 from rollcall.agent.machines.hypervisor.domain import Domain, Nic
-from rollcall.model.ids import UUID
 
 _PROGRAM = re.compile(r"qemu-system-.*|qemu-kvm|qemu|kvm")
 _MIGRATION_PORTS = range(49152, 49216)  # libvirt's default.
@@ -73,7 +72,7 @@ def as_domain(guest: Guest, host: str) -> Domain:
     macs = re.findall(r"\bmac(?:addr)?=([0-9a-f:]{17})", line.lower())
     taps = re.findall(r"\bifname=([^,\s]+)", line)
     nics = [Nic(mac, taps[0] if len(macs) == len(taps) == 1 else "") for mac in macs]
-    disks = [Disk(volume=volume) for volume in sorted(set(re.findall(f"volume-({UUID})", line)))]
+    disks = [Disk(volume=volume) for volume in sorted(set(volumes_in(line)))]
     for word, value in zip(guest.arguments, guest.arguments[1:], strict=False):
         if word.lstrip("-") in _DISK_OPTIONS and word[0] == "-" and (found := _IMAGE.search(value)):
             is_file = found[1].startswith("/") and not found[1].startswith("/dev/")

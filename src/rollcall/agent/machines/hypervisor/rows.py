@@ -38,11 +38,12 @@ class _Learned:
 
 def plug_of(domain: Domain, nic: Nic, switch: SwitchView) -> Plug | None:
     """The tap itself, or the `qvo` device of a port that has a Linux bridge in between."""
-    for plug in switch.plugs:
-        if plug.name == nic.device or (plug.vm == domain.uuid and plug.mac == nic.mac):
+    for name in (nic.device, f"qvo{nic.device[_PORT_IN_DEVICE]}"):
+        if plug := next((plug for plug in switch.plugs if plug.name == name), None):
             return plug
-    stem = nic.device[_PORT_IN_DEVICE]
-    return next((plug for plug in switch.plugs if plug.name == f"qvo{stem}"), None)
+    if sum(each.mac == nic.mac for each in domain.nics) > 1:  # A MAC is unique only within its network.
+        return None
+    return next((plug for plug in switch.plugs if plug.vm == domain.uuid and plug.mac == nic.mac), None)
 
 
 def port_of(domain: Domain, nic: Nic, plug: Plug | None) -> str:
@@ -91,14 +92,24 @@ class Describer:
     def describe(self, domain: Domain, around: Surroundings) -> Reading:
         reading = Reading(self._host)
         doubts = self._add_ports(reading, domain, around) | _doubts_of_disks(reading, domain)
+        self._hold_for_next_boot(reading, domain)
         if domain.created:
             _add_created_vm(reading, domain)
         else:
             _add_vm(reading, domain, {"unsure": " ".join(sorted(doubts)), "unsure_why": "; ".join(doubts.values())})
+        _add_further_disks(reading, domain)
         return reading
 
     def forget_all_but(self, ports: Iterable[str]) -> None:
         self._learned = {port: self._learned[port] for port in ports if port in self._learned}
+
+    def _hold_for_next_boot(self, reading: Reading, domain: Domain) -> None:
+        known = {row[1] for row in reading.tables.get("ips", ())}
+        for nic in domain.next_nics:
+            network = "" if nic.tagged else self._networks.get(nic.bridge, "")
+            for ip in sorted({*nic.pinned, *domain.leases.get(nic.mac, ())} - known):
+                subnet = subnet_id(network, ip) if network else ANY_SUBNET
+                reading.hold(subnet, ip, port=_made_up(domain, nic), mac=nic.mac, seen="next-boot")
 
     def _add_ports(self, reading: Reading, domain: Domain, around: Surroundings) -> Fields:
         """Returns why the VM may have ports that are not reported, if it may."""
@@ -186,9 +197,20 @@ def _add_created_vm(reading: Reading, domain: Domain) -> None:
     live = {name: domain.fields.get(name, "") for name in ("vcpus", "ram_mb", "leftover")}
     reading.add("vms", domain.created["vms"][0] | live | {"power": domain.power})
     ordered = {attachment["volume"]: attachment for attachment in domain.created["attachments"]}
-    for disk in domain.disks:
-        if disk.volume:
-            reading.add("attachments", ordered.get(disk.volume, {"volume": disk.volume, "vm": domain.vm}))
+    for volume in dict.fromkeys(disk.volume for disk in domain.disks if disk.volume):
+        reading.add("attachments", ordered.get(volume, {"volume": volume, "vm": domain.vm}))
+
+
+def _add_further_disks(reading: Reading, domain: Domain) -> None:
+    """Such a volume is taken as well. Its role is a feature that no repair restores."""
+    known = {row[0] for row in reading.tables.get("attachments", ())}
+    for disk in domain.further_disks:
+        about = {"device": disk.device, "protocol": disk.protocol, "source": disk.source, "features": disk.role}
+        about["shareable"] = flag(disk.role == "backing-store") or disk.access["shareable"]  # Clones rest on one image.
+        for volume in sorted({disk.volume, disk.stored_as} - known - {""}):
+            known.add(volume)
+            alias = {"alias_of": disk.volume} if volume != disk.volume else {}
+            reading.add("attachments", {"volume": volume, "vm": domain.vm} | about | alias)
 
 
 def _add_listed(reading: Reading, domain: Domain, ports: list[str], cards: list[Nic]) -> None:
@@ -206,7 +228,9 @@ def _doubts_of_disks(reading: Reading, domain: Domain) -> Fields:
     if domain.created:
         return {}
     is_novas = domain.manager == "nova"
-    dormant, present = disks.unmatched(domain.dormant or (), is_novas), disks.unmatched(domain.disks, is_novas)
+    further = disks.unmatched(domain.further_disks, is_novas)
+    dormant = disks.unmatched(domain.dormant or (), is_novas) + [disk for disk in further if disk.role == "next-boot"]
+    present = disks.unmatched(domain.disks, is_novas) + further
     if is_hidden := domain.has_another_definition and domain.dormant is None:
         why = f"it is {'rescued' if domain.fields['rescued'] else 'suspended'}, and its saved definition cannot be read"
     elif dormant or present:

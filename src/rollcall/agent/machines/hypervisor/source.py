@@ -1,6 +1,7 @@
 """The `libvirt` source."""
 
 from collections.abc import Collection
+from pathlib import Path
 
 import libvirt
 
@@ -10,6 +11,7 @@ from rollcall.agent.machines.hypervisor.actions import ACTIONS, Actions
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.hypervisor.folders import REBOOT_WITHIN_S, Folders
 from rollcall.agent.machines.hypervisor.history import MAX_SIGHTINGS, Trace
+from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings, plug_of
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.watch import Look, Watch
@@ -24,8 +26,9 @@ from rollcall.model.tables import Tables, make_row
 class Hypervisor(Source):
     actions = ACTIONS
 
-    def __init__(self, host: str, described: settings.Libvirt) -> None:
+    def __init__(self, host: str, described: settings.Libvirt, state: Path) -> None:
         self._host = host
+        self._leftovers = Leftovers(state)
         self._described = described
         self._surveyor = Surveyor(described)
         self._describer = Describer(host, described.networks)
@@ -104,7 +107,7 @@ class Hypervisor(Source):
             if self._watch and not self._watch.is_alive():
                 self._disconnect()
             if self._watch is None:
-                self._watch = Watch(self._described.uri)
+                self._watch = Watch(self._described.uri, self._leftovers)
                 self._lost_events |= self._previous is not None
             reading.about_host |= self._watch.about_host
             look = self._watch.look()

@@ -11,11 +11,11 @@ from xml.etree.ElementTree import ParseError
 
 import libvirt
 
-from rollcall.agent.machines.hypervisor import qemu
+from rollcall.agent.machines.hypervisor import leases, qemu
 from rollcall.agent.machines.hypervisor.domain import Domain, parse
 from rollcall.agent.machines.hypervisor.history import History, Trace
 from rollcall.agent.machines.hypervisor.jobs import Jobs
-from rollcall.agent.machines.network.addresses import addresses_in
+from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.source import Fields
 from rollcall.model.machine import Blind, Why
 
@@ -30,6 +30,8 @@ _PAUSED_BY_MIGRATION = (
     libvirt.VIR_DOMAIN_PAUSED_POSTCOPY,
     libvirt.VIR_DOMAIN_PAUSED_POSTCOPY_FAILED,
 )
+_MIGRATED = (libvirt.VIR_DOMAIN_SHUTOFF, libvirt.VIR_DOMAIN_SHUTOFF_MIGRATED)
+_FORGOTTEN = (libvirt.VIR_DOMAIN_SHUTOFF, libvirt.VIR_DOMAIN_SHUTOFF_UNKNOWN)  # As after libvirtd's restart.
 _RUNNING = (libvirt.VIR_DOMAIN_RUNNING, libvirt.VIR_DOMAIN_BLOCKED, libvirt.VIR_DOMAIN_SHUTDOWN)
 
 
@@ -57,8 +59,9 @@ class Look:
 class Watch:
     """Good for one connection. Events are missed between two."""
 
-    def __init__(self, uri: str) -> None:
+    def __init__(self, uri: str, leftovers: Leftovers) -> None:
         start_events()
+        self._leftovers = leftovers
         self.history = History()
         self._jobs = Jobs()
         self._powers: dict[str, str] = {}  # At the last listing.
@@ -102,6 +105,7 @@ class Watch:
             time.sleep(0.05)
         if disagreement:
             raise Blind(disagreement)
+        self._leftovers.keep({domain.uuid for domain in domains if "leftover" in domain.fields})
         traces, overflowed = self.history.settle(domains, gone)
         return Look(domains, [guest for guest in after if not guest.is_libvirts], traces, unexplained or overflowed)
 
@@ -126,7 +130,8 @@ class Watch:
                 if state[0] == libvirt.VIR_DOMAIN_SHUTOFF and not handle.isPersistent():
                     continue  # A transient domain, just before it starts or just after it ends.
                 guest = guests.get(handle.UUIDString())
-                domain = _read(handle, state, self._power(handle, state, guest))
+                is_leftover = state == _MIGRATED or (state == _FORGOTTEN and handle.UUIDString() in self._leftovers)
+                domain = _read(handle, self._power(handle, state, guest), is_leftover)
                 domain.destination = guest.destination() if guest and domain.power == "migrating-out" else ""
                 domains.append(domain)
             except libvirt.libvirtError as error:
@@ -174,6 +179,7 @@ class Watch:
             self.history.stopped(uuid, _STOP_CAUSES.get(detail, ""))
         elif event == libvirt.VIR_DOMAIN_EVENT_UNDEFINED:
             self.history.undefined(uuid)
+            self._leftovers.forget(uuid)
         else:
             if event == libvirt.VIR_DOMAIN_EVENT_STARTED:
                 self.history.started(uuid)
@@ -192,9 +198,9 @@ class Watch:
             self.history.touched(handle.UUIDString(), parse(handle.XMLDesc(), "running"))
 
 
-def _read(handle: libvirt.virDomain, state: tuple[int, ...], power: str) -> Domain:
+def _read(handle: libvirt.virDomain, power: str, is_leftover: bool) -> Domain:
     domain = parse(handle.XMLDesc(), power)
-    if state == (libvirt.VIR_DOMAIN_SHUTOFF, libvirt.VIR_DOMAIN_SHUTOFF_MIGRATED):
+    if is_leftover:
         # The guest runs elsewhere. Called stopped, it would read as at home here if its new host were silent.
         domain.power, domain.fields["leftover"] = "migrating-out", "true"
     if domain.power == "stopped" and handle.hasManagedSaveImage():
@@ -202,11 +208,13 @@ def _read(handle: libvirt.virDomain, state: tuple[int, ...], power: str) -> Doma
     if domain.has_another_definition:
         with contextlib.suppress(OSError, ParseError, libvirt.libvirtError):  # The rows then say that it is unsure.
             saved = _before_rescue(domain) if domain.fields["rescued"] else handle.managedSaveGetXMLDesc()
-            domain.dormant = parse(saved, "").disks
-    if domain.manager == "none" and domain.is_active and any(nic.leased for nic in domain.nics):
-        with contextlib.suppress(libvirt.libvirtError):  # Not every libvirt network has a DHCP server.
-            for nic in handle.interfaceAddresses(libvirt.VIR_DOMAIN_INTERFACE_ADDRESSES_SRC_LEASE).values():
-                domain.leases[nic["hwaddr"]] = list(addresses_in(each["addr"] for each in nic["addrs"] or ()))
+            definition = parse(saved, "")
+            domain.dormant = definition.disks
+            domain.further_disks += definition.further_disks
+    if domain.is_active and handle.isPersistent():
+        domain.add_next_boot(parse(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE), ""))
+    if domain.manager == "none":
+        domain.leases = leases.of(handle, domain)
     return domain
 
 

@@ -1,0 +1,34 @@
+"""The addresses that libvirt's own DHCP servers have leased or reserved to a guest, whether it runs or not."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from xml.etree.ElementTree import fromstring
+
+import libvirt
+
+from rollcall.agent.machines.hypervisor.domain import Domain
+from rollcall.agent.machines.network.addresses import addresses_in
+
+_NO_SERVER = (libvirt.VIR_ERR_NO_NETWORK, libvirt.VIR_ERR_NO_SUPPORT)
+
+
+def of(handle: libvirt.virDomain, domain: Domain) -> dict[str, list[str]]:
+    """By MAC."""
+    found = defaultdict(list)
+    for nic in domain.nics + domain.next_nics:
+        if nic.leased:
+            found[nic.mac] += addresses_in(_on_network(handle.connect(), nic.bridge, nic.mac, domain.fields["name"]))
+    return dict(found)
+
+
+def _on_network(connection: libvirt.virConnect, name: str, mac: str, guest: str) -> Iterator[str]:
+    """A reservation with no MAC goes by the name that the guest sends, which is usually its domain's."""
+    try:
+        network = connection.networkLookupByName(name)
+        for host in fromstring(network.XMLDesc()).iterfind("ip/dhcp/host"):
+            if host.get("mac", "").lower() == mac or ("mac" not in host.attrib and host.get("name") == guest):
+                yield host.get("ip", "")
+        yield from (lease["ipaddr"] for lease in network.DHCPLeases(mac))
+    except libvirt.libvirtError as error:
+        if error.get_error_code() not in _NO_SERVER:
+            raise
