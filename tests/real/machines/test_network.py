@@ -193,6 +193,16 @@ def test_the_northbound_database_is_a_witness(ovn):
     assert one(whole, "subnets", subnet=SUBNET, registrar="", neutron_subnets="s1=10.1.0.0/24")
 
 
+def test_an_address_that_ovn_forwards_is_held(ovn):
+    with RemoteMachine(ovn, "switch", {"type": "ovn"}) as machine:
+        before = addresses(machine.whole())
+        ovn.run("ovn-nbctl", "lb-add", "four", "203.0.113.20:2222", f"{A.ip}:22", "tcp")
+        ovn.run("ovn-nbctl", "lb-add", "six", "[fd00::20]:80", "[fd00::b]:80", "tcp")
+        ovn.run("ovn-nbctl", "lb-add", "whole", "fd00::21", "fd00::b")
+        held = dict.fromkeys(("203.0.113.20", "fd00::20", "fd00::21"), ("*", True))
+        assert addresses(machine.whole()) == before | held
+
+
 def test_a_followed_northbound_database_reads_like_a_fresh_one_after_each_change(ovn):
     switch, awkward = f"neutron-{NETWORK}", json.dumps('}{"id":1}{')
     options = ovn.run("ovn-nbctl", "dhcp-options-list").strip()

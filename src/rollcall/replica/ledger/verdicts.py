@@ -152,6 +152,11 @@ def shows_open_clients_only(volume: Row) -> bool:
     return unpack_attributes(volume[-1]).get("exports") == "open-only"
 
 
+def may_hide_clients(volume: Row) -> bool:
+    """Its exports do not show a client that has it closed, or are lost when its server restarts."""
+    return unpack_attributes(volume[-1]).get("exports") in ("open-only", "volatile")
+
+
 class _Parties(NamedTuple):
     nodes: list[str]
     clients: list[str]
@@ -162,7 +167,7 @@ def _parties(world: World, volume: str, backup: list[Row]) -> _Parties | None:
     """A volume is exported before it is attached, so only its clients can have it, if its node knows them all.
     The backup's host counts as one until it has answered."""
     served = world.claims.current("volumes", (volume,))
-    if any(shows_open_clients_only(claim.row) for claim in served):
+    if any(may_hide_clients(claim.row) for claim in served):
         return None
     exports = world.claims.find("exports", (volume,))
     clients = [host for claim in exports if not claim.ending for host in world.topology.hosts_named(claim.row[2])]

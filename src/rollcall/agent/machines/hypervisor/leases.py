@@ -14,7 +14,7 @@ _NO_SERVER = (libvirt.VIR_ERR_NO_NETWORK, libvirt.VIR_ERR_NO_SUPPORT)
 
 def of(handle: libvirt.virDomain, domain: Domain) -> dict[str, list[str]]:
     """By MAC."""
-    found = defaultdict(list)
+    found = defaultdict[str, list[str]](list)
     for nic in domain.nics + domain.next_nics:
         if nic.leased:
             found[nic.mac] += addresses_in(_on_network(handle.connect(), nic.bridge, nic.mac, domain.fields["name"]))

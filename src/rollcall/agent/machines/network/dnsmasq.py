@@ -5,7 +5,10 @@ The `leases` file is never read. The agent makes up a lease for every port when 
 
 import contextlib
 import re
+from collections import defaultdict
 from collections.abc import Iterator
+from itertools import groupby
+from operator import attrgetter
 from pathlib import Path
 
 from rollcall.agent.machines import processes, settings
@@ -35,63 +38,88 @@ class Dnsmasq(Source):
         self.actions = ("bind", "unbind") if described.is_registrar(host) else ()
         self._directory = Path(described.directory)
         # Only the command line has a network's ranges, and neutron restarts dnsmasq at will.
-        self._commands: dict[str, list[str]] = {}
+        self._commands: dict[Path, list[str]] = {}
 
     def read(self) -> Reading:
-        reading = Reading(self._host)
-        folders = [folder for folder in self._directory.iterdir() if folder.is_dir()]
+        reading, folders = Reading(self._host), sorted(_folders(self._directory))
         servers, strangers = _servers(folders)
         self._commands = {
-            name: servers[name].arguments if name in servers else self._commands.get(name, [])
-            for name in (folder.name for folder in folders)
+            folder: servers[folder].arguments if folder in servers else self._commands.get(folder, [])
+            for folder in folders
         }
         for path in strangers:
             reading.doubt("ips", f"A dnsmasq serves {path}, which is not under `directory` ({self._directory}).")
-        for folder in sorted(folders):
-            self._read_network(reading, folder, servers.get(folder.name))
+        for folder in folders:
+            _check_server(reading, folder, servers.get(folder))
+        for network, own in groupby(sorted(folders, key=attrgetter("name")), attrgetter("name")):
+            self._read_network(reading, network, list(own), servers)
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
         return reading
 
-    def _read_network(self, reading: Reading, folder: Path, server: Process | None) -> None:
-        network, command = folder.name, self._commands[folder.name]
-        if server is None and (folder / "host").exists():
-            why = f"No dnsmasq can be found for network {network}, so its ranges and its own address are not known."
-            reading.doubt("ips", f"{why} Start it, or remove {folder} if the network is gone.")
-        gateways = dict(_ROUTER.findall(_text(folder / "opts")))
-        ranges = set(_ranges(command, gateways))
-        mtu = next((word.rpartition(",")[2] for word in command if "=option:mtu," in word), "")
+    def _read_network(self, reading: Reading, network: str, folders: list[Path], servers: dict[Path, Process]) -> None:
+        ranges, held, mtu = set[Range](), defaultdict[str, Fields](dict), ""
+        for folder in folders:
+            command, options = self._commands[folder], _ROUTER.findall(_text(folder / "opts"))
+            # A tenant may give a port's option any text.
+            gateways = {tag: ip for tag, value in options for ip in addresses_in([value])}
+            ranges.update(_ranges(command, gateways))
+            mtu = next((word.rpartition(",")[2] for word in command if "=option:mtu," in word), mtu)
+            served = (ip for ip in _own_addresses(servers.get(folder)) if any(ip in each for each in ranges))
+            for ip, role in (dict.fromkeys(gateways.values(), "gateway") | dict.fromkeys(served, "dhcp")).items():
+                held[ip]["role"] = role
+            for ip, about in _entries(folder).items():
+                held[ip] |= about
+            for ip, port in _bindings(folder).items():
+                held[ip]["port"] = port
         add_subnets(reading, self._described, network, ranges, mtu)
-        held: dict[str, Fields] = {ip: {"role": "gateway"} for ip in gateways.values()}
-        held |= {ip: {"role": "dhcp"} for ip in _own_addresses(server) if any(ip in each for each in ranges)}
-        for ip, about in host_entries(_text(folder / "host")):
-            held[ip] = held.get(ip, {}) | about
-        for ip, port in _bindings(folder).items():
-            held[ip] = held.get(ip, {}) | {"port": port}
         for ip, about in held.items():
             add_witnessed(reading, self._described, subnet_id(network, ip), ip, **about)
 
     def offers(self, action: Action, rows: Tables) -> bool:
         wanted = fields_of(rows, "ips") if action in ("bind", "unbind") else []
-        return self._described.is_registrar(self._host) and len(wanted) == 1 and self._folder_of(wanted[0]) is not None
+        return self._described.is_registrar(self._host) and len(wanted) == 1 and bool(self._folders_of(wanted[0]))
 
     def act(self, action: Action, rows: Tables) -> None:
         (wanted,) = fields_of(rows, "ips")
-        ip, port, folder = wanted["ip"], wanted["port"], self._folder_of(wanted)
-        if folder is None:
+        ip, port, folders = wanted["ip"], wanted["port"], self._folders_of(wanted)
+        if not folders:
             raise ActionFailed(f"dnsmasq does not serve {wanted['subnet']} here")
+        folder = next((folder for folder in folders if ip in _bindings(folder)), folders[0])
         bindings = _bindings(folder)
         if action == "unbind":
             if bindings.pop(ip, None) is None:
                 raise ActionFailed(f"{ip} is neutron's entry, not Rollcall's; delete its port in neutron")
         elif not re.fullmatch(r"[^\s,#]*", port):
             raise ActionFailed(f"a dnsmasq file cannot hold the port id {port!r}")
-        elif bindings.setdefault(ip, port) != port or ip in dict(host_entries(_text(folder / "host"))):
+        elif bindings.setdefault(ip, port) != port or any(ip in _entries(each) for each in folders):
             raise ActionFailed(f"{ip} is taken")
         _save(folder, bindings)
 
-    def _folder_of(self, address: Fields) -> Path | None:
-        served = (name for name in self._commands if subnet_id(name, address["ip"]) == address["subnet"])
-        return next((self._directory / name for name in served), None)
+    def _folders_of(self, address: Fields) -> list[Path]:
+        return [folder for folder in self._commands if subnet_id(folder.name, address["ip"]) == address["subnet"]]
+
+
+def _folders(directory: Path) -> Iterator[Path]:
+    """`NETWORK`, or `SEGMENTATION_ID/NETWORK` for each segment of a routed network."""
+    for folder in filter(Path.is_dir, directory.iterdir()):
+        yield folder
+        if folder.name.isdecimal():
+            yield from filter(Path.is_dir, folder.iterdir())
+
+
+def _check_server(reading: Reading, folder: Path, server: Process | None) -> None:
+    """A folder with neither server nor host file is one that neutron is setting up."""
+    file = folder / "host"
+    if server is None and file.exists():
+        why = f"No dnsmasq can be found for network {folder.name}, so its ranges and its own address are not known."
+        reading.doubt("ips", f"{why} Start it, or remove {folder} if the network is gone.")
+    elif server and not file.exists():
+        why = f"The dnsmasq of network {folder.name} runs, but {file} is missing, so its entries are not known."
+        reading.doubt("ips", f"{why} Restore the file, or stop that dnsmasq if the network is gone.")
+
+
+def _entries(folder: Path) -> dict[str, Fields]:
+    return dict(host_entries(_text(folder / "host")))
 
 
 def host_entries(text: str) -> Iterator[tuple[str, Fields]]:
@@ -113,19 +141,21 @@ def _text(path: Path) -> str:
         return ""  # Neutron makes the folder before its files.
 
 
-def _servers(folders: list[Path]) -> tuple[dict[str, Process], list[str]]:
-    """The process that serves each network, and the host files of this machine's other servers for neutron.
+def _servers(folders: list[Path]) -> tuple[dict[Path, Process], list[str]]:
+    """The process that serves each folder, and the host files of this machine's other servers for neutron.
 
     In a container, dnsmasq has another path for its folder, and another number than its pid file gives. So the folder
     is looked up as the process sees it.
     """
-    own, servers, strangers = {folder.name: folder for folder in folders}, {}, []
+    own, servers, strangers = defaultdict[str, list[Path]](list), {}, []
+    for folder in folders:
+        own[folder.name].append(folder)
     for process in processes.everywhere(lambda process: process.program == "dnsmasq"):
         for found in filter(None, map(_HOST_FILE.fullmatch, process.arguments)):
-            folder = own.get(found["network"])
+            seen = f"/proc/{process.pid}/root{found['folder']}"
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                if folder and folder.samefile(f"/proc/{process.pid}/root{found['folder']}"):
-                    servers[folder.name] = process
+                if same := [folder for folder in own[found["network"]] if folder.samefile(seen)]:
+                    servers[same[0]] = process
                 elif re.fullmatch(UUID, found["network"]) and processes.is_here(process.pid):
                     strangers.append(found["folder"])
     return servers, sorted(strangers)

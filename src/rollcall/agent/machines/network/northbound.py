@@ -20,6 +20,7 @@ _COLUMNS = {
     "Logical_Router": ("ports", "nat"),
     "Logical_Router_Port": ("name", "mac", "networks"),
     "NAT": ("external_ip",),
+    "Load_Balancer": ("vips",),
 }
 _PORT_IDS = (OURS, "neutron:cidrs", "neutron:device_id", "neutron:device_owner", "neutron:project_id")
 # The server has one thread, and neutron and ovn-northd wait while it writes a reply. See journal/reading-ovn.md.
@@ -116,7 +117,10 @@ class Mirror:
             yield from ((ip, {"role": "floating"}) for ip in self._floating(port) - own.keys())
 
     def translated(self) -> set[str]:
-        return set(addresses_in(rule["external_ip"] for rule in self.tables["NAT"].values()))
+        """The addresses that OVN answers for with no port. Neutron makes port forwarding a load balancer."""
+        balanced = (vip for balancer in self.tables["Load_Balancer"].values() for vip in balancer["vips"])
+        outside = [rule["external_ip"] for rule in self.tables["NAT"].values()]
+        return set(addresses_in([*outside, *map(_without_port, balanced)]))
 
     def _own_addresses(self, port: Record) -> Iterator[tuple[str, str]]:
         """Each with its MAC. A port that OVN routes for says only `router`, and one without security `unknown`."""
@@ -147,3 +151,8 @@ class Mirror:
     def _follow(self, table: str, references: object) -> list[Record]:
         self.consulted.update(members(references))
         return [self.tables[table][uuid] for uuid in members(references)]
+
+
+def _without_port(vip: str) -> str:
+    """It is `ADDRESS`, `IPV4:PORT` or `[IPV6]:PORT`."""
+    return vip.rpartition(":")[0] if vip.count(":") == 1 or "]:" in vip else vip

@@ -61,7 +61,8 @@ class Targets(Source):
         reading, sizes, served = Reading(self._host), self._sizes(), self._served(self._targets())
         for volume, size in sizes.items():
             clients = {client for target in served.get(self._device(volume), ()) for client in self._clients_of(target)}
-            add_volume(reading, volume, size, clients, backend="lvm", source=self._path(volume))
+            # Its targets live in tgtd's memory alone, so a client may have a volume that no export shows.
+            add_volume(reading, volume, size, clients, backend="lvm", source=self._path(volume), exports="volatile")
         self._volumes = set(sizes)
         self._clients.describe(reading)
         return reading
