@@ -146,8 +146,9 @@ def generation(random, state):
 def approvals(random, state):
     plan, first = random.choice(NAMES), random.choice([0, 0, -1, 10**30])
     sources = random.choices(list(state.sources.values()), k=random.randrange(3)) if state.sources else []
+    terms = "delete", "", {"?": [("x",)]}, state.generation, 0
     return [
-        sign(Approval(plan, step, each.host, each.boot, "delete", "", {"?": [("x",)]}, state.generation, 0), KEY)
+        sign(Approval(plan, step, each.host, each.boot, *terms, steps=len(sources)), KEY)
         for step, each in enumerate(sources, first)
     ]
 

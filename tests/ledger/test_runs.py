@@ -13,19 +13,24 @@ from tests.ledger.desk import KEY, Desk, host_row, rows
 HOSTS = ["a", "b", "c", "d"]
 
 
-def applied(*steps, side_by_side=True, first=0):
+def applied(*steps, side_by_side=True):
     """Each step is `ACTION HOST N`, where N names its address."""
     desk = Desk(rows(hosts=map(host_row, HOSTS)))
     for host in HOSTS:
         desk.join(host)
     desk.settle()
     approvals = []
-    for number, (action, host, n) in enumerate(map(str.split, steps), first):
+    for number, (action, host, n) in enumerate(map(str.split, steps)):
         seen = rows(ips=[{"subnet": "s", "ip": f"10.0.0.{n}", "port": "p", "host": host}])
-        approvals.append(sign(Approval("p", number, host, f"boot-{host}", action, n, seen, 100, 3600), KEY))
+        approval = Approval("p", number, host, f"boot-{host}", action, n, seen, 100, 3600, steps=len(steps))
+        approvals.append(sign(approval, KEY))
     assert desk.decide(requests.Apply(approvals=approvals, side_by_side=side_by_side)).count == len(steps)
-    desk.send(gateway.Answered(desk.world.state.round, [*desk.connections.values()]))
+    answer(desk)
     return desk
+
+
+def answer(desk):
+    desk.send(gateway.Answered(desk.world.state.round, [*desk.connections.values()]))
 
 
 def sent(desk):
@@ -34,6 +39,7 @@ def sent(desk):
 
 def finish(desk, step, done=True):
     desk.report(sent(desk)[step], outcomes=[agent.Outcome(f"p.{step}", done, "" if done else "no")])
+    answer(desk)
 
 
 def progress(desk):
@@ -77,10 +83,11 @@ def test_retiring_a_silent_host_ends_the_plan_only_after_the_others_steps():
 
 
 def test_a_step_that_a_new_session_knows_nothing_of_is_sent_again():
-    desk = applied("unbind a 1", "unbind a 2", "unbind b 3", first=5)
+    desk = applied("unbind a 1", "unbind a 2", "unbind b 3")
     desk.cut("a")
     desk.join("a")
-    assert sent(desk) == {5: "a", 6: "a", 7: "b"}
+    desk.roll_call()
+    assert sent(desk) == {0: "a", 1: "a", 2: "b"}
     assert [task.session for task in desk.source("a").tasks] == [desk.source("a").session] * 2
 
 

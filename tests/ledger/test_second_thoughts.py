@@ -73,9 +73,9 @@ def test_a_leftover_that_has_found_its_user_since_the_draft_is_not_removed(host,
         desk.report("a", new)
     elif user == "silent":
         desk.cut("a")
-    approval = Approval("p", 0, step.host, step.boot, step.action, step.resource, step.rows, 100, 3600)
+    approval = Approval("p", 0, step.host, step.boot, step.action, step.resource, step.rows, 100, 3600, steps=1)
     desk.decide(requests.Apply(approvals=[sign(approval, KEY)]))
-    call = desk.world.state.round
+    call = desk.world.state.index
     assert not desk.source(host).tasks
     if user == "not yet reported":
         desk.report("a", new, round=call)
@@ -117,7 +117,7 @@ def test_a_leftover_is_not_removed_on_the_answer_of_a_host_that_could_not_see_it
     (file := PlanFile(plan=plans.draft(desk.world, requests.Goal(goal="leftovers")))).approve(KEY, 3600)
     tell(desk, news)
     desk.decide(requests.Apply(approvals=file.approvals))
-    desk.send(gateway.Answered(desk.world.state.round, [*desk.connections.values()]))
+    desk.send(gateway.Answered(desk.world.state.index, [*desk.connections.values()]))
     outcome = desk.world.state.runs[file.id].progress.state, len(desk.source(host).tasks)
     assert outcome == (("running", 1) if is_sent else ("failed", 0))
 
@@ -158,6 +158,7 @@ def test_the_last_side_of_a_conflict_is_not_removed_once_the_kept_one_has_gone(c
     if is_lost:
         desk.report("a", removed=kept, why="deleted")
     desk.decide(requests.Apply(approvals=file.approvals))
+    desk.roll_call()
     outcome = desk.world.state.runs[file.id].progress.state, len(desk.source("b").tasks)
     assert outcome == (("failed", 0) if is_lost else ("running", 1))
 

@@ -26,7 +26,6 @@ from rollcall.replica.ledger import (
     proofs,
     ranges,
     reports,
-    runs,
     sessions,
     spaces,
     state,
@@ -229,7 +228,7 @@ FIXES = {
     "a retired host may have sent it": [(stays, "_add_losses", lambda *_: False)],
     "an address waits for its VM's witnesses": [(traces, "has_vanished", lambda *_: False)],
     "a release spares what is held": [(release, "_spare", lambda *_: None)],
-    "a plan calls the roll before it removes": [(last_calls, "begin", lambda world, run, _: runs.advance(world, run))],
+    "a plan calls the roll before it removes": [(last_calls, "awaited", lambda *_, **__: "")],
 }
 
 

@@ -212,23 +212,24 @@ class Operator(Caller):
             if goal.goal == "leftovers":
                 for step in plan.steps:
                     self.sim.promises.answers.offered(reader, step)
-                self.tidy([step for step in plan.steps if not self._is_awaited(step)], plan.generation)
+                self.tidy([step for step in plan.steps if not self._is_awaited(step)], plan.generation, plan.index)
             elif plan.steps:
                 self.decide(requests.Apply(approvals=self.approve(plan.steps, plan.generation)))
 
         self.look(draft)
 
-    def tidy(self, steps, generation):
+    def tidy(self, steps, generation, drafted):
         """Approves these steps of `plan leftovers`."""
-        signed = self.approve(steps, generation)
+        signed = self.approve(steps, generation, drafted=drafted)
         self.sim.promises.tidying |= dict.fromkeys(signed, self.clock.now)
         return signed and self.decide(requests.Apply(approvals=signed))
 
-    def approve(self, steps, generation, lasts_s=600):
+    def approve(self, steps, generation, lasts_s=600, drafted=0):
+        whole = len(steps), drafted
         plan, terms = f"plan{next(self.sim.ids)}", (generation, TODAY + self.clock.now + lasts_s)
         approvals = [
-            Approval(plan, number, step.host, step.boot, step.action, step.resource, step.rows, *terms, kept=step.kept)
-            for number, step in enumerate(steps)
+            Approval(plan, n, step.host, step.boot, step.action, step.resource, step.rows, *terms, step.kept, *whole)
+            for n, step in enumerate(steps)
         ]
         signed = [sign(approval, KEY) for approval in approvals]
         self.sim.promises.approved |= dict(zip(signed, approvals, strict=True))

@@ -114,7 +114,7 @@ def an_export_finds_its_user():
 @incident("a plan calls the roll before it removes", "leftover")
 def an_export_finds_its_user_between_a_plans_draft_and_its_approval():
     sim, plan = an_export_finds_its_user()
-    sim.decide(sim.operator.tidy(plan.steps, plan.generation))
+    sim.decide(sim.operator.tidy(plan.steps, plan.generation, plan.index))
     sim.clock.run(5)
     assert len(plan.steps) == 1 and not acts(sim)
     sim.recover()
@@ -123,7 +123,7 @@ def an_export_finds_its_user_between_a_plans_draft_and_its_approval():
 @incident("a plan calls the roll before it removes", "leftover")
 def a_rogue_order_spends_that_approval_first_and_the_store_still_must_not_send_its_own():
     sim, plan = an_export_finds_its_user()
-    applying = sim.operator.tidy(plan.steps, plan.generation)
+    applying = sim.operator.tidy(plan.steps, plan.generation, plan.index)
     (signed,) = sim.promises.tidying
     command(sim.agents["st1"], wire.Order("rogue", "unexport", "v1", {}, signed))
     sim.decide(applying)

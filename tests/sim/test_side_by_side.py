@@ -23,6 +23,12 @@ LEFTOVERS = rows(
 
 
 class Tidying(chaos.Chaos):
+    def run(self):
+        """Leftovers are offered only while every host answers, which a few tries at random seldom meet."""
+        for tenths in range(5, 10 * self.profile.seconds, 5):
+            self.clock.after(tenths / 10, lambda: self.calm or self.sim.operator.plan(requests.Goal(goal="leftovers")))
+        return super().run()
+
     def _decide(self):
         super()._decide()
         for _ in range(3):

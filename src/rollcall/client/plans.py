@@ -52,6 +52,8 @@ class PlanFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
                 generation,
                 expires_at,
                 step.kept,
+                len(self.plan.steps),
+                self.plan.index,
             )
             for number, step in enumerate(self.plan.steps)
         ]

@@ -45,6 +45,8 @@ class Approval(msgspec.Struct, frozen=True, omit_defaults=True, tag="approval/1"
     generation: int
     expires_at: float  # Unix time.
     kept: Tables = {}  # Of the side of a conflict that stays. The store sends the step only while that stands.
+    steps: int = 0  # How many the plan has. The store takes all or none.
+    drafted: int = 0  # The plan's log position.
 
 
 class Revocation(msgspec.Struct, frozen=True, tag="revocation/1"):

@@ -12,10 +12,10 @@ from rollcall.replica.ledger import (
     entries,
     history,
     jobs,
-    last_calls,
     parts,
     prefetch,
     reports,
+    runs,
     sessions,
     terms,
 )
@@ -50,8 +50,8 @@ def apply(world: World, entry: log.Entry) -> None:
         sessions.keep_leases(world, holders)
         absences.remember(world, None)
         world.cover.keep_up()
-    if state.plans_waiting:
-        last_calls.carry_on(world)
+    if state.last_calls:
+        runs.carry_on(world)
 
 
 def _apply(world: World, entry: entries.Entry) -> None:

@@ -1,51 +1,36 @@
-"""The roll call before a plan removes leftovers.
+"""The roll call before a step of a plan: its witnesses must have answered since the step's turn came.
 
-A binding or an export comes before its VM, so it may find its user after the plan was drafted. The agent that would
-remove it cannot see that. So no step is sent until every host that could be that user has answered since the approval.
+Steps that run side by side share one call, for a few seconds.
 """
 
-from rollcall.model.signed import Approval
-from rollcall.replica.ledger import runs, sessions
-from rollcall.replica.ledger.state import LastCall, Run
+from rollcall.replica.ledger import sessions
+from rollcall.replica.ledger.grounds import Witnesses
+from rollcall.replica.ledger.state import LastCall
 from rollcall.replica.ledger.world import World
 
-
-def begin(world: World, run: Run, steps: list[Approval]) -> None:
-    """Other plans remove only what their own earlier steps have freed."""
-    state = world.state
-    if steps[0].action not in ("unbind", "unexport"):
-        return runs.advance(world, run)
-    clients = {row[2] for step in steps if step.action == "unexport" for row in step.rows.get("exports", ())}
-    hosts = {host for client in clients for host in world.topology.hosts_named(client)}
-    bound = (row[:2] for step in steps if step.action == "unbind" for row in step.rows.get("ips", ()))
-    # To unbind an address that a port has ends a conflict, in which the operator has chosen a side.
-    anyone = any(all(claim.role != "claim" for claim in world.claims.current("ips", key)) for key in bound)
-    call = LastCall(state.index, None if anyone else hosts, steps[0].expires_at)
-    if silent := _silent(world, call):
-        return _give_up(world, run, silent)
-    state.plans_waiting[run.progress.plan] = call
-    return sessions.call(world, None)
+FRESH_S = 5.0  # From the first step that a call has let pass.
+PATIENCE_S = 60.0  # A step that has waited this long lapses.
 
 
-def carry_on(world: World) -> None:
-    """A host that falls silent during the call is waited for, until the approval expires."""
-    state = world.state
-    for plan, call in list(state.plans_waiting.items()):
-        silent = _silent(world, call)
-        if silent and state.at > call.expires_at:
-            _give_up(world, state.runs[plan], silent)
-        elif not silent and world.cover.progress().answered(call.index - 1):
-            runs.advance(world, state.runs[plan])
-        else:
-            continue
-        del state.plans_waiting[plan]
+def awaited(world: World, call: LastCall, witnesses: Witnesses, *, everyone: bool) -> str:
+    """Call those who have yet to answer, and name one. With `everyone`, one call serves many steps."""
+    state, windows = world.state, witnesses.windows
+    if silent := windows.missing + windows.attested:
+        call.index = 0  # The others' answers will be old by the time that it is back.
+        return silent[0]
+    if not call.index or (call.used_at is not None and state.at > call.used_at + FRESH_S):
+        call.index, call.used_at = state.index, None
+    if windows.answered(call.index - 1):
+        call.used_at = state.at if call.used_at is None else call.used_at
+        return ""
+    sources = sorted(filter(None, map(world.topology.agent, witnesses.hosts or ())), key=lambda source: source.round)
+    if state.round < call.index:
+        uncalled = [source.host for source in sources if source.called < call.index]
+        sessions.call(world, None if everyone or witnesses.hosts is None else uncalled)
+    return sources[0].host if sources else "every host"
 
 
-def _silent(world: World, call: LastCall) -> str:
-    windows = world.cover.kinds("", "hypervisor")
-    return next((host for host in windows.missing + windows.attested if call.hosts is None or host in call.hosts), "")
-
-
-def _give_up(world: World, run: Run, host: str) -> None:
-    runs.lapse(run, f"No step was sent: {host} does not answer, and may use what the plan removes.")
-    runs.advance(world, run)
+def is_pausing(world: World, host: str) -> bool:
+    """It is connected, and is likely to answer again soon."""
+    source = world.topology.agent(host)
+    return bool(source and source.session and not source.reachable)

@@ -1,22 +1,24 @@
 """Carrying out approved plans, a stretch at a time.
 
 A stretch is one step, or with `side_by_side` as many like steps as all touch different things. It begins when every
-earlier step is done.
+earlier step is done. A step that removes a duplicate or a leftover is sent only on fresh `grounds`.
 """
 
 from collections import Counter
+from collections.abc import Iterator
 from itertools import groupby, islice
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from rollcall.model.machine import UNCERTAIN
 from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.signed import Approval, contents
-from rollcall.model.tables import COLUMNS, Key, row_key
+from rollcall.model.tables import Key, row_key
 from rollcall.model.views import Problem
-from rollcall.replica.ledger import unsure
-from rollcall.replica.ledger.reported import JUDGED
-from rollcall.replica.ledger.state import Run, Source, Task
+from rollcall.replica.ledger import last_calls, sessions, verdicts
+from rollcall.replica.ledger.grounds import Grounds, needs_proof
+from rollcall.replica.ledger.state import LastCall, Run, Source, Task
 from rollcall.replica.ledger.world import World
 
 MAX_UNDER_WAY = 64  # So fewer than this can still take effect once a failure is known.
@@ -24,17 +26,64 @@ MAX_ON_A_HOST = 8  # An agent acts on one at a time. More in hand spare it the w
 _OVERLAPPING = ("unbind", "unexport", "hold", "unhold")  # These take nothing from a guest's own host.
 
 
+class _Late(NamedTuple):
+    host: str
+    is_silent: bool
+
+
 def advance(world: World, run: Run) -> None:
-    progress = run.progress
+    state, progress = world.state, run.progress
+    patient = progress.plan in state.last_calls  # The operator hears at once of a host that was gone beforehand.
+    call = state.last_calls.setdefault(progress.plan, LastCall())
     if not (progress.problem or run.under_way or run.waiting) and progress.done < progress.steps:
-        run.waiting, run.carried_out = _next_stretch(run), []
+        run.waiting, run.carried_out, call.index = _next_stretch(run), [], 0
+    grounds = Grounds(world, _step(run, 0))
+    for host in _turns(run):
+        place = run.waiting[host][-1]
+        found = _prove(world, run, call, grounds, place)
+        if isinstance(found, Source):
+            call.waits_since = None
+            _send(world, run, found, place)
+            continue
+        if isinstance(found, _Late):
+            call.waits_since = state.at if call.waits_since is None else call.waits_since
+            hopeless = not patient and found.is_silent and not last_calls.is_pausing(world, found.host)
+            if not hopeless and state.at <= call.waits_since + last_calls.PATIENCE_S:
+                break
+            found = f"it needs an answer from {found.host}, and got none"
+        fate = "was sent, but no outcome came" if place in run.unheard else "was not sent"
+        lapse(run, f"Step {place + 1} {fate}: {found}.")
+    if not run.under_way and (progress.problem or not run.waiting):
+        del state.last_calls[progress.plan]
+        _end(run)
+
+
+def carry_on(world: World) -> None:
+    """Call after each entry."""
+    for plan, call in list(world.state.last_calls.items()):
+        run = world.state.runs[plan]
+        _recall(world, run)
+        if call.waits_since is not None and not run.progress.problem:
+            advance(world, run)
+
+
+def _recall(world: World, run: Run) -> None:
+    """An agent that has gone quiet would act on an old proof when it wakes. A new session drops what it has not begun,
+    and those steps are proven and sent again."""
+    for host in dict.fromkeys(run.under_way.values()):
+        for source in world.topology.sources.get(host, ()):
+            held = (task.order.approval for task in source.tasks if task.session == source.session)
+            if source.quiet and any(needs_proof(contents(signed, Approval)) for signed in held if signed):
+                sessions.grant(world, source)
+
+
+def _turns(run: Run) -> Iterator[str]:
+    """A host for each step that there is room for."""
     sent = Counter(run.under_way.values())
     for host in list(islice(run.waiting, MAX_UNDER_WAY)):
         for _ in range(min(MAX_ON_A_HOST - sent[host], MAX_UNDER_WAY - len(run.under_way), len(run.waiting[host]))):
-            if not progress.problem:
-                _send(world, run, _pop(run, host))
-    if not run.under_way:
-        _end(run)
+            if not run.progress.problem:
+                yield host
 
 
 def _step(run: Run, place: int) -> Approval:
@@ -58,70 +107,34 @@ def _next_stretch(run: Run) -> dict[str, list[int]]:
     return {host: places[::-1] for host, places in lanes.items()}
 
 
-def _pop(run: Run, host: str) -> int:
-    places = run.waiting[host]
-    if len(places) == 1:
-        del run.waiting[host]
-    return places.pop()
-
-
-def _send(world: World, run: Run, place: int) -> None:
+def _prove(world: World, run: Run, call: LastCall, grounds: Grounds, place: int) -> Source | _Late | str:
+    """Where to send the step, or whom it waits for, or why it lapses."""
     step = _step(run, place)
-    sources = world.topology.sources.get(step.host, ())
-    source = next((source for source in sources if source.boot == step.boot and source.reachable), None)
-    fate = "was sent, but no outcome came" if place in run.unheard else "was not sent"
-    if not source or not source.obeys:
-        return lapse(run, f"Step {place + 1} {fate}: the agent on {step.host} restarted, or does not answer.")
-    if user := _user(world, step):
-        return lapse(run, f"Step {place + 1} {fate}: {user} uses what it would {step.action}.")
-    if (blind := _unseen_users(world, step)) and _removes_leftovers(run):
-        return lapse(
-            run, f"Step {place + 1} {fate}: {blind[0]} cannot see whether it uses what it would {step.action}."
-        )
-    if step.kept and not _kept_stands(world, step):
-        return lapse(run, f"Step {place + 1} {fate}: the side that was to stay has gone or changed.")
+    source = next((each for each in world.topology.sources.get(step.host, ()) if each.boot == step.boot), None)
+    if not source or (source.reachable and not source.obeys):
+        return f"the agent on {step.host} restarted, or takes no commands"
+    if not source.reachable:
+        call.index = 0
+        return _Late(step.host, True)
+    if not needs_proof(step):
+        return source
+    if not world.state.reports_count:
+        return verdicts.why_not_counting(world)
+    witnesses, shared = grounds.witnesses(step), run.side_by_side and step.action in _OVERLAPPING
+    if host := grounds.busy_host(step) or last_calls.awaited(world, call, witnesses, everyone=shared):
+        return _Late(host, host in witnesses.windows.missing + witnesses.windows.attested)
+    return grounds.objection(step, witnesses, repeated=place in run.unheard) or source
+
+
+def _send(world: World, run: Run, source: Source, place: int) -> None:
+    step = _step(run, place)
+    run.waiting[step.host].pop()
+    if not run.waiting[step.host]:
+        del run.waiting[step.host]
     order = Order(f"{step.plan}.{step.step}", step.action, step.resource, step.rows, run.approvals[place])
     source.tasks.append(Task(order, source.session, plan=run.progress.plan))
     run.under_way[place] = step.host
-    return world.changed(source)
-
-
-def _kept_stands(world: World, step: Approval) -> bool:
-    """The agent sees only the copy that goes, which may be the last by now. Attributes may have changed."""
-    return any(
-        claim.row[:-1] == row[:-1]
-        for table, rows in step.kept.items()
-        for row in rows
-        if table in JUDGED and len(row) > len(COLUMNS[table])
-        for claim in world.claims.current(table, row_key(table, row))
-    )
-
-
-def _user(world: World, step: Approval) -> str:
-    """Of the binding or export that it would remove."""
-    claims, named = world.claims, world.topology.hosts_named
-    for volume, _, client, *_ in step.rows.get("exports", ()) if step.action == "unexport" else ():
-        for claim in claims.current("attachments", claims.names.own("volumes", (volume,))):
-            if claim.source.host in named(client):
-                return f"VM {claim.row[1]} on {claim.source.host}"
-    for row in step.rows.get("ips", ()) if step.action == "unbind" else ():
-        for claim in claims.current("ips", row[:2]):
-            if claim.role == "claim" and claim.row[2] == row[2]:
-                return f"port {row[2]} on {claim.source.host}"
-    return ""
-
-
-def _unseen_users(world: World, step: Approval) -> list[str]:
-    if not (table := {"unbind": "ips", "unexport": "exports"}.get(step.action)):
-        return []
-    hosts = [host for row in step.rows.get(table, ()) for host in unsure.unseen_users(world, table, row)]
-    return hosts + unsure.blind_to(world, "ports") if table == "ips" else hosts
-
-
-def _removes_leftovers(run: Run) -> bool:
-    """Other plans remove what their earlier steps have freed, or the side of a conflict that the operator gave up."""
-    first = _step(run, 0)
-    return first.action in ("unbind", "unexport") and not first.kept
+    world.changed(source)
 
 
 def _take_back(world: World, task: Task) -> tuple[Run, int]:
@@ -142,6 +155,7 @@ def settle(world: World, source: Source, task: Task, outcome: Outcome | None) ->
         run.unheard = [other for other in run.unheard if other != place]
     elif outcome.reason.startswith(UNCERTAIN):
         run.unheard.append(place)
+        run.uncertain.append(run.approvals[place])
         message = f"Step {place + 1} may yet take effect on {source.host}: {outcome.reason[len(UNCERTAIN) : 300]}."
         problem = Problem(code="step-uncertain", message=message, next_step="Wait, then draft the plan again.")
         run.progress.problem = run.progress.problem or problem

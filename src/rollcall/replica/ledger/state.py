@@ -241,14 +241,15 @@ class Run(msgspec.Struct):
     under_way: dict[int, str] = {}  # With its host.
     carried_out: list[int] = []
     unheard: list[int] = []  # Sent to a session that ended before it said what it had done.
+    uncertain: list[Signed] = []  # Steps that may take effect after the plan has ended.
 
 
-class LastCall(msgspec.Struct, array_like=True):
+class LastCall(msgspec.Struct):
     """See `last_calls`."""
 
-    index: int
-    hosts: set[str] | None  # Those that may not be silent. None: every hypervisor.
-    expires_at: float
+    index: int = 0  # Only answers to calls from here on count. 0: a new one is due.
+    used_at: float | None = None
+    waits_since: float | None = None  # None: the next step waits only for those before it.
 
 
 class Chore(msgspec.Struct):
@@ -355,7 +356,7 @@ class State(msgspec.Struct):
     abandoned_ports: dict[str, int] = {}  # Those that migrate with no VM.
     spared: dict[str, set[str]] = {}  # By subnet: the addresses that something still held at its last release.
     unheard_at_release: dict[str, int] = {}  # By host: the last release that came before its first answer.
-    plans_waiting: dict[str, LastCall] = {}
+    last_calls: dict[str, LastCall] = {}  # Of each plan that is running.
 
     @property
     def granting(self) -> bool:

@@ -10,6 +10,7 @@ from rollcall.model.tables import Row
 from rollcall.replica.ledger import absences, traced, traces, unplaced, unsure, verdicts
 from rollcall.replica.ledger.chains import within
 from rollcall.replica.ledger.column import Numbers, view
+from rollcall.replica.ledger.grounds import Promised
 from rollcall.replica.ledger.hashing import BLANK, hash_keys, hash_texts
 from rollcall.replica.ledger.reported import BINDING, CURRENT, Claim
 from rollcall.replica.ledger.world import World
@@ -36,13 +37,13 @@ def releasable(world: World, addresses: census.Census) -> int:
 
 def bindings(world: World, addresses: census.Census) -> list[Claim]:
     """Those to a port that no longer exists. A reservation, or a binding to a live port, is somebody's intent."""
-    claims, rows = world.claims, _records(world, addresses)[0]
+    claims, rows, promised = world.claims, _records(world, addresses)[0], Promised(world)
     rows = rows[(view(claims.role)[rows] == BINDING) & (view(claims.parent["ips"])[rows] != np.uint64(BLANK))]
     return [
         binding
         for binding in claims.at("ips", _to_absent_ports(world, rows).tolist())
         if binding.source.reachable
-        and binding.row[:2] not in world.reserved.addresses
+        and not promised.binding(binding.row)
         and not world.spaces.is_gateway(binding.row[:2])
     ]
 
@@ -66,8 +67,9 @@ def exports(rows: Lookups) -> list[Claim]:
     world, by_volume = rows.world, dict[str, list[Claim]]()
     answered = cache(partial(_answered, world))
     absent = cache(lambda: set(census.take(world, "attachments", census.ABSENT).hashes(world, (0, 1)).tolist()))
+    promised = Promised(world)
     for export in world.claims.unused_exports():
-        if export.source.reachable and answered(export.row[2]):
+        if export.source.reachable and answered(export.row[2]) and not promised.volume(export.row[0]):
             by_volume.setdefault(export.row[0], []).append(export)
     for table in ("attachments", "volumes"):
         rows.fetch(table, ((volume,) for volume in by_volume))
@@ -84,18 +86,21 @@ def exports(rows: Lookups) -> list[Claim]:
 
 
 def _answered(world: World, client: str, after: int = 0) -> bool:
-    """Whether it is a hypervisor that sees all its attachments, and has answered a call after this log position."""
+    """Whether it is a hypervisor that sees all its attachments, and has answered a call after this log position.
+    What a retired one had is written off."""
     topology, hosts = world.topology, world.topology.hosts_named(client)
-    if not hosts or any(topology.hosts[host].kind != "hypervisor" for host in hosts):
+    if not hosts:
+        return client in topology.map.retired
+    if any(topology.hosts[host].kind != "hypervisor" for host in hosts):
         return False
     sure = not any("attachments" in topology.unsure_guests[host] for host in hosts)
     return sure and world.cover.hosts(hosts, table="attachments").whole(after)
 
 
 def _is_at_rest(rows: Lookups, volume: str, travelling: set[str], absent: Callable[[], set[int]]) -> bool:
-    """Whether nothing that had the volume, or was promised it, may yet turn up with it."""
+    """Whether nothing that had the volume may yet turn up with it."""
     world, attachments = rows.world, rows.find("attachments", (volume,))
-    if volume in world.reserved.volumes or follows_clients(rows, volume):
+    if follows_clients(rows, volume):
         return False
     (volume,) = world.claims.names.own("volumes", (volume,))
     if any((volume, claim.row[1]) in world.troubles.found["attachments"] for claim in attachments):

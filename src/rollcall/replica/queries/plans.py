@@ -56,10 +56,10 @@ def _of_one(world: World, goal: Goal) -> Plan:
 
 
 def _keeping(steps: list[Step], table: str, side: list[Claim]) -> list[Step]:
-    """Have each step depend on the side that stays: on what uses the resource there, or else on a binding."""
-    for claim in sorted(side, key=lambda claim: claim.role != "claim")[:1]:
-        for step in steps:
-            step.kept = {"attachments" if table == "volumes" else table: [claim.row]}
+    """Have each step depend on the side that stays: on what uses the resource there, and on its binding."""
+    rows = list({claim.role: claim.row for claim in side if claim.source.reachable}.values())
+    for step in steps if rows else ():
+        step.kept = {"attachments" if table == "volumes" else table: rows}
     return steps
 
 

@@ -6,7 +6,7 @@ from functools import cached_property
 from rollcall.model.actions import subject
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Changing
-from rollcall.model.tables import Key, Row, unpack_attributes
+from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.model.views import Step
 from rollcall.replica.ledger.columns import PARENT_COLUMN
 from rollcall.replica.ledger.reported import Claim
@@ -45,10 +45,13 @@ class Steps:
     def can_do(self, source: Source, action: Changing) -> bool:
         return action not in self._cannot.get(source.id, ())
 
-    def check(self, source: Source, action: Changing, resource: str) -> None:
+    def _check_answers(self, source: Source) -> None:
         if not source.reachable:
             message, next_step = f"The plan needs {source.host}, which does not answer.", "Restore it, or retire it"
             raise Refused(message, code="host-unreachable", next_step=f"{next_step} if it is gone for good.")
+
+    def check(self, source: Source, action: Changing, resource: str) -> None:
+        self._check_answers(source)
         if not self.can_do(source, action):
             next_step = _BY_HAND.get(action, "Do it by hand on that host.")
             raise Refused(f"{source.host} has no way to {action} {resource}.", code="cannot", next_step=next_step)
@@ -94,11 +97,25 @@ class Steps:
         if conflicts.is_on_several_nodes(self._rows, table, key):
             message = "Two storage nodes have this volume, and Rollcall never deletes data."
             raise Refused(message, code="by-hand", next_step="Remove the stale copy on its storage node.")
+        self._check_kept(sides, keep)
         losers = [claim for side, claims in sides.items() if side != keep for claim in claims]
-        if table != "ips":
-            return [(_REMOVAL[table], claim) for claim in losers]
-        losers = [claim for claim in losers if claim.role == "claim" or keep != claim.row[2]]
+        if table != "ips":  # One step takes all the rows that a host has of a port.
+            once = {(claim.source.id, row_key(_ACTIONS[_REMOVAL[table]][0], claim.row)): claim for claim in losers}
+            return [(_REMOVAL[table], claim) for claim in once.values()]
+        ports = {claim.row[2] for claim in sides[keep]}
+        losers = [claim for claim in losers if claim.role == "claim" or claim.row[2] not in ports]
         return [("unassign" if claim.role == "claim" else "unbind", claim) for claim in losers]
+
+    def _check_kept(self, sides: conflicts.Sides, keep: str) -> None:
+        """Removing the other sides must leave something that is known to be there."""
+        if not (users := [claim.source for claim in sides[keep] if claim.role == "claim"]):
+            message = f"No host has it on {keep}, so keeping that would leave it with nobody."
+            raise Refused(message, code="no-holder", next_step="Keep a port that has the address.")
+        for source in users:
+            self._check_answers(source)
+            if len(self._world.topology.sources[source.host]) > 1:
+                message = f"Two machines report as {source.host}, so it is no side to keep."
+                raise Refused(message, code="host-cloned", next_step="End that first: see `rollcall queue`.")
 
     def why_not(self, table: str, key: Key, sides: conflicts.Sides, keep: str) -> Refused | None:
         """What drafting a plan that keeps this side would be refused with."""

@@ -4,7 +4,7 @@ from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Approval, contents
 from rollcall.model.views import Progress
-from rollcall.replica.ledger import last_calls
+from rollcall.replica.ledger import runs
 from rollcall.replica.ledger.decisions.common import Result, name_some, need_rebuild
 from rollcall.replica.ledger.state import Run
 from rollcall.replica.ledger.world import World
@@ -16,10 +16,12 @@ def apply_plan(world: World, what: requests.Apply) -> Result:
     need_rebuild(world)
     state = world.state
     steps = [contents(signed, Approval) for signed in what.approvals]
-    numbers = [step.step for step in steps]
-    if len({step.plan for step in steps}) != 1 or numbers != list(range(numbers[0], numbers[0] + len(steps))):
-        raise Refused("The approvals are not the steps of one plan, in order.", code="bad-plan")
-    plan = steps[0].plan
+    plan = steps[0].plan if steps else ""
+    if not steps or any((step.plan, step.step, step.steps) != (plan, n, len(steps)) for n, step in enumerate(steps)):
+        message = "The approvals are not all the steps of one plan, in order."
+        raise Refused(
+            message, code="bad-plan", next_step="Approve it with this release's `rollcall`, and send it whole."
+        )
     if any(step.generation != state.generation for step in steps):
         raise Refused("The plan is of another generation.", code="plan-lapsed", next_step="Draft it again.")
     if plan in state.runs:
@@ -28,6 +30,6 @@ def apply_plan(world: World, what: requests.Apply) -> Result:
         del state.runs[old]
     progress = Progress(plan=plan, state="running", done=0, steps=len(steps))
     run = state.runs[plan] = Run(progress, what.approvals, what.side_by_side)
-    last_calls.begin(world, run, steps)
+    runs.advance(world, run)
     actions = [f"{step.action} {step.resource} on {step.host}" for step in steps]
     return f"Applied plan {plan[:16]}: {name_some(actions)}", len(steps)

@@ -117,10 +117,10 @@ class Troubles:
             title = f"The migration of {words[0]} {words[1]} has not ended"
         else:
             refusals = {side: self._steps.why_not(table, key, sides, side) for side in _first_sides(world, cause)}
-            barred = {side: refusal for side, refusal in refusals.items() if refusal and refusal.code == "cannot"}
+            barred = {side: refusal for side, refusal in refusals.items() if refusal}
             offered = [side for side in refusals if side not in barred]
             commands += [command("resolve", *words, "--keep", side, "--out", "plan.json") for side in offered]
-            evidence += [f"{refusal.message} {refusal.next_step}" for refusal in barred.values()][:2]
+            evidence += list(dict.fromkeys(f"{each.message} {each.next_step}" for each in barred.values()))[:2]
             title = _conflict_title(rows, table, key, len(sides))
             if offered and table in _CONFLICT_ADVICE:
                 evidence.append(f"`resolve` only drafts a plan. Once approved, it {_CONFLICT_ADVICE[table]}.")

@@ -1,0 +1,172 @@
+"""What must still be true when a step of a plan is sent, and which hosts must say so.
+
+The operator approved the removal of a duplicate or of a leftover. The agent that removes it sees only its own machine,
+so it cannot tell that the duplicate has become the last copy, or that the leftover has found a user.
+"""
+
+from functools import cached_property
+from typing import NamedTuple
+
+from rollcall.model.signed import Approval, contents
+from rollcall.model.tables import COLUMNS, Key, Row, row_key
+from rollcall.replica.ledger import absences, proofs, traces, unsure, verdicts
+from rollcall.replica.ledger.cover import Windows
+from rollcall.replica.ledger.reported import JUDGED, Claim
+from rollcall.replica.ledger.world import World
+
+_GONE = "the side that was to stay has gone or changed"
+
+
+class Witnesses(NamedTuple):
+    windows: Windows
+    hosts: list[str] | None  # Whom to call. None: everyone.
+
+
+class Promised:
+    """What provisions under way may use. One that waits to try again has no reservation, but keeps what it has made."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+
+    @cached_property
+    def _ports(self) -> set[str]:
+        return set(map(proofs.port_id, self._world.state.jobs))
+
+    @cached_property
+    def _volumes(self) -> set[str]:
+        names = self._world.claims.names
+        return {name for job in self._world.state.jobs.values() for name in names.all(job.request.volume)}
+
+    def binding(self, row: Row) -> bool:
+        return row[2] in self._ports or row[:2] in self._world.reserved.addresses
+
+    def volume(self, volume: str) -> bool:
+        return volume in self._volumes
+
+
+def is_leftover(step: Approval) -> bool:
+    return step.action in ("unbind", "unexport") and not step.kept
+
+
+def needs_proof(step: Approval) -> bool:
+    return bool(step.kept) or is_leftover(step)
+
+
+def _rows(tables: dict[str, list[Row]], table: str) -> list[Row]:
+    return [row for row in tables.get(table, ()) if len(row) > len(COLUMNS[table])]
+
+
+def _kept(step: Approval) -> list[tuple[str, Row]]:
+    return [(table, row) for table in JUDGED for row in _rows(step.kept, table)]
+
+
+def _host(table: str, row: Row) -> str:
+    return row[verdicts.HOST_COLUMN[table]]
+
+
+class Grounds:
+    """For the steps of one plan, until the next entry is applied."""
+
+    def __init__(self, world: World, first: Approval) -> None:
+        self._world, self._promised = world, Promised(world)
+        self._tidies = is_leftover(first)  # Other plans remove the exports that their own earlier steps have freed.
+
+    def witnesses(self, step: Approval) -> Witnesses:
+        world, cover = self._world, self._world.cover
+        if step.kept:
+            hosts = sorted({_host(table, row) for table, row in _kept(step)})
+        elif step.action == "unbind":
+            of_vms = all(traces.owners(world, row[2]) for row in _rows(step.rows, "ips"))
+            kinds = absences.HOLDERS["vms" if of_vms else "ports"]
+            return Witnesses(cover.anywhere(*kinds, table="ports"), None)
+        else:
+            exports = _rows(step.rows, "exports")
+            found = {host for row in exports for host in world.topology.hosts_named(row[2])}
+            if self._tidies:  # A VM that has the volume may have set out for the client.
+                found.update(c.source.host for row in exports for c in self._attachments(row) if not c.ending)
+            hosts = sorted(found)
+        return Witnesses(cover.hosts(hosts, table="hosts"), hosts)  # `objection` knows what they may be unsure of.
+
+    def busy_host(self, step: Approval) -> str:
+        """One on which another step may be removing the side that stays. Its outcome will show."""
+        for table, row in _kept(step):
+            for source in self._world.topology.sources.get(_host(table, row), ()):
+                if any(task.plan and _among(row, task.order.rows.get(table, [])) for task in source.tasks):
+                    return source.host
+        return ""
+
+    def objection(self, step: Approval, witnesses: Witnesses, *, repeated: bool) -> str:
+        """Once the witnesses have answered. A step that is `repeated` may have ended its conflict already."""
+        if step.kept:
+            return self._to_duplicate(step, repeated)
+        if self._tidies and (hosts := witnesses.windows.unfenced):
+            return f"an old management daemon on {hosts[0]} may be about to use what it would {step.action}"
+        table, check = ("ips", self._to_unbind) if step.action == "unbind" else ("exports", self._to_unexport)
+        for row in _rows(step.rows, table):
+            if user := check(step, row):
+                return f"{user} what it would {step.action}"
+            if self._tidies and (blind := unsure.unseen_users(self._world, table, row)):
+                return f"{blind[0]} cannot see whether it uses what it would {step.action}"
+        return ""
+
+    def _to_duplicate(self, step: Approval, repeated: bool) -> str:
+        world = self._world
+        for table, row in _kept(step):
+            key = world.claims.names.own(table, row_key(table, row))
+            if not _among(row, [claim.row for claim in world.claims.current(table, key)]):
+                return _GONE
+            if self._may_yet_go(table, row):
+                return "a step of another plan may yet remove the side that was to stay"
+            if not repeated and self._trouble(table, key) != "conflict":
+                return "the conflict is over"
+        return ""
+
+    def _may_yet_go(self, table: str, row: Row) -> bool:
+        state = self._world.state
+        steps = (contents(signed, Approval) for run in state.runs.values() for signed in run.uncertain)
+        return any(state.at < step.expires_at and _among(row, step.rows.get(table, [])) for step in steps)
+
+    def _to_unbind(self, step: Approval, row: Row) -> str:
+        claims, port = self._world.claims, row[2]
+        addresses, ports = claims.find("ips", row[:2]), claims.find("ports", (port,))
+        for claim in [claim for claim in addresses if claim.role != "binding"] + ports:
+            if not claim.ending:
+                return f"{f'port {port} on ' * (claim in ports)}{claim.source.host} uses"
+            if self._has_left_since(step, claim):
+                return f"port {port} has left {claim.source.host} since the draft, and may still need"
+        if self._trouble("ports", (port,)):
+            return f"port {port} is on its way to a host, and needs"
+        return "a provision under way needs" * self._promised.binding(row)
+
+    def _to_unexport(self, step: Approval, row: Row) -> str:
+        world = self._world
+        clients, (volume,) = world.topology.hosts_named(row[2]), world.claims.names.own("volumes", row[:1])
+        for claim in self._attachments(row):
+            vm, host = claim.row[1], claim.source.host
+            if not claim.ending and host in clients:
+                return f"VM {vm} on {host} uses"
+            if self._trouble("attachments", (volume, vm)) in ("moving", "half-moving"):
+                return f"VM {vm} is on its way to a host, and may need"
+            if self._has_left_since(step, claim):
+                return f"VM {vm} has left {host} since the draft, and may still need"
+        if self._tidies:
+            return "a provision under way needs" * self._promised.volume(row[0])
+        jobs = (world.state.jobs[vm] for vm in world.reserved.volumes.get(row[0], ()))
+        return "a provision under way needs" * any(job.host in clients for job in jobs)
+
+    def _has_left_since(self, step: Approval, claim: Claim) -> bool:
+        """With no proof that it is gone. The operator has given up only on what had left by the draft."""
+        end = claim.ending
+        return bool(self._tidies and end and end.log_index > step.drafted and traces.is_in_doubt(end))
+
+    def _attachments(self, export: Row) -> list[Claim]:
+        return self._world.claims.find("attachments", export[:1])
+
+    def _trouble(self, table: str, key: Key) -> str:
+        found = self._world.troubles_of(table, key).found[table].get(key)
+        return found.reason if found else ""
+
+
+def _among(row: Row, rows: list[Row]) -> bool:
+    """Attributes may differ."""
+    return any(other[:-1] == row[:-1] for other in rows)
