@@ -163,6 +163,16 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
 def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
     """A seal may rest on the word that a host is off. Once it is on again, its first report must come first."""
     state = world.state
+    if state.unvouched and not verdicts.trusted_registrar(world, subnet):
+        away = {state.sources[source].host for source in state.unvouched if not state.sources[source].retired}
+        if silent := tuple(host for host in world.cover.reach(subnet).missing if host in away):
+            message = (
+                f"Subnet {subnet.name} reaches a host that has not answered since every replica was restarted. If they "
+                "were restored from a copy, it may have been given addresses that they have forgotten"
+            )
+            return Obstacle(
+                "subnet-blocked", message, "Restore it, or attest that it is off (`rollcall attest`).", silent
+            )
     if state.once_attested and subnet.name not in state.map.added_subnets:
         reach = world.cover.reach(subnet)
         if back := tuple(host for host in reach.unheard if host in state.once_attested):
@@ -288,9 +298,12 @@ def storage_node(world: World, job: Job) -> str | Obstacle:
             message = f"The attachment of volume {volume} to VM {holder} is {attachment.state}: {attachment.because}"
             passing = attachment.reason == "unconfirmed" and not attachment.waiting_for
             return Obstacle("volume-taken", message, next_step, attachment.waiting_for, passing)
-    if verdicts.shows_open_clients_only(row) and (silent := _silent_hypervisors(world, "attachments")):
+    if verdicts.shows_open_clients_only(row):
         message = f"{row[1]} sees only running clients, so a stopped VM on a silent host could have volume {volume}"
-        return Obstacle("volume-unknown", message, next_step, silent)
+        if silent := _silent_hypervisors(world, "attachments"):
+            return Obstacle("volume-unknown", message, next_step, silent)
+        if not (windows := world.cover.anywhere("hypervisor", table="attachments")).answered(job.asked):
+            return Obstacle("volume-unknown", message, "Try again.", (), True, None, max(job.asked, windows.baseline))
     return row[1]
 
 
@@ -300,13 +313,13 @@ def _silent_hypervisors(world: World, table: str) -> tuple[str, ...]:
     return windows.missing + windows.attested
 
 
-def room(world: World, source: Source) -> tuple[int, int]:
-    """Free vcpus and RAM, by the host's own report less open reservations."""
+def room(world: World, source: Source, vm: str = "") -> tuple[int, int]:
+    """Free vcpus and RAM, by the host's own report less open reservations but that for `vm`."""
     row = world.state.map.reported_hosts.get(source.id)
     if not row or row.kind != "hypervisor":
         return 0, 0
     _, vcpus, ram = world.state.map.usage.get(source.id, (0, 0, 0))
-    promised = world.reserved.hosts.get(source.host, {}).values()
+    promised = [request for request in world.reserved.hosts.get(source.host, {}).values() if request.vm != vm]
     return (
         int(row.vcpus or 0) - vcpus - sum(request.vcpus for request in promised),
         int(row.ram_mb or 0) - ram - sum(request.ram_mb for request in promised),
@@ -322,10 +335,20 @@ def check_host(world: World, subnet: Subnet, host: str, job: Job) -> Obstacle | 
         return source
     if subnet.racks and known.rack not in subnet.racks:
         return Obstacle("host-out-of-reach", f"Subnet {subnet.name} does not reach {host}", "Choose another host.")
-    vcpus, ram = room(world, source)
+    vcpus, ram = room(world, source, request.vm)
     if vcpus < request.vcpus or ram < request.ram_mb:
         return Obstacle("no-room", f"{host} has only {vcpus} vcpus and {ram} MiB free", "Choose another host.")
     return None
+
+
+def still_holds(world: World, job: Job) -> bool:
+    """Before each further order: nothing that the store has heard since the grant stands against it."""
+    if not (subnet := world.topology.subnet(job.request.subnet)) or not is_unnamed(world, subnet, job.ip, job):
+        return False
+    storage = storage_node(world, job) if job.request.volume else ""
+    if isinstance(storage, Obstacle) and storage.call == ():
+        return False
+    return not (check_vm_id(world, job.request.vm) or check_host(world, subnet, job.host, job))
 
 
 class Grant(NamedTuple):

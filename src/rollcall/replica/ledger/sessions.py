@@ -246,12 +246,20 @@ def end_session(world: World, source: Source, message: Blinded | Declined) -> No
     elif message.session == source.session:
         source.lapse = Lapse("declined", f"{message.code[:40]} (it remembers {message.generation})")
         _hear_of(state, message.generation)
-        if message.code == "continuity" and message.generation == state.generation:
+        if _knows_better(state, source, message):
             state.rolled_back = source.host
     else:
         return
     source.session = source.sequence = source.baseline = 0
     world.changed(source)
+
+
+def _knows_better(state: State, source: Source, declined: Declined) -> bool:
+    """It remembers more of this store than the store does, or has gone on from this generation to a later one."""
+    if declined.code == "continuity" and declined.generation == state.generation:
+        return True
+    obeyed = source.obeys and source.last_report is not None and source.last_report.generation == state.generation
+    return bool(state.signed) and declined.generation > state.generation and (declined.code == "continuity" or obeyed)
 
 
 def answer(world: World, sources: Iterable[Source], called: int) -> None:
