@@ -78,7 +78,7 @@ def test_no_secret_reaches_the_script_or_the_report(complete, repair):
     [
         ("c92a3e68beed", "daa98075b90d", "unknown schema version: cinder is at daa98075b90d"),
         ("5c85685d616d", "0123456789ab", "neutron is at 0123456789ab, 5881373af7f5"),
-        ("`ipallocations`", "`other`", "no neutron database"),
+        ("`ipallocations`", "`other`", "lacks neutron's table ipallocations"),
         ("localhost/nova?", "localhost/nova_cell9?", "lack the database of cell"),
         ("-- Dump completed", "-- Dump", "cut off"),
     ],

@@ -95,7 +95,7 @@ def _column(piece: Piece, part: pa.Table, name: str) -> pa.DictionaryArray:
     spelled = []
     for value in written:
         try:
-            spelled.append(check_text(rule(_without_point(value) if name in COUNTS else value) if rule else value))
+            spelled.append(check_text(rule(without_point(value) if name in COUNTS else value) if rule else value))
         except BadInput as error:
             raise _error(piece, part, name, value, error.message) from None
     if spelled == written:
@@ -106,7 +106,7 @@ def _column(piece: Piece, part: pa.Table, name: str) -> pa.DictionaryArray:
     return pc.dictionary_encode(values).take(column.indices)
 
 
-def _without_point(count: str) -> str:
+def without_point(count: str) -> str:
     """A data frame writes 4.0 in a column that has a gap. With three zeros, the point might mark thousands."""
     return match[1] if (match := re.fullmatch(r"\s*(\d+)\.00?\s*", count)) else count
 

@@ -1,5 +1,6 @@
 """Which files make up a backup."""
 
+import re
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -12,8 +13,11 @@ SUFFIXES = (".csv", ".tsv", ".txt")
 DUMP_SUFFIXES = (".sql", ".sql.gz")
 MANIFEST = "manifest.json"
 SPREADSHEET_MARK = "for-spreadsheets.txt"
+UNFINISHED_MARK = "unfinished-conversion.txt"
 MAX_EPOCH = 2**62 - 1
 _EXPECTED = ", ".join(f"{table}.csv" for table in TABLES)
+# What lies beside a backup and cannot be a part of it: descriptions, checksums and logs.
+_ASIDE = re.compile(r"(readme|notes|(md5|sha\d+)sums)(\.txt)?|.*\.(md|log|md5|sha\d+|sig|asc)")
 
 
 @dataclass(slots=True)
@@ -46,18 +50,38 @@ class Contents:
         return True
 
     def _add_folder(self, folder: Path) -> None:
-        files = sorted(path for path in folder.iterdir() if not path.name.startswith((".", "~$")))
-        if folder / SPREADSHEET_MARK in files:
-            raise BadInput(f"{folder} was exported for spreadsheets, which alters text; use an export in csv format")
+        files = sorted(path for path in folder.iterdir() if not path.name.startswith((".", "~$", "lost+found")))
+        refuse_marked(folder)
         others = [path for path in files if not self._add_file(path)]
         _check_tables(files)
-        if len(others) == len(files):
-            if not (dumps := list(filter(_is_dump, files))):
-                inner = f"; did you mean {folder / 'backup'}?" if (folder / "backup").is_dir() else ""
-                raise BadInput(f"{folder} holds no table that Rollcall knows ({_EXPECTED}){inner}")
-            self.dumps += dumps
-        elif unread := [path.name for path in others if path.name not in (MANIFEST, "scopes.csv")]:
-            self.notes.append(f"not read: {', '.join(unread[:20])}")
+        dumps = list(filter(_is_dump, others))
+        if len(others) == len(files) and not dumps:
+            inner = f"; did you mean {folder / 'backup'}?" if (folder / "backup").is_dir() else ""
+            raise BadInput(f"{folder} holds no table that Rollcall knows ({_EXPECTED}){inner}")
+        if dumps and (tables := [path.name for path in files if table_of(path) in TABLES]):
+            raise BadInput(
+                f"{folder} holds both a dump, {dumps[0].name}, and a table, {tables[0]}",
+                next_step="Move one kind away. To read both, give each file as a --backup of its own.",
+            )
+        self.dumps += dumps
+        unread = [path for path in others if path not in dumps and path.name not in (MANIFEST, "scopes.csv")]
+        if strange := [path for path in unread if not (table_of(path) or _ASIDE.fullmatch(path.name.lower()))]:
+            raise BadInput(
+                f"{strange[0]} would not be read: it is no SQL dump (plain or gzipped), and none of {_EXPECTED}",
+                next_step="Rename or unpack it if it is a part of the backup, and else move it away.",
+            )
+        if unread:
+            self.notes.append(f"not read: {', '.join(path.name for path in unread[:20])}")
+
+
+def refuse_marked(folder: Path) -> None:
+    """No table in such a folder may be read, even if it is named alone."""
+    if (folder / SPREADSHEET_MARK).exists():
+        raise BadInput(f"{folder} was exported for spreadsheets, which alters text; use an export in csv format")
+    if (folder / UNFINISHED_MARK).exists():
+        raise BadInput(
+            f"{folder} is from a conversion that did not finish", next_step="Convert the dump again, into a new folder."
+        )
 
 
 def table_of(path: Path) -> str:

@@ -6,7 +6,6 @@ import io
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import islice
 from pathlib import Path
 
 from rollcall.model.errors import BadInput
@@ -61,9 +60,12 @@ def find_header(path: Path, table: str, head: bytes, *, whole: bool) -> Header |
     if (after := place + reader.line_num) > place + 1 and "".join(texts[place:after]).count('"') % 2:
         raise malformed(path, place + 1, "a quote in the header is never closed")
     for number, text in enumerate(texts[:place], 1):
-        if _looks_like_data(_split(text, delimiter), names):
-            raise malformed(path, number, f"this looks like a row, but the header is below it, on line {place + 1}")
-    padded = _is_padded([text for text in texts[place:] if text.strip()], delimiter)
+        if _looks_like_data(table, _split(text, delimiter), names):
+            cause = (
+                f"this looks like a row, but the header is below it, on line {place + 1}; remove it if it is a title"
+            )
+            raise malformed(path, number, cause)
+    padded = _is_padded("".join(texts[place:]), delimiter)
     return Header(cells, names, delimiter, padded, sum(map(len, lines[:after])))
 
 
@@ -102,12 +104,24 @@ def _names(table: str, cells: list[str]) -> list[str]:
     return names
 
 
-def _looks_like_data(cells: list[str], names: list[str]) -> bool:
-    """Sorting a sheet can move the header down; a title must not swallow the rows above it."""
-    filled = sum(bool(cell.strip()) for cell in cells)
-    return len(cells) == len(names) and filled >= max(2, len(names) / 2)
+def _looks_like_data(table: str, cells: list[str], names: list[str]) -> bool:
+    """Sorting a sheet can move the header down. So a line that has one word where an id belongs is no title."""
+    filled = [cell.strip() for cell in cells if cell.strip()]
+    own_names = (table, COLUMNS[table][0], f"{table}csv", "sep")
+    if not filled or (len(filled) == 1 and _plain(filled[0]) in own_names):
+        return False
+    if len(cells) == len(names) and len(filled) >= min(2, len(names)):
+        return True
+    if len(cells) == 1 and filled[0].isalpha():  # A plain word, which is too narrow to be a row.
+        return False
+    key = names.index(COLUMNS[table][0])
+    return key < len(cells) and len(cells[key].split()) == 1 and (cells[key].strip()[-1] != ":")
 
 
-def _is_padded(texts: list[str], delimiter: str) -> bool:
-    rows = [_split(text, delimiter, skip_spaces=False) for text in islice(texts, 10)]
-    return all(len(row) > 1 and row[1].startswith(" ") and row[-1][:1] in ("", " ") for row in rows)
+def _is_padded(text: str, delimiter: str) -> bool:
+    """Whether a space follows every delimiter, in the header or in all of several rows below it."""
+    quoted = rf'(?<![^\r\n{re.escape(delimiter)}])( *)"(?:[^"]|"")*+"?'
+    lines = re.split(r"[\r\n]+", re.sub(quoted, r"\1q", text))
+    rows = [line.split(delimiter)[1:] for line in lines if line.strip(f" {delimiter}")]
+    padded = [any(row) and all(cell[:1] in ("", " ") for cell in row) for row in rows]
+    return padded[0] or (len(padded) > 2 and all(padded[1:]))

@@ -5,6 +5,7 @@ import re
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from rollcall.backup.columns import without_point
 from rollcall.backup.sheet import COUNTS, Piece
 from rollcall.backup.text import EMPTY, text
 from rollcall.model.tables import COLUMNS
@@ -46,11 +47,12 @@ def strip_total(piece: Piece) -> None:
     sums = {name: last.pop(name) for name in COUNTS if name in last}
     if sums and [word.lower().rstrip(":") for word in last.values()] in (["total"], ["totals"], ["sum"]):
         rows = pa.concat_tables([*(sheet.parse(number).cells for number in sheet.pieces[:-1]), above])
-        found = {
-            name: str(sum(int(n) for n in rows[name].to_pylist() if re.fullmatch(r"\d{1,12}", n))) for name in sums
-        }
-        if found == sums:
+        if all(sum(_count(n) or 0 for n in rows[name].to_pylist()) == _count(sums[name]) for name in sums):
             piece.cells = above
+
+
+def _count(written: str) -> int | None:
+    return int(digits) if re.fullmatch(r"\d{1,15}", digits := without_point(written).strip()) else None
 
 
 def drop_unfinished(piece: Piece) -> None:

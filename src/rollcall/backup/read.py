@@ -16,7 +16,7 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 
 from rollcall.backup.columns import canonical_columns, encode_part
-from rollcall.backup.folder import MANIFEST, TABLES, Contents, table_of
+from rollcall.backup.folder import MANIFEST, TABLES, Contents, refuse_marked, table_of
 from rollcall.backup.leftovers import drop_unfinished, strip_total, strip_verdicts
 from rollcall.backup.nulls import resolve_nulls
 from rollcall.backup.sheet import Piece, Sheet, open_sheet
@@ -195,6 +195,8 @@ def _threads() -> Iterator[Executor]:
 
 def _open(files: list[tuple[str, Path]], pool: Executor) -> list[Sheet]:
     files = sorted(files, key=lambda file: list(COLUMNS).index(file[0]))
+    for _, path in files:
+        refuse_marked(path.parent)
     with ThreadPoolExecutor(len(COLUMNS)) as readers:  # These wait on `pool`, so they cannot run in it.
         return [sheet for sheet in readers.map(lambda file: open_sheet(file[1], file[0], pool), files) if sheet]
 

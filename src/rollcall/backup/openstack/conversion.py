@@ -3,6 +3,7 @@
 import csv
 import io
 import ipaddress
+import os
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -11,9 +12,11 @@ from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
+from rollcall.backup.folder import UNFINISHED_MARK
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.databases import Databases, unpack
 from rollcall.backup.openstack.workers import map_in_processes
+from rollcall.common.disk import sync
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import main_cidr, subnet_id
@@ -23,17 +26,19 @@ READ = (
     *(schema.Instance, schema.ComputeNode, schema.BlockDevice, schema.Service),
     *(schema.Agent, schema.Subnet, schema.Port, schema.IpAllocation, schema.AddressPair),
     *(schema.Pool, schema.BindingLevel, schema.Volume, schema.Attachment, schema.Version),
+    *(schema.OldVersion, schema.CellMapping, schema.InstanceMapping),
 )
 ATTRIBUTES = {
     "hosts": ("openstack_host", "roles"),
     "subnets": ("cidrs", "neutron_subnets", "gateways", "gateway_ip", "allocation_pools"),
     "vms": ("user",),
-    "volumes": ("backend_id",),
+    "volumes": ("backend_id", "held_for"),
 }
 NETWORK_NODE_AGENTS = ("DHCP agent", "L3 agent")
 SWITCH_AGENTS = ("Open vSwitch agent", "Linux bridge agent")
 ROLES = ("hypervisor", "storage", "switch", "ovn")  # A machine's kind is the first that it has.
 OVN_HOST = "ovn"  # neutron stores no agent of OVN's, so the one who reads its database needs a name from us.
+OUTSIDE_NOVA = "outside-nova"  # Stands for the user of an attachment that names no VM.
 NOT_IN_A_DUMP = (
     "A dump names no racks, so hosts.csv leaves `rack` empty. Set it there or in each agent's settings: until a host "
     "has one, its silence counts against every rack.",
@@ -64,11 +69,13 @@ def convert(
 
     The store waits for an agent on each host listed. `rename` maps OpenStack's name of a host to its agent's name.
     `skip` names hosts that will have no agent: they are left out, with their VMs and volumes.
+    What those VMs use stays held.
     """
     databases = Databases(files, READ)
     missing = [service for service in ("nova", "neutron", "cinder") if not databases.all(service)]
     if len(missing) == 3:
         raise BadInput(f"no nova, neutron or cinder database is in {', '.join(map(str, files))}")
+    _refuse_missing_cells(databases)
     cloud = _Cloud(databases, rename or {}, skip)
     tables = {
         "hosts": _pieces(cloud.hosts()),
@@ -80,14 +87,16 @@ def convert(
         "attachments": _pieces(cloud.attachments()),
     }
     out.mkdir(parents=True, exist_ok=True)
+    (out / UNFINISHED_MARK).touch()  # After a kill or a power cut, some of the tables would pass for a whole backup.
+    sync(out)
     try:
         rows = {table: _write(out / f"{table}.csv", table, pieces) for table, pieces in tables.items()}
-    except BaseException as error:  # Some of the tables would pass for a whole backup.
-        for table in tables:
-            (out / f"{table}.csv").unlink(missing_ok=True)
-        if isinstance(error, BadInput | ValueError):
-            raise BadInput(f"the dump holds a value that its column cannot have: {error}") from error
+    except BaseException:
+        for name in (*(f"{table}.csv" for table in tables), UNFINISHED_MARK):
+            (out / name).unlink(missing_ok=True)
         raise
+    sync(out)
+    (out / UNFINISHED_MARK).unlink()
     return Converted(
         rows, [f"The dumps hold no {service} database." for service in missing] + cloud.notes + [*NOT_IN_A_DUMP]
     )
@@ -102,10 +111,27 @@ def _write(path: Path, table: str, pieces: Iterable[_Piece]) -> int:
     count = 0
     with path.open("w", encoding="utf-8", newline="") as file:
         file.write(_piece([COLUMNS[table] + ATTRIBUTES.get(table, ())]).text)
-        for piece in pieces:
-            file.write(piece.text)
-            count += piece.rows
+        try:
+            for piece in pieces:
+                file.write(piece.text)
+                count += piece.rows
+        except (BadInput, ValueError) as error:
+            raise BadInput(f"the dump's {table} hold a value that its column cannot have: {error}") from error
+        file.flush()
+        os.fsync(file.fileno())
     return count
+
+
+def _refuse_missing_cells(databases: Databases) -> None:
+    """Nothing else would name that cell's hypervisors, so nobody would wait for them."""
+    cells = databases.all("nova")
+    dumped = {uuid for cell in cells for uuid in cell.column(schema.Instance, "uuid")}
+    for api in databases.all("nova_api") if cells else ():
+        mappings = [row for row in api.rows(schema.InstanceMapping) if row.queued_for_delete != "1"]
+        lacking = {row.cell_id for row in mappings} - {row.cell_id for row in mappings if row.instance_uuid in dumped}
+        real = [cell for cell in api.rows(schema.CellMapping) if cell.uuid != schema.CELL0]
+        if len(real) > 1 and (missing := [cell.uuid for cell in real if cell.id in lacking]):
+            raise BadInput(f"the dumps lack the database of cell {missing[0]}", next_step="Give a dump of each cell.")
 
 
 def _pieces(rows: Iterable[Row]) -> Iterator[_Piece]:
@@ -242,24 +268,43 @@ class _Cloud:
         """Single addresses that a port may use beside its own. A wider range is a permission, and names no address."""
         allowed = defaultdict(list)
         for pair in self.neutron.rows(schema.AddressPair):
-            if (addresses := ipaddress.ip_network(pair.ip_address, strict=False)).num_addresses == 1:
-                allowed[pair.port_id].append(canonical_ip(str(addresses[0])))
+            if ip := _single_address(pair):
+                allowed[pair.port_id].append(ip)
         ports = self.neutron.rows(schema.Port) if allowed else ()
         return {(subnet_id(port.network_id, ip), ip) for port in ports for ip in allowed.get(port.id, ())}
 
     def volumes(self) -> Iterator[Row]:
+        # No agent can vouch for or against a VM that is left out, so its volumes cannot be proven free.
+        held_for = defaultdict(list)
+        for volume_id, vm in self._uses(("attached", "attaching", "reserved")):
+            if vm not in self.vm_hosts:
+                held_for[volume_id].append(vm or OUTSIDE_NOVA)
         for volume in self.cinder.current(schema.Volume):
             if host := self.agents.get(storage_host(volume.host)):
                 multiattach = "true" if volume.multiattach == "1" else "false"
-                yield volume.id, host, volume.size, volume.project_id, multiattach, volume.name_id
+                holders = " ".join(held_for.get(volume.id, ()))
+                yield volume.id, host, volume.size, volume.project_id, multiattach, volume.name_id, holders
 
     def attachments(self) -> Iterator[Row]:
-        """nova and cinder each keep a record, and either may be the only one in the dumps."""
-        attached = (row for row in self.cinder.current(schema.Attachment) if row.attach_status == "attached")
+        return ((volume, vm, self.vm_hosts[vm]) for volume, vm in self._uses(("attached",)) if vm in self.vm_hosts)
+
+    def _uses(self, statuses: Collection[str]) -> list[tuple[str, str]]:
+        """Volumes with their VMs. nova and cinder each keep a record, and either may be the only one in the dumps."""
+        attached = (row for row in self.cinder.current(schema.Attachment) if row.attach_status in statuses)
         pairs = {(row.volume_id, row.instance_uuid) for row in attached}
         pairs |= {(row.volume_id, row.instance_uuid) for cell in self.cells for row in cell.current(schema.BlockDevice)}
-        for volume, vm in sorted((volume, vm) for volume, vm in pairs if volume and vm in self.vm_hosts):
-            yield volume, vm, self.vm_hosts[vm]
+        return sorted((volume, vm) for volume, vm in pairs if volume)
+
+
+def _single_address(pair: schema.AddressPair) -> str:
+    """Empty for a range. neutron keeps the owner's spelling, which may have a netmask even in IPv6."""
+    address, _, mask = pair.ip_address.partition("/")
+    try:
+        ip = ipaddress.ip_address(address)
+        length = int(mask) if mask.isdigit() else int(ipaddress.ip_address(mask)).bit_count() if mask else None
+    except ValueError as error:
+        raise BadInput(f"in {pair.table}, port {pair.port_id}: {error}") from error
+    return canonical_ip(str(ip)) if length in (None, ip.max_prefixlen) else ""
 
 
 def _gateways(subnets: Sequence[schema.Subnet]) -> list[str]:

@@ -1,6 +1,6 @@
 """The databases in a set of dumps. They are told apart by their tables, since sites name them as they like."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from itertools import combinations
 from operator import attrgetter
 from pathlib import Path
@@ -10,20 +10,14 @@ import msgspec
 import zstandard
 
 from rollcall.backup.openstack.dump import Statement, Wanted, read_dump
-from rollcall.backup.openstack.schema import ComputeNode, Instance, Record, SoftDeleted, Version
+from rollcall.backup.openstack.schema import OF_SERVICE, ComputeNode, Instance, OldVersion, Record, SoftDeleted, Version
 from rollcall.backup.openstack.workers import map_in_processes
 from rollcall.model.errors import BadInput
 
 R = TypeVar("R", bound=Record)
 D = TypeVar("D", bound=SoftDeleted)
 
-SIGNATURES = {
-    "nova": "instances",
-    "nova_api": "instance_mappings",
-    "placement": "resource_providers",
-    "neutron": "ipallocations",
-    "cinder": "volume_attachment",
-}
+SIGNATURES = {service: kinds[0].table for service, kinds in OF_SERVICE.items()}
 
 
 def is_deleted(record: SoftDeleted) -> bool:
@@ -75,6 +69,8 @@ class Databases:
             self._read(path, wanted)
         self._refuse_repeats()
         self._refuse_bare_schemas()
+        for database in self._all:
+            _refuse_gaps(database, wanted.keys())
 
     def _read(self, path: Path, wanted: dict[str, Wanted]) -> None:
         for name, table, is_definition, packed in map_in_processes(_pack, read_dump(path, wanted)):
@@ -122,6 +118,22 @@ class Databases:
             names = " and ".join(database.name for database in found)
             raise BadInput(f"{names} are each a {service} database", next_step="Give the dumps of one cloud only.")
         return found[0] if found else Database("")
+
+
+def _refuse_gaps(database: Database, wanted: Collection[str]) -> None:
+    """With --force or --ignore-table, a dump lacks a table and still ends as usual."""
+    has_version = not database.batches.keys().isdisjoint((Version.table, OldVersion.table))
+    for service, (first, second, *rest) in OF_SERVICE.items():
+        if database.serves(service):
+            needed = [second, *rest] if has_version else []
+        else:  # No other service has the second table either.
+            needed = [first] if second.table in database.batches else []
+        if lacking := [kind.table for kind in needed if kind.table in wanted and kind.table not in database.batches]:
+            raise BadInput(
+                f"{next(iter(database.origins.values()))} lacks {service}'s table {lacking[0]} in {database.name}, "
+                "or the columns that it should have",
+                next_step="Give a dump of every table, made without --force.",
+            )
 
 
 def _members(cell: Database) -> set[str]:

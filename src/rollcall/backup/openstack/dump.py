@@ -29,6 +29,9 @@ _COMMENTS = re.compile(rf"(?:\s++|--[^\n]*+|/\*M?!999999[^\n]*+|{_REMARK})*+")
 # With --force the tool goes on after an error, and ends as usual. Tablespaces are no part of the data.
 _FAILURE = re.compile(rf"^{_TOOL}(?:Error|Got err|Couldn't|\[ERROR)(?![^\n]*tablespaces)", re.MULTILINE)
 _OTHER_SQL = re.compile(r"/\*|(?:SET|DROP|CREATE|ALTER|LOCK|UNLOCK|COMMIT|START|STOP|CHANGE|FLUSH|\Z)", re.IGNORECASE)
+_FILLING = re.compile(r"(?:LOCK TABLES|/\*!40000 ALTER TABLE) `(.+)` (?:WRITE|DISABLE KEYS)")
+_FILLED = re.compile(r"UNLOCK TABLES|/\*!40000 ALTER TABLE `.+` ENABLE KEYS")
+_BURIED = re.compile(r"(?:(?:INSERT|REPLACE)[ A-Z]* INTO|CREATE TABLE|USE) `")
 _BANNER = re.compile(r"^-- (?:MySQL|MariaDB) dump ", re.MULTILINE)
 _BANNER_DATABASE = re.compile(r"^-- Host: \S* +Database: (.+)$", re.MULTILINE)
 _OPENING, _CLOSING = "/*!40101 SET @OLD_SQL_MODE=", "/*!40101 SET SQL_MODE=@OLD_SQL_MODE"
@@ -145,6 +148,7 @@ class _Reader:
         self.is_open = False
         self.awaits_last_comment = False
         self.in_routine = False
+        self.filling = ""  # The table whose rows have been announced, and not yet closed.
 
     def read(self, text: io.TextIOWrapper) -> Iterator[Statement]:
         rest = text.read(CHUNK)
@@ -184,21 +188,43 @@ class _Reader:
         elif insert := _INSERT.match(piece, start):
             yield from self._insert(insert)
         elif create := _CREATE.match(piece, start):
+            self._fill("")
             self.columns[self.database, create[1]] = columns = _COLUMN.findall(piece, create.end())
             if self._is_wanted(create[1], columns):
                 yield Statement(self.database, create[1], (self.path, self.line))
         elif use := _USE.match(piece, start):
+            self._fill("")
             self.database = use[1].replace("``", "`")
         elif piece.startswith(_OPENING, start):
             if self.is_open:  # Dumps may be joined in one file, but each must be whole.
                 raise _cut_off(self.path)
             self.is_open = True
         elif piece.startswith(_CLOSING, start):
+            self._fill("")
             self.is_open = False
-        elif piece.startswith(("INSERT", "REPLACE"), start):
+        else:
+            self._other(piece, start)
+
+    def _other(self, piece: str, start: int) -> None:
+        if piece.startswith(("INSERT", "REPLACE"), start):
             raise self._bad("this INSERT is not in a form that mysqldump writes by default", piece[:start])
-        elif not _OTHER_SQL.match(piece, start):
+        # A message may begin as SQL does, or lack its line end, and would then take the next statement with it.
+        if not _OTHER_SQL.match(piece, start) or _BURIED.search(piece):
             raise self._bad("this line is neither SQL nor a known warning; remove it if it is harmless", piece[:start])
+        if filling := _FILLING.match(piece, start):
+            self._fill(filling[1])
+        elif _FILLED.match(piece, start):
+            self.filling = ""
+
+    def _fill(self, table: str) -> None:
+        """With --force, the tool leaves a table at an error and goes on. Only the missing last lines show it."""
+        if self.filling not in ("", table):
+            raise BadInput(
+                f"{self.path}, line {self.line}: the rows of {self.filling} are cut off, as after an error in the dump",
+                code="cut-off",
+                next_step="Use a dump that is whole.",
+            )
+        self.filling = table
 
     def _is_wanted(self, table: str, columns: Sequence[str]) -> bool:
         return table in self.wanted and self.wanted[table].required.issubset(columns)

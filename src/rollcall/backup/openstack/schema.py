@@ -1,6 +1,6 @@
 """The columns that we read of OpenStack's tables. One with a default may be missing from a dump.
 
-Nothing that can hold a password is listed, but for `CellMapping.database_connection`, which only the repair reads.
+Nothing that can hold a password is listed, but for `CellMapping.database_connection`, which reaches no output.
 """
 
 from typing import ClassVar
@@ -17,6 +17,8 @@ KNOWN_VERSIONS = {
         "cinder": {"c92a3e68beed"},
     }
 }
+
+CELL0 = "00000000-0000-0000-0000-000000000000"  # The cell of the VMs that were never scheduled.
 
 
 class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -68,6 +70,9 @@ class Instance(SoftDeleted, frozen=True):
     user_id: str = ""
     vcpus: str = ""
     memory_mb: str = ""
+    root_gb: str = ""
+    ephemeral_gb: str = ""
+    instance_type_id: str = ""
     image_ref: str = ""
     availability_zone: str = ""
     locked_by: str = ""
@@ -92,6 +97,8 @@ class BlockDevice(SoftDeleted, frozen=True):
     volume_id: str
     id: str = ""
     attachment_id: str = ""
+    device_name: str = ""
+    disk_bus: str = ""
 
 
 class SystemMetadata(SoftDeleted, frozen=True):
@@ -345,6 +352,7 @@ class Attachment(SoftDeleted, frozen=True):
     attach_status: str
     id: str = ""
     attached_host: str = ""
+    attach_mode: str = ""
 
 
 class VolumeType(SoftDeleted, frozen=True):
@@ -360,4 +368,15 @@ class VolumeNote(SoftDeleted, frozen=True):
     value: str
 
 
+# What every database of a service has. The first is the one by which it is known.
+OF_SERVICE: dict[str, tuple[type[Record], ...]] = {
+    "nova": (Instance, ComputeNode, BlockDevice, Service, SystemMetadata, InfoCache, Migration),
+    "nova_api": (InstanceMapping, CellMapping, BuildRequest, Flavor, ExtraSpec),
+    "placement": (Provider, Allocation),
+    "neutron": (
+        *(IpAllocation, Port, Subnet, Pool, AddressPair, BindingLevel, Agent, Standard, Network, Segment, IpamSubnet),
+        *(IpamAllocation, Binding, DefaultSecurityGroup, SecurityGroup, SecurityRule, GroupBinding, FloatingIp),
+    ),
+    "cinder": (Attachment, Volume, Service, VolumeType, VolumeNote),
+}
 TABLES = [kind for base in (Record, SoftDeleted) for kind in base.__subclasses__() if kind is not SoftDeleted]

@@ -1,0 +1,52 @@
+"""No file, row or id of a backup is dropped or changed in silence."""
+
+import re
+
+import pytest
+
+from rollcall.backup import read_backup, read_rows
+from rollcall.model.errors import BadInput
+from tests.backup.test_files import column, save
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["compute-7\nhost\nhv-1\n", "compute-7,,,,\nhost,kind,rack,vcpus,ram_mb\n", "compute-7,r1\nhost,rack,kind\n"],
+    ids=["one-column", "sparse", "narrow"],
+)
+def test_a_row_above_the_header_is_refused(tmp_path, text):
+    with pytest.raises(BadInput, match="line 1: this looks like a row"):
+        read_rows(save(tmp_path, hosts=text) / "hosts.csv", "hosts")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'note, ip, subnet\n"two\nlines", 10.0.0.8, front\nvip, 10.0.0.9, front\n',
+        'ip, subnet, note\n10.0.0.8, front, "a,b"\n10.0.0.9, front, "two\nlines"\n',
+        "ip, subnet\n10.0.0.8,front\n10.0.0.9, front\n",
+        "ip,subnet\n10.0.0.8, front\n10.0.0.9, front\n",
+    ],
+    ids=["line-break", "delimiter", "some-rows", "rows-only"],
+)
+def test_the_space_after_a_delimiter_is_no_part_of_an_id(tmp_path, text):
+    assert column(save(tmp_path, ips=text), "ips", "subnet") == ["front", "front"]
+
+
+def test_a_total_of_counts_with_a_point_is_no_host(tmp_path):
+    assert column(save(tmp_path, hosts="host,vcpus\na,4.0\nb,\nc,8\nTotal,12.0\n"), "hosts", "host") == ["a", "b", "c"]
+
+
+def test_a_table_for_spreadsheets_is_refused_even_alone(tmp_path):
+    (save(tmp_path, vms="vm\n'@web\n") / "for-spreadsheets.txt").touch()
+    with pytest.raises(BadInput, match="for spreadsheets"):
+        read_backup([tmp_path / "vms.csv"])
+
+
+@pytest.mark.parametrize("name", ["ips (2).csv", "addresses.csv"])
+def test_a_file_that_would_not_be_read_is_refused(tmp_path, name):
+    (save(tmp_path, vms="vm\nweb\n") / "README.md").touch()
+    assert "not read: README.md" in read_backup([tmp_path]).notes
+    (tmp_path / name).write_text("subnet,ip\nfront,10.0.0.9\n")
+    with pytest.raises(BadInput, match=re.escape(name)):
+        read_backup([tmp_path])
