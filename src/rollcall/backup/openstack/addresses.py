@@ -61,10 +61,6 @@ class Addresses:
         subnet = self.networks.subnet_of(port.network_id, ip)
         return None if subnet is None else self.holders[subnet.id].get(ip)
 
-    def is_unowned(self, port: schema.Port, ip: str) -> bool:
-        subnet = self.networks.subnet_of(port.network_id, ip)
-        return subnet is not None and ip not in self.holders[subnet.id]
-
     def give(self, port: schema.Port, ip: str, *, take: bool) -> bool:
         """Whether the port has the address afterwards. Only with `take` does another port lose it."""
         subnet = self.networks.subnet_of(port.network_id, ip)
@@ -95,11 +91,16 @@ class Addresses:
         self.sql.delete("portforwardings", {"internal_neutron_port_id": port, "internal_ip_address": ip})
 
     def free_all_of(self, port: str) -> None:
-        for subnet, ip in self.of_port.pop(port, ()):
-            self._stop_forwarding(port, ip)
-            del self.holders[subnet.id][ip]
-            self.sql.delete("ipallocations", {"subnet_id": subnet.id, "ip_address": ip})
-            self.sql.delete("ipamallocations", _ipam_key(subnet, ip))
+        for subnet, ip in list(self.of_port[port]):
+            self.free(port, subnet, ip)
+
+    def free(self, port: str, subnet: Subnet, ip: str) -> None:
+        """`withhold` takes it again, unless it has been released."""
+        self._stop_forwarding(port, ip)
+        self.of_port[port].remove((subnet, ip))
+        del self.holders[subnet.id][ip]
+        self.sql.delete("ipallocations", {"subnet_id": subnet.id, "ip_address": ip})
+        self.sql.delete("ipamallocations", _ipam_key(subnet, ip))
 
     def withhold(self) -> None:
         singles = self._held_without_a_port()

@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from rollcall.backup.openstack import schema, understood
 from rollcall.backup.openstack.evidence import Fact
-from rollcall.backup.openstack.instances import GONE, NEW
+from rollcall.backup.openstack.instances import GONE, NEW, root_disk
 from rollcall.backup.openstack.sql import NOW, Columns
 from rollcall.backup.openstack.work import Doubt, Server, Topic, Work, derived_id
 from rollcall.model.ids import UUID
@@ -14,8 +14,8 @@ CINDER_GONE: Columns = {"deleted": 1, "deleted_at": NOW}
 
 
 class Attachments:
-    def __init__(self, work: Work, volumes: dict[str, schema.Volume]) -> None:
-        self.work, self.volumes = work, volumes
+    def __init__(self, work: Work, volumes: dict[str, schema.Volume], misplaced: set[str]) -> None:
+        self.work, self.volumes, self._misplaced = work, volumes, misplaced
         cinder = work.databases.one("cinder")
         self.sql = work.writer(cinder)
         self._used_ids = {row.id for row in cinder.rows(schema.Attachment)}
@@ -38,17 +38,27 @@ class Attachments:
                 self.attached.add(volume)
             elif key not in facts and self._has_ended(volume, vm):
                 self._detach(volume, vm)
-            elif any(record.attach_status == "attached" for record in self._records.get(key, ())):
-                self.attached.add(volume)
+            else:
+                self._keep(volume, vm, is_seen=key in facts)
+
+    def _keep(self, volume: str, vm: str, *, is_seen: bool) -> None:
+        if any(record.attach_status == "attached" for record in self._records.get((volume, vm), ())):
+            self.attached.add(volume)
+        if not is_seen and self._is_anothers(volume):
+            self.work.doubt(vm, Doubt.UNKNOWN, f"its record has volume {volume}, which another VM uses")
+            self.held.add(volume)
+
+    def _is_anothers(self, volume: str) -> bool:
+        """A record that stays beside such an attachment makes its VM a second writer when that starts."""
+        seen = self.work.evidence.attachments_by_volume.get(volume, ())
+        return any(each.live and each["shareable"] != "true" for each in seen)
 
     def _has_ended(self, volume: str, vm: str) -> bool:
         if vm in self.work.deleted:
             return True
         if not self.work.is_settled(vm, "attachments"):
             return False
-        # If another VM is seen to have it, keeping the record would make this one a second writer when it reboots.
-        seen = self.work.evidence.attachments_by_volume.get(volume, ())
-        if any(each.live and each["shareable"] != "true" for each in seen):
+        if self._is_anothers(volume):
             return True
         if self.work.gone.is_approved("attachment", volume, vm, about="the VM has this volume no more"):
             return True
@@ -62,6 +72,8 @@ class Attachments:
             why = f"reports of volume {volume} disagree"
         elif row and image_of(fact) != (row.name_id or volume):
             why = f"volume {volume} has been migrated to image {image_of(fact)}, which its records do not name"
+        elif volume in self._misplaced and (volume, fact["vm"]) in self._devices:
+            why = f"volume {volume} may have left the backend that its records name"
         else:
             return True
         self.work.doubt(fact["vm"], Doubt.UNKNOWN, why)
@@ -89,7 +101,7 @@ class Attachments:
         device, records = self._devices.get(key), self._records.get(key, [])
         # A dump taken during a migration has a record for each host.
         kept = next((each for each in records if device and each.id == device.attachment_id), None)
-        is_whole = kept is not None and kept.attach_status == "attached"
+        is_whole = kept is not None and kept.attach_status == "attached" and not _is_attached_anew(fact, device, kept)
         if kept and is_whole and len(records) == 1 and kept.attached_host == server.host:
             return
         if device and volume not in self.volumes:
@@ -110,7 +122,7 @@ class Attachments:
 
     def _add(self, fact: Fact, server: Server, device: schema.BlockDevice | None) -> None:
         volume, vm = fact["volume"], fact["vm"]
-        mode = "ro" if fact["readonly"] == "true" else "rw"
+        mode = _mode(fact)
         # The domain does not show encryption that the host undoes itself, with dm-crypt.
         is_encrypted = bool(fact["encryption"]) or self._is_encrypted(volume)
         data = _connection(fact) | {"access_mode": mode, "encrypted": is_encrypted}
@@ -122,8 +134,8 @@ class Attachments:
             state = {"attach_status": "attached", "attach_mode": mode, "attach_time": NOW}
             info = {**data, "driver_volume_type": fact["protocol"], "attachment_id": attachment}
             self.sql.insert("volume_attachment", {**row, **state, "connection_info": info})
-            if mode == "ro":  # cinder goes by these when the VM moves.
-                for key, value in (("readonly", "True"), ("attached_mode", "ro")):
+            if mode == "ro" or device:  # cinder goes by these when the VM moves.
+                for key, value in (("readonly", str(mode == "ro")), ("attached_mode", mode)):
                     note = {"volume_id": volume, "key": key, "deleted": 0}
                     self.sql.delete("volume_admin_metadata", note)
                     self.sql.insert("volume_admin_metadata", {**NEW, **note, "value": value})
@@ -134,14 +146,30 @@ class Attachments:
         link: Columns = {"attachment_id": attachment, "connection_info": info, "device_name": f"/dev/{fact['device']}"}
         nova = self.work.writer(server.cell)
         if device:
-            nova.update("block_device_mapping", {"id": int(device.id)}, link)
+            nova.update("block_device_mapping", {"id": int(device.id)}, {**link, "disk_bus": fact["bus"] or None})
             return
         size = self.work.evidence.volumes.get(volume, Fact())["size_gb"]
         row = {**NEW, "uuid": derived_id("device", attachment), "instance_uuid": vm, "volume_id": volume, **link}
         kind = {"source_type": "volume", "destination_type": "volume", "device_type": "disk", "disk_bus": fact["bus"]}
         # `delete_on_termination` is lost. Keeping a volume too long is the mistake that can be mended.
-        rest = {"boot_index": 0 if fact["boot"] == "true" else None, "delete_on_termination": 0, "no_device": 0}
+        rest = {"boot_index": 0 if is_root(fact, server.fact) else None, "delete_on_termination": 0, "no_device": 0}
         nova.insert("block_device_mapping", {**row, **kind, **rest, "volume_size": int(size) if size else None})
+
+
+def is_root(attachment: Fact, vm: Fact) -> bool:
+    root = root_disk(vm)
+    return root is not None and root.volume == attachment["volume"]
+
+
+def _mode(attachment: Fact) -> str:
+    return "ro" if attachment["readonly"] == "true" else "rw"
+
+
+def _is_attached_anew(fact: Fact, device: schema.BlockDevice | None, record: schema.Attachment) -> bool:
+    """Whether the domain has the volume in another way than the dump says. What either leaves open is no change."""
+    name, bus = (device.device_name.removeprefix("/dev/"), device.disk_bus) if device else ("", "")
+    pairs = (name, fact["device"]), (bus, fact["bus"]), (record.attach_mode.replace("null", ""), _mode(fact))
+    return any(old and new and old != new for old, new in pairs)
 
 
 def image_of(attachment: Fact) -> str:

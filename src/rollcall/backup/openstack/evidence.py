@@ -3,6 +3,7 @@
 import csv
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import chain
 from pathlib import Path
 from sys import intern
 
@@ -60,12 +61,21 @@ class Address(msgspec.Struct, frozen=True, gc=False):
     claimed: bool  # The port's own host says that the port has it.
     mac: str  # Whom a DHCP server gives it to.
     shared: bool
+    disputed: bool  # Ports or servers disagree on whose it is.
+
+
+class Unshown(msgspec.Struct, frozen=True):
+    """The manifest's part with the reports that the tables, with one row for each resource, have no room for."""
+
+    ips: list[dict[str, str]] = []
+    exports: list[dict[str, str]] = []
 
 
 class Evidence:
     def __init__(self, folder: Path) -> None:
         try:
             self.manifest = msgspec.json.decode((folder / "manifest.json").read_bytes(), type=dict[str, object])
+            unshown = msgspec.convert(self.manifest.get("unshown", {}), Unshown)
         except (OSError, msgspec.DecodeError) as error:
             raise BadInput(f"{folder} is not a whole export: {error}") from error
         self.hosts = {fact["host"]: fact for fact in _read(folder, "hosts")}
@@ -73,7 +83,8 @@ class Evidence:
         self.vms = {fact["vm"]: fact for fact in _read(folder, "vms")}
         self.ports = {fact["port"]: fact for fact in _read(folder, "ports")}
         self.volumes = {fact["volume"]: fact for fact in _read(folder, "volumes")}
-        self.addresses = list(map(_address, _read(folder, "ips")))
+        self.addresses = list(map(_address, chain(_read(folder, "ips"), map(Fact, unshown.ips))))
+        self.opened_by = {export["volume"]: export["client"] for export in unshown.exports}  # For no VM there.
         self.ports_by_vm = _group((port for port in self.ports.values() if port.reported), "vm")
         # An agent reports a migrated volume a second time, under its image's id, so that nobody is given that.
         self.attachments = [fact for fact in _read(folder, "attachments") if not fact["alias_of"]]
@@ -89,10 +100,20 @@ class Evidence:
             if (fact["state"] == "unknown" or "vms" in fact["unsure"].split()) and fact["kind"] in ("hypervisor", "")
         )
         self.hosts_whole = self.manifest.get("hosts_whole") is True
-        self.has_blind_spot = bool(self.dark) or not self.hosts_whole
-        self.may_hide_volumes = self.has_blind_spot or any(
-            "attachments" in fact["unsure"] for fact in self.hosts.values()
-        )
+        self.left_out: list[str] = []  # The dump's hypervisors that were to have no agent. `Hypervisors` finds them.
+        self._is_unsure_of_attachments = any("attachments" in fact["unsure"] for fact in self.hosts.values())
+
+    @property
+    def has_blind_spot(self) -> bool:
+        return bool(self.dark or self.left_out) or not self.hosts_whole
+
+    @property
+    def may_hide_volumes(self) -> bool:
+        return self.has_blind_spot or self._is_unsure_of_attachments
+
+    def is_in_use(self, port: Fact) -> bool:
+        """If not, what is known of it comes from its VM's definition, which may be older than the dump."""
+        return self.vms.get(port["vm"], Fact())["power"] != "stopped"
 
 
 def _read(folder: Path, table: str) -> Iterator[Fact]:
@@ -118,6 +139,7 @@ def _address(fact: Fact) -> Address:
         claimed=fact.reported and fact["witness"] != "true",
         mac="" if fact["seen"] else fact["mac"],
         shared=fact["shared"] == "true",
+        disputed=fact["reason"] == "conflict",
     )
 
 

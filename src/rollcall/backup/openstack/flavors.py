@@ -36,9 +36,19 @@ class Flavor:
 class Flavors:
     def __init__(self, api: Database) -> None:
         self._by_name = {flavor.name: flavor for flavor in api.rows(schema.Flavor)}
+        self._by_id = {flavor.id: flavor for flavor in self._by_name.values()}
         self._specs: dict[str, dict[str, str]] = defaultdict(dict)
         for spec in api.rows(schema.ExtraSpec):
             self._specs[spec.flavor_id][spec.key] = spec.value
+
+    def has_changed(self, row: schema.Instance, vm: Fact) -> bool:
+        """Whether the domain names another flavor than the record does. Sizes alone do not show its extra specs."""
+        if not vm["flavor"]:
+            return False
+        sizes = {"vcpus": row.vcpus, "ram_mb": row.memory_mb, "root_gb": row.root_gb, "ephemeral_gb": row.ephemeral_gb}
+        old = self._by_id.get(row.instance_type_id)
+        is_renamed = old is not None and old.name != vm["flavor"]
+        return is_renamed or any(vm[name] and int(vm[name]) != int(size or 0) for name, size in sizes.items())
 
     def of(self, vm: Fact) -> Flavor:
         """The sizes are the domain's. The dump's flavor adds its id and extra specs, if name and sizes agree."""

@@ -1,8 +1,10 @@
 """nova's hypervisors: which agent speaks for each, and which must take no new VM."""
 
 from dataclasses import dataclass
+from itertools import filterfalse
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.conversion import LIBVIRT_TYPES
 from rollcall.backup.openstack.databases import Database
 from rollcall.backup.openstack.evidence import Fact
 from rollcall.backup.openstack.work import REASON, Topic, Work
@@ -32,6 +34,10 @@ class Hypervisors:
         used = {hypervisor.cell for hypervisor in self._known.values()}
         self._only_cell = used.pop() if len(used) == 1 else None
         self._facts = {self.of(agent).host: fact for agent, fact in work.evidence.hosts.items()}
+        nodes = (node for cell in cells for node in cell.current(schema.ComputeNode))
+        with_domains = {node.host for node in nodes if node.hypervisor_type in LIBVIRT_TYPES}
+        work.evidence.left_out = sorted(filterfalse(self.is_in_sight, with_domains))
+        self.retired = sorted(host for host in with_domains if self.state(host) == "absent")
 
     def of(self, agent: str) -> Hypervisor:
         fact = self.work.evidence.hosts.get(agent, Fact())
@@ -39,8 +45,13 @@ class Hypervisors:
         return known or Hypervisor(agent, fact["node"] or agent, "", self._only_cell)
 
     def state(self, host: str) -> str:
-        """Of a host as OpenStack names it. Empty if no agent was expected there."""
+        """Of a host as OpenStack names it. Empty if the store has not heard of it."""
         return self._facts.get(host, Fact())["state"]
+
+    def is_in_sight(self, host: str) -> bool:
+        """Whether an agent was meant to see it. A witness may name a host that was left out on purpose."""
+        fact = self._facts.get(host, Fact())
+        return bool(fact["kind"]) or fact["source"].startswith(("agent", "backup", "operator"))
 
     def repair(self) -> None:
         for cell in self.work.databases.all("nova"):

@@ -19,7 +19,8 @@ CHILD_TABLES = (
     "instance_metadata",
 )
 # The names of the files in which nova keeps a VM's local disks.
-_EPHEMERAL = re.compile(r"disk\.(?:local|eph\d+)$")
+_BESIDE_THE_ROOT = re.compile(r"disk\.(?:config|swap|local|eph\d+)$")
+_MAPPED_EPHEMERAL = re.compile(r"disk\.eph(\d+)$")  # nova opens disk.local only if no mapping names such a disk.
 
 
 class Disk(msgspec.Struct, frozen=True):
@@ -32,6 +33,13 @@ class Disk(msgspec.Struct, frozen=True):
 
 def disks(vm: Fact) -> list[Disk]:
     return msgspec.json.decode(vm["disks"] or "[]", type=list[Disk])
+
+
+def root_disk(vm: Fact) -> Disk | None:
+    """The first device of its bus. The domain's order tells nothing: nova lists a config drive before any volume."""
+    fitting = (disk for disk in disks(vm) if not (vm["image"] and disk.volume))
+    firsts = [disk for disk in fitting if disk.device[2:] == "a" and not _BESIDE_THE_ROOT.search(disk.source)]
+    return firsts[0] if len(firsts) == 1 else None
 
 
 def instance_id(vm: Fact) -> int | None:
@@ -53,22 +61,22 @@ def insert_instance(
     sql: Writer, server: Server, flavor: Flavor, number: int | None, state: Columns, ports: list[Fact]
 ) -> None:
     vm, uuid = server.fact, server.fact["vm"]
-    found = disks(vm)
+    found, root = disks(vm), root_disk(vm) or Disk(device="vda")
     row: dict[str, object] = {**NEW, "id": number, "uuid": uuid, **state, **size_columns(flavor)}
     row |= {"created_at": _created(vm), "launched_at": _created(vm), "launched_on": server.host, "launch_index": 0}
     row |= {"project_id": server.project, "user_id": server.user, "availability_zone": server.zone}
     row |= {"display_name": label(vm["name"]), "hostname": _hostname(vm), "reservation_id": f"r-{uuid[:8]}"}
     row |= {"image_ref": vm["image"], "kernel_id": "", "ramdisk_id": ""}
-    row |= {"root_device_name": f"/dev/{found[0].device if found else 'vda'}"}
+    row |= {"root_device_name": f"/dev/{root.device}"}
     row |= {"config_drive": "True" if any(disk.source.endswith("disk.config") for disk in found) else ""}
     row |= dict.fromkeys(("locked", "progress", "auto_disk_config", "shutdown_terminate", "disable_terminate"), 0)
     sql.insert("instances", row | {"cleaned": 0, "hidden": 0})
     child = {**NEW, "instance_uuid": uuid}
     sql.insert("instance_extra", {**child, **flavor_column(flavor), "pci_requests": [], "keypairs": no_key_pairs()})
     sql.insert("instance_info_caches", {**child, "network_info": []})
-    for key, value in _system_metadata(vm, found, ports).items():
+    for key, value in _system_metadata(vm, root, ports).items():
         sql.insert("instance_system_metadata", {**child, "key": key, "value": label(value)})
-    for device in _local_devices(vm, found, flavor):
+    for device in _local_devices(vm, root, found, flavor):
         sql.insert("block_device_mapping", {**child, "uuid": derived_id(uuid, str(device["device_name"])), **device})
 
 
@@ -101,9 +109,9 @@ def _hostname(vm: Fact) -> str:
     return re.sub(r"[^a-z0-9]+", "-", vm["name"].lower())[:63].strip("-") or f"server-{vm['vm']}"
 
 
-def _system_metadata(vm: Fact, found: list[Disk], ports: list[Fact]) -> dict[str, str]:
+def _system_metadata(vm: Fact, root: Disk, ports: list[Fact]) -> dict[str, str]:
     """nova rebuilds the domain from these at a hard reboot."""
-    entries = {"image_base_image_ref": vm["image"], "image_hw_disk_bus": found[0].bus if found else ""}
+    entries = {"image_base_image_ref": vm["image"], f"image_hw_{root.kind}_bus": root.bus}
     entries |= {"image_hw_machine_type": vm["machine_type"], "image_hw_firmware_type": vm["firmware"]}
     models = {port["model"] for port in ports} - {""}
     entries |= {"image_hw_scsi_model": vm["scsi_model"], "image_hw_vif_model": models.pop() if len(models) == 1 else ""}
@@ -111,14 +119,14 @@ def _system_metadata(vm: Fact, found: list[Disk], ports: list[Fact]) -> dict[str
     return {key: value for key, value in entries.items() if value}
 
 
-def _local_devices(vm: Fact, found: list[Disk], flavor: Flavor) -> list[Columns]:
+def _local_devices(vm: Fact, root: Disk, found: list[Disk], flavor: Flavor) -> list[Columns]:
     def device(disk: Disk, **columns: object) -> Columns:
         place = {"device_name": f"/dev/{disk.device}", "disk_bus": disk.bus or None, "device_type": disk.kind}
         return {**place, "destination_type": "local", "delete_on_termination": 1, "no_device": 0, **columns}
 
-    root = found[0] if found else Disk(device="vda")
     devices = [device(root, source_type="image", image_id=vm["image"], boot_index=0)] if vm["image"] else []
-    ephemerals = [disk for disk in found if _EPHEMERAL.search(disk.source)]
+    numbered = {int(named[1]): disk for disk in found if (named := _MAPPED_EPHEMERAL.search(disk.source))}
+    ephemerals = [numbered[number] for number in sorted(numbered)]  # nova numbers the files in the mappings' order.
     size = flavor.ephemeral_gb // max(len(ephemerals), 1)
     devices += [device(disk, source_type="blank", boot_index=-1, volume_size=size) for disk in ephemerals]
     swaps = (disk for disk in found if disk.source.endswith("disk.swap"))

@@ -37,6 +37,8 @@ class Locks:
         """Comes last, when every doubt is known."""
         work = self.work
         for uuid in sorted(work.doubts.keys() | self._before.keys()):
+            if uuid not in rows and uuid not in work.servers:  # Only cinder names it.
+                continue
             cell, row = rows.get(uuid) or (work.servers[uuid].cell, None)
             if row and is_deleted(row) and uuid not in work.restored:
                 continue

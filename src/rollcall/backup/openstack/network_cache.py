@@ -50,7 +50,7 @@ def _entry(ports: Ports, port: Plugged, old: Entry) -> Entry:
         "meta": {},
     }
     about = {"id": network.row.id, "bridge": bridge, "label": network.row.name, "subnets": subnets, "meta": meta}
-    return new | old | {"network": about}
+    return new | old | {"address": port.row.mac_address, "network": about}
 
 
 def _subnet(subnet: Subnet, ips: list[str]) -> Entry:

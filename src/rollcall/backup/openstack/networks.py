@@ -5,13 +5,16 @@ from collections import defaultdict
 from dataclasses import dataclass
 from itertools import count
 
+from msgspec.structs import replace
+
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.evidence import Fact
 from rollcall.backup.openstack.sql import NOW, Columns, Raw, Writer
-from rollcall.backup.openstack.work import Topic, Work, derived_id
+from rollcall.backup.openstack.work import Doubt, Topic, Work, derived_id
 from rollcall.model.ids import subnet_id
 
 Range = ipaddress.IPv4Network | ipaddress.IPv6Network
+Place = tuple[str, str, str]  # A segment's type, physical network and number.
 
 # network_type: where ML2 records which segment numbers are taken
 SEGMENT_TABLES = {
@@ -21,6 +24,7 @@ SEGMENT_TABLES = {
     "vlan": ("ml2_vlan_allocations", "vlan_id"),
 }
 TUNNELS = ("vxlan", "geneve", "gre")
+OVNS_OWN: Place = ("geneve", "", "")
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,7 +73,7 @@ class Networks:
         database = work.databases.one("neutron")
         self.sql = work.writer(database)
         self.by_id = {row.id: Network(row, []) for row in database.rows(schema.Network)}
-        self._users: dict[tuple[str, str, str], str] = {}  # The network that has each segment.
+        self._users: dict[Place, str] = {}  # The network that has each segment.
         for segment in database.rows(schema.Segment):
             self.by_id[segment.network_id].segments.append(segment)
             self._users[_place(segment)] = segment.network_id
@@ -90,6 +94,8 @@ class Networks:
         for port in self.work.evidence.ports.values():
             if port.reported and port["network"]:
                 ports[port["network"]].append(port)
+        for network in sorted(ports.keys() & self.by_id.keys()):  # First, since a newer one may have its old segment.
+            self._check_segments(self.by_id[network], ports[network])
         for network, plugged in sorted(ports.items()):
             if network not in self.by_id:
                 self._add_network(network, plugged)
@@ -99,13 +105,43 @@ class Networks:
             if space.reported:
                 self._add_subnets(space)
 
+    def _check_segments(self, network: Network, ports: list[Fact]) -> None:
+        """neutron's agents wire every port anew from the database when they start."""
+        name = network.row.id
+        # OVN names no segment, and what is known of a stopped VM's may be old.
+        told = [port for port in ports if port["network_type"] and _place_seen(port) != OVNS_OWN]
+        wired = list(filter(self.work.evidence.is_in_use, told))
+        seen, listed = set(map(_place_seen, wired)), set(map(_place, network.segments))
+        if seen <= listed:
+            return
+        place = min(seen)
+        is_renumbered = len(seen) == len(listed) == 1 and place[:2] == min(listed)[:2] and place[0] in SEGMENT_TABLES
+        if is_renumbered and (place not in self._users or self._vacate(place, name)):
+            self._renumber(network, place)
+            return
+        for port in wired:
+            if _place_seen(port) not in listed:
+                why = f"port {port['port']} is on {_spelled(_place_seen(port))}, which network {name} does not have"
+                self.work.note(Topic.KEEP_STOPPED, f"{port['host']}: {why}")
+                self.work.doubt(port["vm"], Doubt.UNKNOWN, why)
+
+    def _renumber(self, network: Network, place: Place) -> None:
+        """The old number stays taken, since a host that we do not see may still be on it."""
+        (old,) = network.segments
+        self.work.change(Topic.CORRECTED, f"network {old.network_id} is on {_spelled(place)}")
+        network.segments[0] = new = replace(old, segmentation_id=place[2])
+        self._users.pop(_place(old), None)
+        self._users[place] = old.network_id
+        self.sql.update("networksegments", {"id": old.id}, {"segmentation_id": int(place[2])})
+        self._allocate(new)
+
     def _add_network(self, network: str, ports: list[Fact]) -> None:
         port = next((port for port in ports if port["network_type"]), None)
         if port is None:
             self.work.note(Topic.LOST, f"Network {network} is not in the dump, and no machine tells its segment.")
             return
         place = _place_seen(port)
-        if place == ("geneve", "", ""):  # OVN numbers its tunnels itself, so neutron's number only has to be unused.
+        if place == OVNS_OWN:  # OVN numbers its tunnels itself, so neutron's number only has to be unused.
             place = next(each for number in count(1) if (each := ("geneve", "", str(number))) not in self._users)
         if port["network_type"] != "local" and place in self._users and not self._vacate(place, network):
             return
@@ -123,11 +159,11 @@ class Networks:
         self.sql.insert("networksecuritybindings", {"network_id": network, "port_security_enabled": 1})
         self._add_segment(segment)
 
-    def _vacate(self, place: tuple[str, str, str], network: str) -> bool:
+    def _vacate(self, place: Place, network: str) -> bool:
         """The segment has gone to a newer network, so the one that has it in the dump must have given it up."""
         rival = self._users[place]
         if any(port.reported and port["network"] == rival for port in self.work.evidence.ports.values()):
-            self.work.note(Topic.LOST, f"Network {network} is not added: {rival} is in use and has the same segment.")
+            self.work.note(Topic.LOST, f"Network {network} cannot have its segment: {rival} has it, and is in use.")
             return False
         self.work.change(Topic.LOST, f"Network {rival} has lost its segment to {network}. It was probably deleted.")
         segment = next(segment for segment in self.by_id[rival].segments if _place(segment) == place)
@@ -151,10 +187,13 @@ class Networks:
         return next(filter(None, (space["mtu"] for space in spaces)), "1500")
 
     def _add_segment(self, segment: schema.Segment) -> None:
-        number = int(segment.segmentation_id) if segment.segmentation_id else None
-        physical = {"physical_network": segment.physical_network} if segment.physical_network else {}
+        physical, number = _allocation(segment)
         row = {"id": segment.id, "network_id": segment.network_id, "network_type": segment.network_type, **physical}
         insert_resource(self.sql, "networksegments", {**row, "segmentation_id": number}, self.revision)
+        self._allocate(segment)
+
+    def _allocate(self, segment: schema.Segment) -> None:
+        physical, number = _allocation(segment)
         if segment.network_type in SEGMENT_TABLES:
             table, column = SEGMENT_TABLES[segment.network_type]
             self.sql.delete(table, {**physical, column: number})
@@ -196,12 +235,21 @@ def _name(network: str) -> str:
     return f"recovered-{network[:8]}"
 
 
-def _place(segment: schema.Segment) -> tuple[str, str, str]:
+def _place(segment: schema.Segment) -> Place:
     return segment.network_type, segment.physical_network, segment.segmentation_id
 
 
-def _place_seen(port: Fact) -> tuple[str, str, str]:
+def _place_seen(port: Fact) -> Place:
     return port["network_type"], port["physical_network"], port["segment"]
+
+
+def _spelled(place: Place) -> str:
+    return " ".join(filter(None, place))
+
+
+def _allocation(segment: schema.Segment) -> tuple[dict[str, str], int | None]:
+    physical = {"physical_network": segment.physical_network} if segment.physical_network else {}
+    return physical, int(segment.segmentation_id) if segment.segmentation_id else None
 
 
 def _pools(subnet: Subnet) -> list[tuple[str, str]]:

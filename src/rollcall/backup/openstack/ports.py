@@ -3,11 +3,14 @@
 import re
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import chain, filterfalse
+from operator import attrgetter
 
 import msgspec
 
 from rollcall.backup.openstack import schema, understood
 from rollcall.backup.openstack.addresses import Addresses
+from rollcall.backup.openstack.assignments import Assignments
 from rollcall.backup.openstack.bindings import UNBOUND, Bindings
 from rollcall.backup.openstack.evidence import Fact
 from rollcall.backup.openstack.instances import GONE, NEW
@@ -16,7 +19,6 @@ from rollcall.backup.openstack.security import Security
 from rollcall.backup.openstack.sql import Raw
 from rollcall.backup.openstack.work import MARK, Doubt, Server, Topic, Work, derived_id
 from rollcall.model.ids import UUID
-from rollcall.model.tables import ANY_SUBNET
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,12 +38,7 @@ class Ports:
         self._by_mac = {(port.network_id, port.mac_address.lower()): port.id for port in self.rows.values()}
         self._by_nic = {(port.device_id, port.mac_address.lower()): port.id for port in self.rows.values()}
         self.bindings, self.security = Bindings(work, networks), Security(work, networks, addresses)
-        self._pairs = {(pair.port_id, pair.ip_address) for pair in database.rows(schema.AddressPair)}
-        self._leased = {  # A DHCP server knows the network of a MAC even while its VM is stopped.
-            (address.mac, address.ip): work.evidence.subnets.get(address.subnet, Fact())["network"]
-            for address in work.evidence.addresses
-            if address.mac and address.subnet != ANY_SUBNET
-        }
+        self.assignments = Assignments(work, addresses)
         self.plugged: dict[str, list[Plugged]] = defaultdict(list)  # By VM.
         self.changed_vms: set[str] = set()
         self._unplugged: set[tuple[str, str]] = set()
@@ -61,7 +58,7 @@ class Ports:
                 self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {port} of VM {fact['vm']} is not added")
             elif fact["owner"] == "dhcp" and port in self.rows:
                 self.work.script.about(f"Corrected: DHCP port {port}")
-                self._give_addresses(self.rows[port], fact)
+                self.assignments.repair(self.rows[port], fact, is_new=False)
             elif fact["owner"] == "dhcp":
                 self._of_dhcp_server(port, fact)
         self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
@@ -136,11 +133,13 @@ class Ports:
             self._secure(port, fact, server)
         else:
             self.work.script.about(f"Corrected: {about}")
+        statements = self.work.script.statements
+        if has_new_mac := _has_new_mac(row, fact):
+            row = self._change_mac(row, fact["mac"])
         if fact.is_subport:  # It belongs to its trunk, and nova does not know of it.
             self.bindings.bind(row, fact, server.host)
             return
-        statements = self.work.script.statements
-        is_plugged_anew = server.is_new or row.device_id != vm or port not in self.rows
+        is_plugged_anew = server.is_new or has_new_mac or row.device_id != vm or port not in self.rows
         if row.device_id != vm:
             self.sql.update("ports", {"id": port}, {"device_id": vm, "device_owner": owner})
             self._unplug(row)
@@ -149,27 +148,49 @@ class Ports:
             nova = self.work.writer(server.cell)
             nova.update("virtual_interfaces", key, GONE)
             nova.insert("virtual_interfaces", {**NEW, **key, "uuid": port, "instance_uuid": vm})
-        if row.admin_state_up == "0" and self._is_in_use(fact) and fact["network_type"] and fact["cut_off"] != "true":
+        if (
+            row.admin_state_up == "0"
+            and self.work.evidence.is_in_use(fact)
+            and fact["network_type"]
+            and fact["cut_off"] != "true"
+        ):
             self.sql.update("ports", {"id": port}, {"admin_state_up": 1})  # Or neutron would cut it off.
         binding = self.bindings.bind(row, fact, server.host)
         self.security.widen(port, fact, server.project)
-        if self._give_addresses(row, fact) or is_plugged_anew:
+        if self.assignments.repair(row, fact, is_new=port not in self.rows) or is_plugged_anew:
             self.changed_vms.add(vm)
         if port in self.rows and self.work.script.statements > statements:
             self.work.note(Topic.CORRECTED, about)
         self.plugged[vm].append(Plugged(fact, row, binding))
 
+    def _change_mac(self, row: schema.Port, mac: str) -> schema.Port:
+        """neutron's firewall and DHCP go by it."""
+        self.work.note(Topic.CORRECTED, f"port {row.id} has the MAC address {mac}")
+        self.sql.update("ports", {"id": row.id}, {"mac_address": mac})
+        if server := self.work.servers.get(row.device_id):
+            self.work.writer(server.cell).update("virtual_interfaces", {"uuid": row.id, "deleted": 0}, GONE)
+        del self._by_mac[row.network_id, row.mac_address.lower()]
+        self._by_mac[row.network_id, mac] = row.id
+        self.rows[row.id] = msgspec.structs.replace(row, mac_address=mac)
+        return self.rows[row.id]
+
     def _why_not(self, port: str, fact: Fact, server: Server) -> str:
         """Why the port cannot be written as it is seen."""
         if fact.disputed:
             return "reports of it disagree"
+        if (row := self.rows.get(port)) and _has_new_mac(row, fact):
+            if rival := self._by_mac.get((row.network_id, fact["mac"])):
+                return f"it has the MAC address of port {rival}"
+            if not self.work.evidence.is_in_use(fact):
+                return f"only its stopped VM's definition gives it the MAC address {fact['mac']}"
         strange = self.bindings.obstacles(port, fact, server.host)
         return f"it has {' and '.join(strange)}" if strange else ""
 
     def _leave(self, port: str, fact: Fact, server: Server, why: str) -> None:
         vm, outcome = fact["vm"], "stays as in the dump" if port in self.rows else "is not added"
         self.work.doubt(vm, Doubt.UNKNOWN, f"port {port} {outcome}: {why}")
-        if not (port in self.rows and self.bindings.is_bound_to(port, server.host)):
+        is_bound = port in self.rows and self.bindings.is_bound_to(port, server.host)
+        if not is_bound or (_has_new_mac(self.rows[port], fact) and self.work.evidence.is_in_use(fact)):
             self.work.note(Topic.KEEP_STOPPED, f"{server.host}: port {port} of VM {vm} {outcome}: {why}")
         if fact["vif"] not in understood.PLAIN_VIFS or not fact["mac"]:
             self.work.crowded[server.host] = f"port {port} has a card that nova counts as free"
@@ -189,11 +210,10 @@ class Ports:
                 self.bindings.write(port, UNBOUND)  # The agent has it bound when it takes it over.
             else:
                 self.bindings.bind(row, fact, host)
-            self._give_addresses(row, fact)
+            self.assignments.repair(row, fact, is_new=True)
 
     def _network(self, fact: Fact) -> str:
-        leases = (self._leased.get((fact["mac"], ip)) for ip, _, _ in _unclaimed(fact))
-        return fact["network"] or next(filter(None, leases), "")
+        return fact["network"] or self.assignments.leased_network(fact)
 
     def _add(self, row: schema.Port, project: str, about: str) -> str:
         """Returns why not, if it cannot be added."""
@@ -226,68 +246,39 @@ class Ports:
         # Too closed can be seen and mended; too open goes unnoticed. The host keeps its rules while the agent rests.
         lost = f"port {port} of VM {fact['vm']} has its project's default security group, as its own cannot be read"
         self.work.note(Topic.LOST, f"The {lost}.")
-        if self._is_in_use(fact):
+        if self.work.evidence.is_in_use(fact):
             self.work.note(Topic.KEEP_STOPPED, f"{server.host}: {lost}")
             self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: the security groups of port {port}")
-
-    def _give_addresses(self, row: schema.Port, fact: Fact) -> bool:
-        """Add what the port is seen to have. It loses an address only to another port that surely has it."""
-        before = len(self.addresses.of_port[row.id])
-        is_in_use, is_hearsay = (
-            self._is_in_use(fact),
-            fact["owned_by"] == "metadata",
-        )  # That may be older than the dump.
-        for address in self.work.evidence.addresses_by_port.get(fact["port"], ()):
-            if not address.claimed:
-                continue
-            holder = self.work.evidence.ports.get(self.addresses.holder(row, address.ip) or "", Fact())
-            is_sure = address.state == "live" and not address.shared and (is_in_use or holder.absent)
-            if self.addresses.give(row, address.ip, take=is_sure and not is_hearsay) or not is_in_use:
-                continue
-            if not is_hearsay:
-                self._allow(row, address.ip, row.mac_address)
-            elif fact["vm"] in self.work.servers:
-                why = f"only nova's metadata gives it {address.ip}, which the dump gives to another port"
-                self.work.doubt(fact["vm"], Doubt.UNKNOWN, why)
-                self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {row.id}: {why}")
-        has_only_novas_word = not fact["network"] and row.id not in self.rows
-        for ip, mac, where in _unclaimed(fact):
-            # The firewall shows an added address just like a shared one. DHCP can tell them apart.
-            is_own = has_only_novas_word or self._leased.get((row.mac_address, ip)) == row.network_id
-            if not (is_own and self.addresses.give(row, ip, take=False)) and where == "flows":
-                self._allow(row, ip, mac)
-        return len(self.addresses.of_port[row.id]) > before
-
-    def _is_in_use(self, port: Fact) -> bool:
-        """If not, its addresses come from its VM's definition, which may be older than the dump."""
-        return self.work.evidence.vms.get(port["vm"], Fact())["power"] != "stopped"
-
-    def _allow(self, row: schema.Port, ip: str, mac: str) -> None:
-        """The address is in use, so the firewall must go on letting it pass."""
-        has_it = any(own == ip for _, own in self.addresses.of_port[row.id])
-        if not has_it and not self._pairs & {(row.id, ip), (row.id, f"{ip}/32"), (row.id, f"{ip}/128")}:
-            pair = {"port_id": row.id, "mac_address": mac, "ip_address": ip}
-            self.sql.insert("allowedaddresspairs", pair, unless=pair)
-            self.work.note(Topic.LOST, f"Port {row.id} may use {ip}, but is not known to own it.")
 
     def _add_stand_ins(self, newer: list[Fact]) -> None:
         """DHCP serves only ports that neutron has. Any other guest would lose its address when it renews."""
         macs = {fact["port"]: fact["mac"] for fact in newer}
-        for address in self.work.evidence.addresses:
+        addresses = self.work.evidence.addresses
+        # Of two guests that claim an address, it is for the one that DHCP gives it to.
+        for address in chain(filter(attrgetter("mac"), addresses), filterfalse(attrgetter("mac"), addresses)):
             mac = macs.get(address.port) or (address.mac if address.state == "unknown" else "")
             if address.state == "absent" or not mac or address.subnet not in self.networks.subnets:
                 continue
             network = self.networks.subnets[address.subnet][0].network
             row = schema.Port(derived_id("stand-in", network, mac), network, mac, "", MARK)
-            if self._by_mac.get((network, mac), row.id) != row.id or not self.addresses.is_unowned(row, address.ip):
+            if self._by_mac.get((network, mac), row.id) != row.id or not self._is_vacant(row, address.ip):
                 continue
             if (network, mac) not in self._by_mac:
                 self.work.change(Topic.STAND_INS, f"port {row.id} for {mac}")
                 self._insert(row, "", "DOWN")
                 self.bindings.write(row.id, UNBOUND)
-            self.addresses.give(row, address.ip, take=False)
+            self.addresses.give(row, address.ip, take=True)
+
+    def _is_vacant(self, stand_in: schema.Port, ip: str) -> bool:
+        """DHCP's word is newer than the dump's, so it counts against a guest's port that no host reports."""
+        if not (holder := self.addresses.holder(stand_in, ip)):
+            return self.networks.subnet_of(stand_in.network_id, ip) is not None
+        old, is_leased = self.rows.get(holder), self.assignments.is_leased
+        if not old or old.device_owner.partition(":")[0] not in ("", "compute"):
+            return False
+        is_reported = self.work.evidence.ports.get(holder, Fact()).reported
+        return is_leased(stand_in, ip) and not is_leased(old, ip) and not is_reported
 
 
-def _unclaimed(port: Fact) -> list[list[str]]:
-    """Addresses that the port may use, but may not own: each with a MAC, and where it was seen."""
-    return [entry.split(",") for entry in port["unclaimed"].split()]
+def _has_new_mac(row: schema.Port, fact: Fact) -> bool:
+    return fact["mac"] not in ("", row.mac_address.lower())

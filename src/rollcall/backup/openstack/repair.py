@@ -43,12 +43,13 @@ def write_repair(export: Path, dumps: list[Path], out: Path, delete: Path | None
     release = safeguards.check_versions(work.databases)
     safeguards.require_the_dumped_database(work)
     safeguards.advance_row_ids(work)
+    hypervisors = Hypervisors(work)  # First, since it completes the list of what nobody sees.
     segments = Segments(work)
     segments.prepare()
     work.script.about("All of the rest happens, or none of it")
     work.script.add("START TRANSACTION")
     try:
-        _repair(work, segments)
+        _repair(work, hypervisors, segments)
     except (ValueError, msgspec.DecodeError) as error:
         raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
     work.findings[Topic.GONE] = gone.waiting
@@ -69,10 +70,9 @@ def write_repair(export: Path, dumps: list[Path], out: Path, delete: Path | None
     return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
 
 
-def _repair(work: Work, segments: Segments) -> None:
+def _repair(work: Work, hypervisors: Hypervisors, segments: Segments) -> None:
     """VMs come first: what becomes of a port or an attachment depends on its VM."""
     revision = safeguards.advance_revisions(work)
-    hypervisors = Hypervisors(work)
     locks = Locks(work)
     servers = Servers(work, hypervisors, locks)
     servers.repair()

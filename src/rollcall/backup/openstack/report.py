@@ -19,6 +19,10 @@ WHILE_HOSTS_ARE_SILENT = (
     "Keep their nova-compute and neutron agents from restarting, or away from the message bus, until the next export: "
     "a neutron agent that starts anew cuts off every port that the database lacks."
 )
+WHILE_HOSTS_ARE_LEFT_OUT = (
+    "Their own VMs stay as in the dump. But any VM, volume or network may have come to them since, so nothing is "
+    "proven gone or free. To end that, start an agent on each, or remove it from nova, and repair again."
+)
 
 
 def report_lines(work: Work, title: str) -> Iterator[str]:
@@ -26,6 +30,9 @@ def report_lines(work: Work, title: str) -> Iterator[str]:
     if work.evidence.dark:
         yield from ("", f"Hosts that have not reported: {', '.join(map(one_line, work.evidence.dark))}")
         yield WHILE_HOSTS_ARE_SILENT
+    if work.evidence.left_out:
+        yield from ("", f"Hypervisors that have no agent: {', '.join(map(one_line, work.evidence.left_out))}")
+        yield WHILE_HOSTS_ARE_LEFT_OUT
     if not work.evidence.hosts_whole:
         yield from ("", HOSTS_NOT_WHOLE)
     for topic in Topic:

@@ -24,7 +24,6 @@ STATES: dict[str, tuple[str, tuple[str, ...]]] = {
 # In any other state a VM may exist without a domain, so having none does not show that it was deleted.
 STATES_WITH_A_DOMAIN = ("active", "paused", "stopped", "suspended", "rescued", "resized", "soft-delete")
 FINISHED_MIGRATIONS = ("completed", "confirmed", "reverted", "error", "failed", "cancelled")
-CELL0 = "00000000-0000-0000-0000-000000000000"
 # nova destroys the domain of a deleted VM on any host that has it, but only once `deleted_at` has passed.
 NEVER = "2200-01-01 00:00:00"
 # Until a resize or a cold migration is confirmed, the old host keeps a stopped domain.
@@ -137,6 +136,8 @@ class Servers:
         ports = self.work.evidence.ports_by_vm.get(fact["vm"], [])
         instances.insert_instance(self.work.writer(server.cell), server, flavor, number, state, ports)
         self._check_features(server)
+        if instances.disks(fact) and not instances.root_disk(fact):
+            self.work.doubt(fact["vm"], Doubt.INEXACT, "not restored: which of its disks is the root")
         instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell])
         self.placement.put(server, hypervisor.provider, flavor.resources(from_volume=not fact["image"]), resized=True)
 
@@ -148,7 +149,7 @@ class Servers:
         changes: dict[str, object] = {
             name: value or None for name, value in wanted.items() if getattr(row, name) != value
         }
-        resized = bool(fact["flavor"]) and (fact["vcpus"], fact["ram_mb"]) != (row.vcpus, row.memory_mb)
+        resized = self.flavors.has_changed(row, fact)
         if resized:
             changes |= instances.size_columns(flavor)
         if "host" in changes and row.host:
@@ -193,15 +194,21 @@ class Servers:
         api.merge_json("request_specs", key, "spec", ("nova_object.data", "flavor"), flavor.primitive())
 
     def _unreported(self, cell: Database, row: schema.Instance, fact: Fact) -> None:
-        host_state = self.hypervisors.state(row.host)
-        is_in_sight = not row.host or host_state != ""  # Or else no agent was meant to see it.
-        if fact["state"] == "unknown" or (not fact.absent and is_in_sight and self.work.evidence.has_blind_spot):
+        is_in_sight = not row.host or self.hypervisors.is_in_sight(row.host)
+        # The store proves absence without the hosts that were left out.
+        is_absent = fact.absent and not self.work.evidence.left_out
+        if fact["state"] == "unknown" or (not is_absent and is_in_sight and self.work.evidence.has_blind_spot):
             self.work.doubt(row.uuid, Doubt.UNKNOWN, fact["reason"] or "it may be on a host that has not reported")
             return
         vm_state = self.locks.state_of(row)
         was_at_rest = vm_state in STATES_WITH_A_DOMAIN and row.task_state in HARMLESS_TASKS
-        if fact.absent and host_state == "live" and (was_at_rest or row.task_state == "deleting"):
-            if self.work.gone.is_approved("vm", row.uuid, about=f"{row.display_name}, last on {row.host}"):
+        # What was on a retired host is absent too, but nobody deleted it.
+        last = self.hypervisors.of(fact["host"]).host if fact["source"].startswith("agent") else row.host
+        if is_absent and self.hypervisors.state(last) == "live" and (was_at_rest or row.task_state == "deleting"):
+            about = f"{row.display_name}, last on {last}"
+            if self.hypervisors.retired and not fact["source"].startswith("agent"):
+                about += f"; it may since have moved to a retired host, such as {self.hypervisors.retired[0]}"
+            if self.work.gone.is_approved("vm", row.uuid, about=about):
                 self._delete(cell, row)
             else:
                 self.work.doubt(row.uuid, Doubt.UNKNOWN, "it seems gone")
@@ -270,7 +277,7 @@ def _cell_ids(work: Work, api: Database) -> dict[Database, int]:
     by_name = {cell.name: cell for cell in work.databases.all("nova")}
     cells = {}
     for mapping in api.rows(schema.CellMapping):
-        if mapping.uuid == CELL0:
+        if mapping.uuid == schema.CELL0:
             continue
         named = re.search(r"/([\w$-]+)(?:\?[^@]*)?$", mapping.database_connection)
         # With a template such as {path} in the URL, the cell is the one database that has hypervisors.

@@ -1,10 +1,10 @@
 """cinder's volumes."""
 
 import re
-from collections import defaultdict
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.attachments import CINDER_GONE, Attachments, image_of
+from rollcall.backup.openstack.attachments import CINDER_GONE, Attachments, image_of, is_root
+from rollcall.backup.openstack.backends import Backends
 from rollcall.backup.openstack.conversion import storage_host
 from rollcall.backup.openstack.databases import is_deleted
 from rollcall.backup.openstack.evidence import Fact
@@ -16,6 +16,7 @@ from rollcall.model.ids import UUID
 # Work on a volume that nobody will now finish, and after which its contents are sound.
 ABANDONED = ("deleting", "attaching", "detaching", "extending", "retyping", "uploading", "backing-up")
 HALF_WRITTEN = ("creating", "downloading", "restoring-backup", "reverting")
+MAX_HEADER_BYTES = 32 << 20  # An encrypted volume's image is larger than the volume by its LUKS header.
 
 
 class Volumes:
@@ -31,11 +32,8 @@ class Volumes:
         self._uses_encryption = any(row.encryption_key_id for row in every)
         self._withheld = {row.volume_id: row.value for row in self.cinder.current(schema.VolumeNote) if row.key == MARK}
         self._services = {row.host: row for row in self.cinder.current(schema.Service) if row.binary == "cinder-volume"}
-        # For each pool that an agent reads: cinder's names for it.
-        self._backends: dict[tuple[str, str], set[str]] = defaultdict(set)
-        for row in self.rows.values():
-            if (fact := self._fact(row)).live:
-                self._backends[_pool(fact)].add(row.host)
+        self._backends = Backends((row, self._fact(row)) for row in self.rows.values())
+        self._misplaced = {row.id for row in self.rows.values() if self._backends.is_misplaced(row, self._fact(row))}
 
     def repair(self) -> None:
         if self.cinder.name:
@@ -46,26 +44,39 @@ class Volumes:
             if not row.project_id and (owner := self._owner(row.id)):  # An earlier repair could not see its VM.
                 self.work.change(Topic.CORRECTED, f"volume {row.id} belongs to project {owner.project}")
                 self.sql.update("volumes", {"id": row.id}, {"project_id": owner.project, "user_id": owner.user})
-        attachments = Attachments(self.work, self.rows)
+        attachments = Attachments(self.work, self.rows, self._misplaced)
         attachments.repair()
-        watched = {backend for backends in self._backends.values() for backend in backends}
+        unread = self._backends.unread
         for row in self.rows.values():
             is_attached, is_held = row.id in attachments.attached, row.id in attachments.held
-            if self._fact(row).absent and not is_attached and row.host not in watched:
+            is_missing = self._fact(row).absent and not is_attached
+            if is_missing and (not row.host or row.host in unread):
                 # An agent that was never pointed at this backend would also report none of its volumes.
-                self.work.note(
-                    Topic.LOST, f"Volume {row.id} is kept, though no agent sees it or any other on {row.host}."
-                )
-            elif self._fact(row).absent and not is_attached:
+                self.work.note(Topic.LOST, f"Volume {row.id} is kept: no agent is known to read {row.host}.")
+            elif is_missing and unread:
+                self.work.note(Topic.LOST, f"Volume {row.id} is gone, or was moved to {unread[0]}, which is not read.")
+                is_held = True
+            elif is_missing:
                 if self.work.gone.is_approved("volume", row.id, about=f"last on {row.host}"):
                     self._delete(row)
                     continue
+                is_held = True
+            elif why := self._why_unfit(row):
+                self.work.note(Topic.LOST, f"Volume {row.id} {why}.")
                 is_held = True
             self._settle(row, is_attached, row.id in attachments.changed, is_held)
         if self.cinder.name:
             self.work.script.about("Drop cinder's unfinished work, and have it count each project's usage again")
             self.work.script.add(f"DELETE FROM {self.sql.table('workers')} WHERE resource_type <> 'SENTINEL'")
             self.sql.update("quota_usages", {"deleted": 0}, {"until_refresh": 1})
+
+    def _why_unfit(self, row: schema.Volume) -> str:
+        if row.id in self._misplaced:
+            place = f"{self._fact(row).location} on {self._fact(row)['host']}"
+            return f"is {place}, which may not be its backend {row.host}: correct its `host` and its type"
+        opened_by = self.work.evidence.opened_by
+        client = opened_by.get(row.id) or opened_by.get(row.name_id)
+        return f"is open on {client}, or exported to it, though no VM there has it" if client else ""
 
     def _fact(self, row: schema.Volume) -> Fact:
         volumes = self.work.evidence.volumes
@@ -91,14 +102,16 @@ class Volumes:
         self.work.change(Topic.ADDED, about)
         self.work.note(Topic.LOST, f"Volume {volume} has lost its name and type{'' if owner else ', and its owner'}.")
         service = self._services.get(backend.partition("#")[0])
-        shared, boots = (any(each[flag] == "true" for each in holders) for flag in ("shareable", "boot"))
-        row: dict[str, object] = {**NEW, "id": volume, "host": backend, "size": int(fact["size_gb"] or 1)}
+        shared = any(each["shareable"] == "true" for each in holders)
+        boots = any(is_root(each, self.work.evidence.vms.get(each["vm"], Fact())) for each in holders)
+        size = _size(fact) or 1
+        row: dict[str, object] = {**NEW, "id": volume, "host": backend, "size": size}
         row |= {"project_id": project or None, "user_id": user or None, "volume_type_id": volume_type}
         row |= {"service_uuid": service and service.uuid, "availability_zone": service and service.availability_zone}
         row |= {"status": "available", "attach_status": "detached", "display_name": f"recovered-{volume[:8]}"}
         row |= {"multiattach": shared, "bootable": boots, "shared_targets": 0, "use_quota": 1, "launched_at": NOW}
         self.sql.insert("volumes", row)
-        self.rows[volume] = schema.Volume("0", volume, backend, fact["size_gb"], "detached", "available", project)
+        self.rows[volume] = schema.Volume("0", volume, backend, str(size), "detached", "available", project)
 
     def _owner(self, volume: str) -> Server | None:
         holders = self.work.evidence.attachments_by_volume.get(volume, ())
@@ -108,7 +121,7 @@ class Volumes:
         """The one that cinder has for its pool, or else the only one that its host has. Its type is lost."""
         host = self.work.evidence.hosts.get(fact["host"], Fact())["openstack_host"] or fact["host"]
         own = {f"{service}#{service.partition('@')[2]}" for service in self._services if storage_host(service) == host}
-        backends = self._backends.get(_pool(fact)) or own
+        backends = self._backends.of(fact) or own
         default = next((row.id for row in self.cinder.current(schema.VolumeType) if row.name == "__DEFAULT__"), "")
         return min(backends) if len(backends) == 1 else "", default
 
@@ -124,7 +137,7 @@ class Volumes:
             status = "in-use" if is_attached else "available"
         wanted = {"status": status, "attach_status": "attached" if is_attached else "detached"}
         if fact.live and fact["size_gb"]:
-            wanted["size"] = str(max(int(fact["size_gb"]), int(row.size or 0)))  # Volumes only grow.
+            wanted["size"] = str(max(_size(fact), int(row.size or 0)))  # Volumes only grow.
         note = {"volume_id": row.id, "key": MARK, "deleted": 0}
         if is_held or self._may_be_held_unseen(row, fact) or self._may_lack_its_key(row):
             self.work.change(Topic.HELD_VOLUMES, row.id)
@@ -153,5 +166,7 @@ class Volumes:
         return not row.encryption_key_id and (is_unexplored or any(each["encryption"] for each in holders))
 
 
-def _pool(fact: Fact) -> tuple[str, str]:
-    return fact["host"], fact.location.rpartition("/")[0]
+def _size(fact: Fact) -> int:
+    """Agents round up, and give the exact size of an image that is not whole GiB."""
+    has_header = 0 < int(fact["size_bytes"] or 0) % (1 << 30) <= MAX_HEADER_BYTES
+    return int(fact["size_gb"] or 0) - has_header

@@ -31,6 +31,7 @@ from rollcall.replica.queries import census, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.store import cells, child
+from rollcall.replica.store.unshown import unshown
 
 FORMAT = 1
 VERDICT_COLUMNS = ("state", "reason", "source", "report", "from_backup")
@@ -251,6 +252,7 @@ def _members(world: World) -> Iterator[tuple[str, _File]]:
         yield f"{name}.csv", file
     manifest = {"format": FORMAT, "index": state.index, "generation": state.generation, "rows": counts}
     manifest["hosts_whole"] = world.cover.hosts_whole()
+    manifest["unshown"] = unshown(world)
     for name, text in (("epoch.txt", b"%d\n" % state.generation), ("manifest.json", msgspec.json.encode(manifest))):
         yield name, _File(len(text), [text])
 

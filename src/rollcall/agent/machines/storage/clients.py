@@ -48,6 +48,8 @@ class Clients:
 def add_volume(reading: Reading, volume: str, size_bytes: int, clients: set[str], **attributes: str) -> None:
     """Storage does not know a volume's project, or whether it may be shared."""
     fields = {"volume": volume, "size_gb": str(-(-size_bytes // _GIB)), "unseen": "multiattach project"}
+    if size_bytes > _GIB and size_bytes % _GIB:  # As with an encrypted volume, whose image has a header too.
+        fields["size_bytes"] = str(size_bytes)
     reading.add("volumes", fields | attributes)
     for client in clients:
         reading.add("exports", {"volume": volume, "client": client})

@@ -1,0 +1,108 @@
+"""Which addresses each reported port has after the repair, and which others it may use."""
+
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.addresses import Addresses
+from rollcall.backup.openstack.evidence import Address, Fact
+from rollcall.backup.openstack.work import Doubt, Topic, Work
+from rollcall.model.tables import ANY_SUBNET
+
+
+class Assignments:
+    def __init__(self, work: Work, addresses: Addresses) -> None:
+        self.work, self.addresses, self.sql = work, addresses, addresses.sql
+        pairs = work.databases.one("neutron").rows(schema.AddressPair)
+        self._pairs = {(pair.port_id, pair.ip_address) for pair in pairs}
+        self._leased = {  # A DHCP server knows the network of a MAC even while its VM is stopped.
+            (address.mac, address.ip): work.evidence.subnets.get(address.subnet, Fact())["network"]
+            for address in work.evidence.addresses
+            if address.mac and address.subnet != ANY_SUBNET
+        }
+
+    def is_leased(self, row: schema.Port, ip: str) -> bool:
+        return self._leased.get((row.mac_address.lower(), ip)) == row.network_id
+
+    def leased_network(self, fact: Fact) -> str:
+        return next(filter(None, (self._leased.get((fact["mac"], ip)) for ip, _, _ in _unclaimed(fact))), "")
+
+    def repair(self, row: schema.Port, fact: Fact, *, is_new: bool) -> bool:
+        """Returns whether the port's own addresses have changed."""
+        before = self._own(row)
+        claimed = [each for each in self.work.evidence.addresses_by_port.get(fact["port"], ()) if each.claimed]
+        for address in claimed:
+            if address.ip not in before:
+                self._give_claimed(row, fact, address)
+        for ip, mac, where in _unclaimed(fact):
+            # The firewall shows an added address just like a shared one. DHCP can tell them apart.
+            is_own = (is_new and not fact["network"]) or self.is_leased(row, ip)
+            if is_own and self.addresses.give(row, ip, take=False):
+                continue
+            if where == "flows":
+                self._allow(row, ip, mac)
+            elif is_own:
+                self._doubt(row, fact, f"lacks {ip}, which {self._rival(row, ip)}")
+        for entry in fact["allowed_ranges"].split():
+            self._allow(row, *entry.split(","))
+        if fact["vm"]:
+            self._drop_stale(row, fact, before, {each.ip for each in claimed} | {ip for ip, _, _ in _unclaimed(fact)})
+        return self._own(row) != before
+
+    def _own(self, row: schema.Port) -> set[str]:
+        return {ip for _, ip in self.addresses.of_port[row.id]}
+
+    def _give_claimed(self, row: schema.Port, fact: Fact, address: Address) -> None:
+        """Another port loses an address only to one that surely has it."""
+        ip, is_in_use = address.ip, self.work.evidence.is_in_use(fact)
+        is_hearsay = fact["owned_by"] == "metadata"  # That may be older than the dump.
+        if address.disputed:  # Who reported last shows nothing. DHCP was told by the lost database.
+            is_given = self.is_leased(row, ip) and self.addresses.give(row, ip, take=is_in_use)
+        else:
+            holder = self.work.evidence.ports.get(self.addresses.holder(row, ip) or "", Fact())
+            is_sure = address.state == "live" and not address.shared and (is_in_use or holder.absent)
+            is_given = self.addresses.give(row, ip, take=is_sure and not is_hearsay)
+        if is_given:
+            return
+        if is_enforced := is_in_use and not is_hearsay:
+            self._allow(row, ip, row.mac_address)
+        if address.disputed or not is_enforced:
+            why = f"lacks {ip}, which {'is in conflict' if address.disputed else self._rival(row, ip)}"
+            self._doubt(row, fact, why)
+            if is_in_use and is_hearsay:
+                self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {row.id} {why}")
+
+    def _rival(self, row: schema.Port, ip: str) -> str:
+        holder = self.addresses.holder(row, ip)
+        return f"port {holder} has" if holder else "is in no known subnet"
+
+    def _drop_stale(self, row: schema.Port, fact: Fact, before: set[str], seen: set[str]) -> None:
+        """Beside its successor, an old address would be offered to the guest again."""
+        gained = self._own(row) - before
+        is_shown = self.work.evidence.is_in_use(fact) and fact["owned_by"] in ("flows", "ovn")
+        for subnet, ip in list(self.addresses.of_port[row.id]):
+            if ip in seen:
+                continue
+            is_replaced = any((":" in new) == (":" in ip) for new in gained)
+            is_released = (subnet.space, ip) in self.work.evidence.released
+            if is_shown and (is_replaced or is_released) and not self.is_leased(row, ip):
+                self.work.note(Topic.CORRECTED, f"port {row.id} has {ip} no more")
+                self.addresses.free(row.id, subnet, ip)
+            elif is_shown or is_replaced:
+                self._doubt(row, fact, f"seems to have {ip} no more", Doubt.LEFTOVER)
+
+    def _doubt(self, row: schema.Port, fact: Fact, why: str, doubt: Doubt = Doubt.UNKNOWN) -> None:
+        if fact["vm"]:
+            self.work.doubt(fact["vm"], doubt, f"port {row.id} {why}")
+        else:
+            self.work.note(Topic.LOST, f"Port {row.id} {why}.")
+
+    def _allow(self, row: schema.Port, ip: str, mac: str) -> None:
+        """The address or range is in use, so the firewall must go on letting it pass."""
+        spellings = {(row.id, ip), (row.id, f"{ip}/32"), (row.id, f"{ip}/128")}
+        if ip not in self._own(row) and self._pairs.isdisjoint(spellings):
+            pair = {"port_id": row.id, "mac_address": mac, "ip_address": ip}
+            self.sql.insert("allowedaddresspairs", pair, unless=pair)
+            self.work.note(Topic.LOST, f"Port {row.id} may use {ip}, but is not known to own it.")
+
+
+def _unclaimed(port: Fact) -> list[list[str]]:
+    """Addresses that the port may use, but may not own: each with a MAC, and where it was seen."""
+    return [entry.split(",") for entry in port["unclaimed"].split()]

@@ -1,0 +1,43 @@
+"""The reports that an export's tables, with one row for each resource, have no room for. A repair needs them."""
+
+import numpy as np
+
+from rollcall.model.tables import Key, row_fields
+from rollcall.replica.ledger import verdicts
+from rollcall.replica.ledger.column import view
+from rollcall.replica.ledger.reported import CURRENT, WITNESS
+from rollcall.replica.ledger.world import World
+
+Rows = list[dict[str, str]]
+
+
+def unshown(world: World) -> dict[str, Rows]:
+    return {"ips": _other_words(world), "exports": _exports_to_no_vm(world)}
+
+
+def _other_words(world: World) -> Rows:
+    """On an address in conflict, and on one that a port may use but is not known to own."""
+    claims, rows = world.claims, []
+    doubtful: set[Key] = {key for key, found in world.troubles.found["ips"].items() if found.reason == "conflict"}
+    held = np.flatnonzero((view(claims.role) == WITNESS) & (view(claims.status["ips"]) == CURRENT))
+    texts, places = claims.columns.values("ips", 3, held)
+    hosts = world.topology.hosts
+    by_hypervisors = np.array([host in hosts and hosts[host].kind == "hypervisor" for host in texts], bool)
+    doubtful.update(claims.columns.rows("ips", held[by_hypervisors[places]], 2))
+    for key in sorted(doubtful):
+        if len(current := claims.current("ips", key)) > 1:
+            verdict = verdicts.judge(world, "ips", key)
+            about = {"state": verdict.state, "reason": verdict.reason}
+            for claim in (each for each in current if each not in verdict.shown):
+                role = {"witness": "true"} if claim.role != "claim" else {}
+                rows.append(row_fields("ips", claim.row) | about | role | {"source": f"agent:{claim.source.host}"})
+    return rows
+
+
+def _exports_to_no_vm(world: World) -> Rows:
+    def is_used(volume: str, client: str) -> bool:
+        users = {claim.source.host for claim in world.claims.current("attachments", (volume,))}
+        return not users.isdisjoint(world.topology.hosts_named(client))
+
+    rows = sorted(claim.row for claim in world.claims.unused_exports())
+    return [row_fields("exports", row) for row in rows if not is_used(row[0], row[2])]

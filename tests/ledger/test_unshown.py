@@ -1,0 +1,44 @@
+"""An export's manifest has the reports that its tables have no room for."""
+
+import io
+import json
+
+from rollcall.export.archive import Archive
+from rollcall.replica.store import archive
+from tests.ledger.desk import Desk, host_row, rows, vm
+from tests.ledger.test_addresses import WIDE
+from tests.sim.truth import merged
+
+
+def unshown(**reports):
+    desk = Desk(rows(hosts=[host_row(host) for host in reports], subnets=[WIDE]))
+    for host, tables in reports.items():
+        desk.join(host, tables)
+    desk.settle()
+    archive.write(desk.world, file := io.BytesIO())
+    list((read := Archive([file.getvalue()])).members())
+    return json.loads(read.manifest_text)["unshown"]
+
+
+def witness(host, ip, **more):
+    return rows(ips=[{"subnet": "s", "ip": ip, "host": host, "witness": "true", "mac": host, **more}])
+
+
+def test_the_other_side_of_a_conflict():
+    found = unshown(
+        a=vm("one", "a", ip="10.0.0.5"), b=merged(vm("two", "b", ip="10.0.0.5"), vm("x", "b", ip="10.0.0.6"))
+    )
+    assert [(row["port"], row["reason"], row["source"]) for row in found["ips"]] == [
+        ("one-port", "conflict", "agent:a")
+    ]
+
+
+def test_dhcps_word_behind_a_hypervisors():
+    found = unshown(sw=witness("sw", "10.0.0.5"), a=witness("a", "10.0.0.5", seen="flows"))
+    assert [row["mac"] for row in found["ips"]] == ["sw"]
+
+
+def test_an_export_to_no_vm():
+    volumes = [{"volume": name, "host": "st"} for name in ("used", "open")]
+    stored = rows(volumes=volumes, exports=[volume | {"client": "a"} for volume in volumes])
+    assert [row["volume"] for row in unshown(st=stored, a=vm("one", "a", volume="used"))["exports"]] == ["open"]
