@@ -36,7 +36,11 @@ def width(table: str) -> int:
 
 
 def pack(block: Block) -> bytes:
-    return FORMAT + zstandard.compress(msgspec.msgpack.encode(block), 1)
+    return _compressed(msgspec.msgpack.encode(block))
+
+
+def _compressed(data: bytes) -> bytes:
+    return FORMAT + zstandard.compress(data, 1)
 
 
 def stated_size(data: bytes) -> int:
@@ -74,13 +78,29 @@ def build(tables: Mapping[str, Collection[Row]]) -> Block:
 
 
 def encode(tables: Mapping[str, Iterable[Row]]) -> list[bytes]:
-    """Pack rows into as few blocks as `BLOCK_ROWS` allows, in the order of `COLUMNS`. No rows give no blocks."""
-    return [pack(build(part)) for part in _split(tables)]
+    """Pack rows into as few blocks as the limits allow, in the order of `COLUMNS`. No rows give no blocks."""
+    return [block for part in _split(tables, BLOCK_ROWS) for _, block in fitted(part)]
 
 
-def _split(tables: Mapping[str, Iterable[Row]]) -> Iterator[Tables]:
+def fitted(part: Tables) -> Iterator[tuple[Tables, bytes]]:
+    """One block, or more if the rows are too wide for one. Each comes with its rows."""
+    block, rows = build(part), sum(map(len, part.values()))
+    data = msgspec.msgpack.encode(block)
+    wide = len(block.pool) * sum(map(len, block.tables.values())) // 4 > MAX_BLOCK_CHARACTERS  # Or it cannot be.
+    if rows > 1 and (len(data) > MAX_BLOCK_BYTES or (wide and _characters(part) > MAX_BLOCK_CHARACTERS)):
+        for half in _split(part, (rows + 1) // 2):
+            yield from fitted(half)
+    else:
+        yield part, _compressed(data)
+
+
+def _characters(part: Tables) -> int:
+    return sum(map(len, chain.from_iterable(chain.from_iterable(part.values()))))
+
+
+def _split(tables: Mapping[str, Iterable[Row]], most: int) -> Iterator[Tables]:
     part: Tables = {}
-    room = BLOCK_ROWS
+    room = most
     for table in COLUMNS:
         rows = iter(tables.get(table, ()))
         while taken := list(islice(rows, room)):
@@ -88,7 +108,7 @@ def _split(tables: Mapping[str, Iterable[Row]]) -> Iterator[Tables]:
             room -= len(taken)
             if not room:
                 yield part
-                part, room = {}, BLOCK_ROWS
+                part, room = {}, most
     if part:
         yield part
 

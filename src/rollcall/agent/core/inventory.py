@@ -130,7 +130,7 @@ class Inventory:
                 for table, rows in tables.items()
                 for start in range(0, len(rows), PREPARED_ROWS)
             ]
-        self._prepared = [(part, blocks.pack(blocks.build(part))) for part in parts]
+        self._prepared = [each for part in parts for each in blocks.fitted(part)]
         self._prepared_version = self.version
         self.rows.find("ips", 1, "")
 
