@@ -84,7 +84,7 @@ class Batch:
         claims, table, rows, parents = self._claims, self._table, self._rows, self._parents
         holding, sources = np.flatnonzero(rows.claim & rows.current), view(claims.source[table])[rows.rows]
         found = np.bincount(rows.at[holding], minlength=rows.count) > 1
-        found |= rows.any(rows.claim & claims.watched_parents.hold(table, parents))
+        found |= rows.any((rows.role != BINDING) & claims.watched_parents.hold(table, parents))
         holder = np.full(rows.count, -1)
         holder[rows.at[holding]] = holding
         holder = holder[rows.at]  # By row.

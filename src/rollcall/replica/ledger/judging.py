@@ -105,7 +105,7 @@ class Judging:
         own, due, inherits = _ORDER[table], self._due[table], False
         if self._may_inherit(own):
             rows = self._claims.find(own, key)
-            parents = {claim.row[PARENT_COLUMN[own]] for claim in rows if claim.role == "claim"}
+            parents = {claim.row[PARENT_COLUMN[own]] for claim in rows if claim.role != "binding"}
             for parent in parents:
                 self.catch_up(PARENT_TABLE[own], (parent,))
             inherits = not self._troubles.changed[own].isdisjoint(parents)
@@ -195,7 +195,7 @@ class Judging:
         claims, due = self._claims, self._due[table]
         rows = claims.children[own].find_all(hash_keys(list(zip(parents))))
         rows = rows[view(claims.status[own])[rows] != FORGOTTEN]
-        rows = rows[view(claims.role)[rows] < BINDING] if own == "ips" else rows
+        rows = rows[view(claims.role)[rows] != BINDING] if own == "ips" else rows
         keys = set(claims.columns.rows(own, rows, len(INDEXED[own])))
         self._troubles.rows_read += 1 + (len(parents) + len(rows)) // _SORTED_PER_KEY
         if table == own and WORTH_A_BATCH <= len(keys) <= _SORTED_PER_KEY * _MOST_AT_ONCE:

@@ -89,6 +89,10 @@ class Reported:
         """A VM's ports or attachments, or a port's claims on addresses; ended ones too."""
         return [claim for claim in self._find(table, (parent,), by_parent=True) if claim.role == "claim"]
 
+    def held_for(self, port: str) -> list[Claim]:
+        """The addresses that it may have, by a witness's word; ended ones too."""
+        return [claim for claim in self._find("ips", (port,), by_parent=True) if claim.role == "witness"]
+
     def bindings_to(self, port: str, since: float = inf) -> list[Claim]:
         """The current ones, and those that were removed after this log position."""
         rows = (claim for claim in self._find("ips", (port,), by_parent=True) if claim.role == "binding")

@@ -35,7 +35,7 @@ def _users(world: World, table: str, key: Key, rows: list[Claim], backup: list[R
         return [key[0]] if rows or backup else []
     if table not in PARENT_COLUMN:
         return []
-    named = [claim.row for claim in rows if claim.role == "claim" or not claim.ending] + backup
+    named = [claim.row for claim in rows if claim.role != "binding" or not claim.ending] + backup
     parents = {row[PARENT_COLUMN[table]] for row in named} - {""}
     return sorted({vm for port in parents for vm in owners(world, port)} if table == "ips" else parents)
 
@@ -270,6 +270,6 @@ def belongings(world: World, vm: str) -> dict[str, list[Key]]:
     for (port,) in had["ports"]:
         reported = claims.children_of("ips", port)
         listed = [] if reported else world.backup.children("ips", port)
-        addresses += _keys(world, vm, "ips", reported) + [row[:2] for row in listed]
+        addresses += _keys(world, vm, "ips", reported + claims.held_for(port)) + [row[:2] for row in listed]
         addresses += [binding.row[:2] for binding in claims.bindings_to(port)]
     return had | {"ips": addresses, "vms": [(vm,)]}

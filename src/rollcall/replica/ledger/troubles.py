@@ -25,6 +25,7 @@ Reason = Literal["", "conflict", "moving", "half-moving", "overtaken"]
 Name = tuple[str, Key]  # Table and key.
 Place = tuple[str, int | str]  # A kind of scope, with a source in it or with the subnet.
 PARENT_TABLE = {"ports": "vms", "attachments": "vms", "ips": "ports"}
+_FAINT = ("", "half-moving", "overtaken")  # With these a thing may read live, so any other reason goes first.
 
 
 class Trouble(NamedTuple):
@@ -159,6 +160,17 @@ class Troubles:
         parents = {(claim.row[column],) for claim in flights.went_along(rows, departures)} if flying else ()
         return min((flying[parent] for parent in parents if parent in flying), default=None)
 
+    def _between_hosts(self, table: str, rows: list[Claim]) -> Name | None:
+        """A traveller that had one of these ended rows until it left, and has settled on no host since."""
+        flying, column = self.flying[PARENT_TABLE[table]], PARENT_COLUMN[table]
+        for claim in flights.went_along([claim for claim in rows if (claim.row[column],) in flying]):
+            kind, key = traveller = flying[claim.row[column],]
+            if claim.ending and (trouble := self.found[kind].get(key)) and trouble.reason.endswith("moving"):
+                stays = flights.unended(self._state, kind, key[0], self._find(kind, key))
+                if any(stay.host == claim.source.host and stay.after <= claim.ending.log_index for stay in stays):
+                    return traveller
+        return None
+
     def _is_overtaken(self, table: str, keys: list[Key], rows: list[Claim]) -> bool:
         stale = latest.overtaken(self._claims, table, rows) if len(rows) > 1 else []
         for claim, index in stale:
@@ -173,21 +185,27 @@ class Troubles:
         ports = {claim.row[2] for claim in claims}
         named = ports | {binding.row[2] for binding in bindings if binding.row[2] and not binding.ending}
         clash = bool(claims) and len(named) > 1 and not all(claim.row[4] == "true" for claim in claims)
-        verdict = self._inherit("ips", keys, rows, claims, clash=clash)
+        held = [claim for claim in everything if claim.role == "witness" and claim.ending]
+        verdict = self._inherit("ips", keys, rows if claims else rows + held, claims, clash=clash)
+        if claims and verdict[0] in _FAINT:
+            shared = all(claim.row[4] == "true" for claim in claims)
+            others = [claim for claim in rows if claim.row[2] not in ports and not (shared and claim.row[4] == "true")]
+            verdict = ("moving", traveller) if (traveller := self._between_hosts("ips", others)) else verdict
         if root := self._spaces.clash(key, claims):
             verdict = "conflict", ("ips", root)
         self._record("ips", keys, [claim for claim in everything if not claim.ending], verdict)
-        self._note_unbound(keys, claims, bool(bindings))
+        self._note_unbound(keys, claims, everything)
 
     def check_registrar(self, key: Key) -> None:
         """The one part of judging an address that does not depend on its port."""
         rows = self._find("ips", key)
         claims = [claim for claim in rows if claim.role == "claim" and not claim.ending]
-        self._note_unbound([key], claims, any(claim.role == "binding" for claim in rows))
+        self._note_unbound([key], claims, rows)
 
-    def _note_unbound(self, keys: list[Key], claims: list[Claim], held: bool) -> None:
+    def _note_unbound(self, keys: list[Key], claims: list[Claim], rows: list[Claim]) -> None:
         subnet, addresses = keys[0][0], map(itemgetter(1), keys)
-        reported = self._topology.registrars.get(subnet)
+        reported = self._topology.registrars.get(subnet, ())
+        held = any(row.role == "binding" or (row.role == "claim" and row.source.id in reported) for row in rows)
         self._claims.await_registrar(claims, waiting=not held and not reported)
         if claims and reported and not held:
             self.unbound.setdefault(subnet, {}).update(dict.fromkeys(addresses, claims[0].source.id))
@@ -207,32 +225,39 @@ class Troubles:
         claims = self._claims.current("volumes", key)
         rows = self._find("attachments", key)
         attached = [claim for claim in rows if not claim.ending]
-        root: Name | None = None
-        if len(attached) > 1:
+        users = {claim.row[1] for claim in attached}
+        away = self._between_hosts("attachments", [row for row in rows if row.row[1] not in users]) if users else None
+        doubled: tuple[Reason, Name] | None = None
+        if len(attached) > 1 or away:
             self.shared_volumes.add(key[0])
             self._claims.watched_keys.switch("volumes", key[0], True)
             listed = [] if self._state.backup_missing else self._backup.find("volumes", key)
             known = [claim.row for claim in claims] or listed
             shareable = all(unpack_attributes(claim.row[-1]).get("shareable") == "true" for claim in attached)
             if not shareable and not (known and all(is_multiattach(row, listed) for row in known)):
-                root = self._second_attachment(key, attached)
+                root = self._second_attachment(key, attached) if len(attached) > 1 else None
+                doubled = ("conflict", root) if root else ("moving", away) if away else None
         else:
             self.shared_volumes.discard(key[0])
             self._claims.watched_keys.switch("volumes", key[0], False)
-        reason: Reason = "conflict" if root or len(claims) > 1 else ""
-        self._record("volumes", [key], claims, (reason, root or ("volumes", key)))
+        reason, root = doubled or ("", ("volumes", key))
+        if len(claims) > 1 and reason != "conflict":
+            reason, root = "conflict", ("volumes", key)
+        self._record("volumes", [key], claims, (reason, root))
         by_vm: dict[str, list[Claim]] = {}
         for claim in rows:
             by_vm.setdefault(claim.row[1], []).append(claim)
         for vm, own in by_vm.items():
             current = [claim for claim in own if not claim.ending]
             verdict = self._inherit("attachments", [(key[0], vm)], own, current, clash=False)
-            self._record("attachments", [(key[0], vm)], current, ("conflict", root) if root and current else verdict)
+            if doubled and current and (doubled[0] == "conflict" or verdict[0] in _FAINT):
+                verdict = doubled
+            self._record("attachments", [(key[0], vm)], current, verdict)
 
     def _second_attachment(self, key: Key, attached: list[Claim]) -> Name | None:
         """The root of the conflict, unless these are the two sides of one VM's migration."""
         vms = {claim.row[1] for claim in attached}
-        if len(vms) == 1 and (trouble := self.found["vms"].get((*vms,))):
+        if len(vms) == 1 and (trouble := self.found["vms"].get((*vms,))) and trouble.reason != "half-moving":
             return trouble.root if trouble.reason == "conflict" else None
         return "volumes", key
 
@@ -251,10 +276,10 @@ class Troubles:
         if clash:
             return "conflict", own
         if claims:
-            if inherited := self._of_parents(table, claims):
-                return inherited[0]
-            if len(claims) > len({claim.row[column] for claim in claims}):
-                return "conflict", own
+            twice = len(claims) > len({claim.row[column] for claim in claims})
+            inherited = [each for each in self._of_parents(table, claims) if not twice or each[0] != "half-moving"]
+            if inherited or twice:  # One side of a migration does not explain two.
+                return inherited[0] if inherited else ("conflict", own)
             return "overtaken" if self._is_overtaken(table, keys, rows) else "", own
         if traveller := self._flight(table, rows):
             # If a copy of the traveller is live, this is the only thing that shows its flight.
