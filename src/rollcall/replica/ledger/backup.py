@@ -3,10 +3,12 @@
 Its parts are indexed as they come, but no row of it can be read until all are in.
 """
 
+from itertools import chain
+
 import msgspec
 import numpy as np
 
-from rollcall.model.tables import Key, Row
+from rollcall.model.tables import COLUMNS, Key, Row
 from rollcall.replica import native
 from rollcall.replica.ledger.column import Numbers
 from rollcall.replica.ledger.columns import Columns
@@ -15,8 +17,9 @@ from rollcall.replica.ledger.intake import DISTINCT, ROWS_WITH, Intake, Parcel, 
 from rollcall.replica.ledger.rows import HostRow, SubnetRow
 from rollcall.replica.ledger.topology import Topology
 
-_PICKS = Pick(ROWS_WITH, "hosts"), Pick(DISTINCT, "vms", 1), Pick(ROWS_WITH, "subnets")
-_summaries = msgspec.msgpack.Decoder(tuple[list[HostRow], list[str], list[SubnetRow]])
+_HOLDERS = [Pick(DISTINCT, table, COLUMNS[table].index("host")) for table in ("vms", "ports", "volumes", "attachments")]
+_PICKS = Pick(ROWS_WITH, "hosts"), Pick(ROWS_WITH, "subnets"), *_HOLDERS
+_summaries = msgspec.msgpack.Decoder(tuple[list[HostRow], list[SubnetRow], list[str], list[str], list[str], list[str]])
 
 
 class _Coming:
@@ -83,7 +86,8 @@ class Backup:
         if not (coming := self._coming) or coming.parcels.keys() != self.parts.keys():  # It may hold a void part.
             coming = _Coming(self.parts)
         for parcel in map(coming.parcels.__getitem__, self.parts):
-            self._topology.take_backup(*_summaries.decode(coming.intake.wait(parcel).summary(parcel.number)))
+            hosts, subnets, *holders = _summaries.decode(coming.intake.wait(parcel).summary(parcel.number))
+            self._topology.take_backup(hosts, [*chain(*holders), *(row.registrar for row in subnets)], subnets)
         errand, marks = coming.survey()
         errand.wait()
         self.columns, self.telling, self.parts, self._coming = coming.columns, np.flatnonzero(marks), {}, None

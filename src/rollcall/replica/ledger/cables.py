@@ -146,7 +146,7 @@ class Cables:
         """A roster confirms the rack that a host has given itself, until one of its cables is pulled."""
         if (row := self._topology.map.roster_hosts.get(name)) and row.rack:
             return row.rack
-        return host.rack if self._roster and host.reported and not self._topology.was_unplugged(name) else ""
+        return self._topology.own_rack(host) if self._roster and not self._topology.was_unplugged(name) else ""
 
     def resume(self) -> None:
         self._topology.rewired |= self._put_off

@@ -110,7 +110,8 @@ class Topology:
     def catch_up(self, most: int = sys.maxsize) -> None:
         """Locate so many of the backup's hosts. Nothing else may change before all are."""
         for name in take_first(self.unlocated, most):
-            if not (host := self._records.get(name) or self.record(name)).reported:  # Or the backup adds nothing.
+            host = self._records.get(name) or self.record(name)
+            if not (host.reported and host.rack):  # Or the backup adds nothing.
                 self._locate_with_aliases(host)
 
     def record(self, name: str) -> Host:
@@ -177,7 +178,7 @@ class Topology:
                 self._doubt_vm(row, -1)
 
     def take_backup(self, hosts: list[HostRow], holders: list[str], subnets: list[SubnetRow]) -> None:
-        """What some of the backup's parts say. `holders` are the hosts of its VMs."""
+        """What some of the backup's parts say. `holders` are the hosts that its other rows name."""
         known, listed = self.map, {row.host: row for row in hosts}
         known.backup_hosts |= listed
         unlisted = dict.fromkeys(filter(None, filterfalse(known.backup_hosts.__contains__, holders)))
@@ -285,7 +286,7 @@ class Topology:
             return None, "witness"
         for source in host.sources:
             if row := known.reported_hosts.get(source.id):
-                return row, "agent"
+                return row if row.rack else row._replace(rack=self._rack_on_record(name)), "agent"
         if row := known.roster_hosts.get(name):
             return row, "operator"
         if row := known.backup_hosts.get(name):
@@ -295,6 +296,15 @@ class Topology:
         if host.sources or (name in known.named_hosts and not any(self._meant(name))):
             return HostRow(name), "witness"
         return None, "witness"
+
+    def _rack_on_record(self, name: str) -> str:
+        rows = self.map.roster_hosts.get(name), self.map.backup_hosts.get(name)
+        return next((row.rack for row in rows if row and row.rack), "")
+
+    def own_rack(self, host: Host) -> str:
+        """The one that its agent has named, if any."""
+        rows = (self.map.reported_hosts.get(source.id) for source in host.sources)
+        return next((row.rack for row in rows if row), "")
 
     def _meant(self, name: str) -> Iterator[str]:
         """The hosts that this is another name of. They must be known by more than a witness's word."""
@@ -390,6 +400,9 @@ class Topology:
             return []
         rows = decode_subnets(packed)
         news = [row for row in rows if self._report_subnet(source, row)]
+        for row in news:
+            if row.registrar != source.host:
+                self.witness(row.registrar)
         if not news and len(packed) < _MOST_ALIKE_BYTES:
             known = self.map.reported_subnets
             found = (

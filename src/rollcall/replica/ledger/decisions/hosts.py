@@ -77,7 +77,7 @@ def retire_some(world: World, hosts: list[str]) -> list[str]:
     state, topology = world.state, world.topology
     hosts = [host for host in hosts if _is_retirable(world, host)]
     vms = _vms_of(world, hosts) if state.itineraries["vms"] else set()
-    _note_uncabled(world, hosts)
+    _note_uncabled(world, [host for host in hosts if all(map(is_silent, topology.sources.get(host, ())))])
     for host in hosts:
         for source in list(filter(is_silent, topology.sources.get(host, ()))):
             _retire_source(world, source)

@@ -30,8 +30,12 @@ def _rows(hosts: list[dict[str, str]]) -> list[HostRow]:
 
 
 def _take(world: World, rows: list[HostRow]) -> None:
+    """A host that was retired is waited for again."""
+    state = world.state
     for row in rows:
-        world.state.map.roster_hosts[row.host] = row
+        if state.map.retired.pop(row.host, None):
+            state.changed_index = state.index
+        state.map.roster_hosts[row.host] = row
         world.topology.locate(row.host)
 
 

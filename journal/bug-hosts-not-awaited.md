@@ -1,0 +1,21 @@
+# A host that could hold the thing was not waited for
+
+**Found by** an independent tester (a model), part: ledger. The last row by the simulator (`mix` 99108541).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A silent storage or network node that only volumes.csv or ports.csv names: its things read `absent`, and an address in use there was given out | Only the hosts of VMs became expected | The host of every row does |
+| A silent registrar that only a subnet's row names: `cloud` was `complete`, and `retire` refused the name | Only its own subnet waited for it | It is expected, whether the backup or an agent names it |
+| A volume on a silent hypervisor read `absent` | Volumes waited for storage nodes | A thing also waits for the host that the backup puts it on, of whatever kind |
+| A roster named a retired host, succeeded, and changed nothing | Retirement outranked every list | A roster's row ends it |
+| An agent with no `rack` setting left its rack, which was `complete` while it was silent | Its empty rack outranked the backup's | The roster's or backup's rack fills in. It does not count as the host's own word, so it places no silent host |
+| After one of two clones was retired, nothing ever proved the list of hosts whole | `retire` noted a hypervisor with no cable as lost, although it lived on and its switch had yet to report | Only a host that goes is noted |
+
+Refusing a roster that names a retired host was the other choice. It would leave an operator who retired the wrong host with no way back.
+
+**Test.** `tests/ledger/test_awaited_hosts.py`.
+
+**Cost.** A name in the backup that no agent answers to holds up every subnet that has no registrar, until it is retired. The queue names it.
+Confirming an old hosts.csv again brings back the retired hosts in it. The backup's intake lists three more columns' distinct values.
+
+**Still open.** A volume that moves to a silent hypervisor that the backup does not give it is waited for only as long as storage nodes are.
