@@ -4,10 +4,14 @@ from socket import AF_INET, AF_INET6, inet_ntop, inet_pton
 
 from rollcall.model.errors import BadInput
 
+_MAPPED = "::ffff:"
+
 
 def canonical_ip(text: str) -> str:
+    """Dual-stack libraries print 10.0.0.1 as ::ffff:10.0.0.1. It is the same address."""
     family = AF_INET6 if ":" in text else AF_INET
     try:
-        return inet_ntop(family, inet_pton(family, text))
+        spelled = inet_ntop(family, inet_pton(family, text))
     except (OSError, ValueError):
         raise BadInput(f"{text!r} is not an IP address") from None
+    return spelled.removeprefix(_MAPPED) if "." in spelled else spelled

@@ -19,8 +19,12 @@ def subnet_id(network: str, address_or_cidr: str) -> str:
 
 
 def main_cidr(cidrs: Iterable[str]) -> str:
-    """The range that a subnet's row shows, of a network's ranges of one IP version: the lowest."""
-    return str(min((ipaddress.ip_network(cidr, strict=False) for cidr in cidrs), key=ipaddress.get_mixed_type_key))
+    """The range that a subnet's row shows, of a network's ranges of one IP version: the lowest.
+
+    neutron stores `::/64` for a prefix that is yet to be delegated. No address of that works, so it comes last.
+    """
+    ranges = sorted((ipaddress.ip_network(cidr, strict=False) for cidr in cidrs), key=ipaddress.get_mixed_type_key)
+    return str(min(ranges, key=lambda each: each.network_address.is_unspecified))
 
 
 def as_uuid(identifier: str) -> str:

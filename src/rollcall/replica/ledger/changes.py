@@ -29,6 +29,11 @@ class _Endings(dict[str, Ending]):
 
 
 def change_rows(world: World, saved: SavedReport) -> None:
+    _change_rows(world, saved)
+    world.claims.recast_guests(world.state.sources[saved.origin.source])
+
+
+def _change_rows(world: World, saved: SavedReport) -> None:
     claims, state, report, origin = world.claims, world.state, saved.report, saved.origin
     source, index = state.sources[origin.source], origin.log_index
     state.changed_index = state.index

@@ -15,6 +15,7 @@ from rollcall.replica.ledger import summary
 from rollcall.replica.ledger.column import Column, Numbers, view
 from rollcall.replica.ledger.columns import INDEXED, Columns
 from rollcall.replica.ledger.compaction import Compaction
+from rollcall.replica.ledger.hashing import BLANK, mix
 from rollcall.replica.ledger.intake import Intake, Parcel
 from rollcall.replica.ledger.reported import (
     BINDING,
@@ -305,6 +306,28 @@ class Claims(Reported):
             else:
                 self.note_claims(rows[:1])
             self._touch_rows("ips", rows)
+
+    def recast_guests(self, source: Source) -> None:
+        """A registrar that runs VMs has one row for a binding and for its own VM's claim. It is a claim while that VM's
+        port is there."""
+        if source.id not in self._registrars or source.id not in self._state.map.usage:
+            return
+        ports, rows = self.numbers_of("ports", source), self.numbers_of("ips", source)
+        ports = ports[view(self.parent["ports"])[ports] != np.uint64(BLANK)]
+        used = np.isin(view(self.parent["ips"])[rows], view(self.columns.keys["ports"])[ports])
+        roles = view(self.role)[rows]
+        at = np.flatnonzero(used & (roles <= BINDING))  # Of two sources' rows for one port's address, the first.
+        pairs = mix(view(self.columns.keys["ips"])[rows[at]], view(self.parent["ips"])[rows[at]])
+        used[np.delete(at, np.unique(pairs, return_index=True)[1])] = False
+        claimed, bound = rows[used & (roles == BINDING)], rows[~used & (roles < BINDING)]
+        subnets = view(self.subnet)[bound]
+        own = [n for n in np.unique(subnets).tolist() if self._topology.binds(source.id, self.subnet_names[n])]
+        self.unclaimed.update((number, source.id) for number in own)
+        for changed, role in ((claimed, CLAIM), (bound[np.isin(subnets, own)], BINDING)):
+            if len(changed):
+                view(self.role)[changed] = role
+                self._touch_rows("ips", changed)
+        self.note_claims(claimed)
 
     def take_unbound(self, subnets: Set[str], most: int | None) -> list[Key]:
         """The claims in these subnets that lack a binding although their registrar has reported."""

@@ -30,9 +30,9 @@ def leaving(stays: Iterable[Stay]) -> Leaving:
 
 def exports(world: World, volume: str, left: Leaving) -> list[Claim]:
     """Those that may have been made for the VM, and whose client has the volume attached for latecomers only."""
-    rows = world.claims.find("attachments", (volume,))
-    users = {claim.row[2] for claim in rows if not claim.ending}
-    if not users or not (found := _old_exports(world, volume, left)):
+    found = _old_exports(world, volume, left)
+    rows = world.claims.find("attachments", (volume,)) if found else []
+    if not (users := {claim.row[2] for claim in rows if not claim.ending}):
         return []
     if (earlier := _earlier(world, volume, rows, left)) and not is_shared(world, volume):
         return []  # Another VM has had it meanwhile, so it did not go along.

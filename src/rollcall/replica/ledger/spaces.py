@@ -39,7 +39,7 @@ class Spaces:
         # Where subnets have had ports: by network, and then by subnet and IP version, with an address that shows it.
         self._placed = defaultdict[str, dict[tuple[str, int], Key | None]](dict)
         self._listed: dict[str, set[tuple[str, int]]] = {}  # The same by the backup.
-        self._listed_names: list[str] = []
+        self._listed_names: set[str] = set()
         self._screened = 0  # How many addresses have been looked at.
         self._start()
 
@@ -63,7 +63,8 @@ class Spaces:
         stated = {name: self._stated(name) for name in names}
         if basis != self._basis or (None in stated.values() and any(not stated[n] for n in names if n in self._rows)):
             if basis != self._basis:
-                self._listed_names, self._listed = crossings.listed_places(self._backup.columns, self._backup.telling)
+                listed, self._listed = crossings.listed_places(self._backup.columns, self._backup.telling)
+                self._listed_names = set(listed)
             self._start()
             self._basis, self._screened = basis, claims.length("ips")  # Pairing looks at them all.
             names.update(self._topology.subnet_names(), self._listed_names)
@@ -184,6 +185,13 @@ class Spaces:
         stated = self._rows.get(name)
         return {stated[1] if stated else "", *(each for claim in claims for each in self._port_networks(claim))} - {""}
 
+    def named(self) -> set[str]:
+        """Every subnet that a row of ips has, in a report or in the backup."""
+        return {*self._claims.notes.subnet_numbers, *self._listed_names}
+
+    def has_unplaced(self) -> bool:
+        return ANY_SUBNET in self._claims.notes.subnet_numbers or ANY_SUBNET in self._listed_names
+
     def paired(self) -> Iterable[str]:
         """The subnets that have a partner."""
         return self._partners.keys()
@@ -260,6 +268,8 @@ class Spaces:
         placed = (*self._placed.get(network, ()), *self._listed.get(network, ()))
         if strays := {name for name, _ in placed} - self._on[network] - self._loose:
             names = tuple(sorted({*names, *strays}))
+        if self.has_unplaced():
+            names = (*names, ANY_SUBNET)
         if len(names) < 2:
             return []
         found = crossings.subnets_with((self._claims.columns, self._backup.columns), names, ip)
@@ -268,6 +278,8 @@ class Spaces:
     def may_be_on(self, network: str, name: str, reported: list[Claim], listed: list[Row]) -> bool:
         """For one address's rows under the id of one of the network's `namers`."""
         claims, backup = self._claims, self._backup
+        if name == ANY_SUBNET:
+            return True
         if stated := self._rows.get(name):
             ports = [p.row for each in reported if each.role == "claim" for p in claims.find("ports", each.row[2:3])]
             if any((name, ranges.version(row[1])) in self._listed.get(network, ()) for row in listed):

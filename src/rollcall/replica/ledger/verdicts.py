@@ -3,7 +3,7 @@
 from collections.abc import Collection
 from typing import NamedTuple
 
-from rollcall.model.tables import COLUMNS, KINDS, Key, Row, unpack_attributes
+from rollcall.model.tables import ANY_SUBNET, COLUMNS, KINDS, Key, Row, unpack_attributes
 from rollcall.model.views import State
 from rollcall.replica.ledger import absences, latest, traces, unplaced, unsure
 from rollcall.replica.ledger.absences import last_mention as last_mention
@@ -84,7 +84,21 @@ def judge(world: World, table: str, key: Key) -> Verdict:
     if settled and (hosts := traces.awaited(world, table, key, rows, backup, vanished=not gone)):
         because = f"no agent reports it, but nobody saw its VM deleted, and {hosts[0]} may have a binding or an export"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
+    if table == "ips" and verdict.state != "unknown" and (other := in_any_subnet(world, key)):
+        if verdict.state == "absent" or other.state == "unknown":
+            state: State = "unknown" if other.state == "unknown" else "reserved"
+            because = f"it is {other.state} on a network that is not known, so it is free in no subnet"
+            return Verdict(state, other.reason, because, shown, backup, other.waiting_for)
     return verdict
+
+
+def in_any_subnet(world: World, key: Key) -> Verdict | None:
+    """The verdict on the same address under `ANY_SUBNET`, if something holds it there."""
+    other = ANY_SUBNET, key[1]
+    if key == other or not world.spaces.has_unplaced():
+        return None
+    rows, backup = world.claims.find("ips", other), world.backup.find("ips", other)
+    return judge(world, "ips", other) if trouble(world, "ips", other) or is_held(world, other, rows, backup) else None
 
 
 def why_not_counting(world: World) -> str:
@@ -131,6 +145,9 @@ def _unclaimed(world: World, table: str, key: Key, rows: list[Claim], shown: lis
             joint = absences.joint_proof(world, parties.nodes + parties.clients, parties.changed)
             proof = absences.proven(world, joint, rows, backup)
         return _unconfirmed(windows, shown, backup, proof)
+    if hosts := tuple(host for row in backup if not absences.has_answered(world, host := row[HOST_COLUMN[table]])):
+        because = f"no agent reports it, but the backup puts it on {hosts[0]}, which has not answered"
+        return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
     if windows.unfenced and table != "volumes":  # nova undefines a domain for a moment when it reboots it.
         because = "no agent reports it, but an old management daemon may be about to put it back"
         return Verdict("unknown", "unconfirmed", because, shown, backup, windows.unfenced)

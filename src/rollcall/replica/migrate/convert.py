@@ -8,7 +8,8 @@ import numpy as np
 from msgspec.structs import asdict, astuple
 
 from rollcall.model import blocks
-from rollcall.model.tables import COLUMNS
+from rollcall.model.addresses import canonical_ip
+from rollcall.model.tables import COLUMNS, Row
 from rollcall.replica.ledger import terms
 from rollcall.replica.ledger.state import Ending, Proof, Provenance, Release, State
 from rollcall.replica.ledger.world import World
@@ -38,7 +39,9 @@ def convert(old: OldWorld) -> World:
         world.backup_changed()
     for table in COLUMNS:  # Subnets come before addresses, whose role depends on them.
         for numbers, origin, ending in _lots(old, table):
-            world.claims.add(blocks.encode({table: old.claims.columns.rows(table, numbers)}), origin, ending)
+            world.claims.add(_encode(table, old.claims.columns.rows(table, numbers)), origin, ending)
+    for source in state.sources.values():
+        world.claims.recast_guests(source)
     notes = world.claims.notes
     notes.dropped_floor = notes.dropped_to = old.claims.notes.horizon
     itineraries.derive(world)
@@ -49,7 +52,14 @@ def _parts(old: OldWorld) -> Iterator[bytes]:
     columns = old.backup.columns
     for table in COLUMNS:
         for first in range(0, len(columns.keys[table]), blocks.BLOCK_ROWS):
-            yield from blocks.encode({table: columns.rows(table, slice(first, first + blocks.BLOCK_ROWS))})
+            yield from _encode(table, columns.rows(table, slice(first, first + blocks.BLOCK_ROWS)))
+
+
+def _encode(table: str, rows: list[Row]) -> list[bytes]:
+    """Released versions kept an IPv4 address in its IPv6 spelling."""
+    if table == "ips":
+        rows = [(row[0], canonical_ip(row[1]), *row[2:]) if row[1].startswith("::") else row for row in rows]
+    return blocks.encode({table: rows})
 
 
 def _state(old: OldWorld) -> dict[str, Any]:

@@ -181,10 +181,9 @@ class Likeness:
 
     def _listed(self, layer: Layer, reported: list[_Row]) -> None:
         listed, (at, rows) = self._world.backup.columns, layer
-        if self._table == "attachments":
-            return self._traits.add(at, _looked_up(listed.hashes("attachments", 2, rows), self._unheard))
         if self._table != "ips":
-            return self._traits.add(at)
+            hosts = listed.hashes(self._table, verdicts.HOST_COLUMN[self._table], rows)
+            return self._traits.add(at, _looked_up(hosts, self._unheard))
         ports, index = listed.hashes("ips", 2, rows), listed.index["ports"]
         self._traits.add(at, ports == np.uint64(BLANK))
         known = np.flatnonzero((places := index.newest(ports)) >= 0)
@@ -220,6 +219,9 @@ class Likeness:
         table, (at, rows) = self._table, layer
         if table == "ips":
             self._traits.add(at, _by_text(side, table, 0, rows, self._subnet))
+            if len(anywhere := unplaced.addresses(self._world)):
+                marked = within(addresses := side.hashes(table, 1, rows), anywhere)
+                self._traits.add(at[marked], addresses[marked])
         elif table == "attachments":
             volumes = side.hashes(table, 0, rows)
             self._of_volumes(at, volumes, "volumes", {1: self._node, 5: lambda packed: _attribute(packed, "exports")})

@@ -5,7 +5,9 @@ from itertools import filterfalse
 
 from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
+from rollcall.model.commands import command
 from rollcall.model.errors import Refused
+from rollcall.model.tables import ANY_SUBNET
 from rollcall.replica.ledger import absences, traced, traces, unplaced, unsure, verdicts
 from rollcall.replica.ledger.decisions.common import Result, name_some, need_rebuild
 from rollcall.replica.ledger.state import Chore, Release
@@ -31,24 +33,27 @@ def release_addresses(world: World, what: requests.Release) -> Result | Chore:
         for key in keys:
             if world.spaces.is_gateway(key):
                 raise Refused(f"{key[1]} is a gateway, and is never given out.", code="gateway")
-            verdict = verdicts.judge(world, "ips", key)
+            verdict, rows = verdicts.judge(world, "ips", key), world.claims.find("ips", key)
             if verdict.state != "reserved":
                 raise Refused(f"{key[1]} is {verdict.state}, not reserved: {verdict.because}.", code="not-reserved")
             if unplaced.is_unplaced(world, key, verdict.backup):
                 raise Refused(f"{key[1]} stays reserved: {verdict.because}.", code="still-held")
+            if verdicts.in_any_subnet(world, key) and not verdicts.is_held(world, key, rows, verdict.backup):
+                next_step = f"See `{command('explain', 'ip', key[1], '--subnet', ANY_SUBNET)}`."
+                raise Refused(f"{key[1]} stays reserved: {verdict.because}.", code="still-held", next_step=next_step)
             if bound := world.claims.current("ips", key):
                 message = f"{bound[0].source.host} still has a record of {key[1]}."
                 raise Refused(message, code="still-bound", next_step="Run `rollcall plan leftovers`.")
-            if hosts := traces.awaited(world, "ips", key, world.claims.find("ips", key), verdict.backup):
+            if hosts := traces.awaited(world, "ips", key, rows, verdict.backup):
                 message = f"Nobody saw the VM that had {key[1]} deleted, and {hosts[0]} may have a trace of it."
                 raise Refused(message, code="still-held", next_step="See `rollcall queue`.")
         state.released |= dict.fromkeys(keys, state.index)
         state.spared.get(what.subnet, set()).difference_update(ip for _, ip in keys)
         return f"Released {name_some([ip for _, ip in keys])} in subnet {what.subnet}", len(keys)
     if not what.subnet:
-        undescribed = sorted(filterfalse(world.topology.subnet, world.claims.notes.subnet_numbers))
+        undescribed = sorted(filterfalse(world.topology.subnet, world.spaces.named()))
         return Chore("release", [*world.topology.subnet_names(), *undescribed])
-    if not (world.topology.subnet(what.subnet) or what.subnet in world.claims.notes.subnet_numbers):
+    if not (world.topology.subnet(what.subnet) or what.subnet in world.spaces.named()):
         raise Refused(f"No subnet {what.subnet} is known.", code="subnet-unknown")
     if not _release(world, what.subnet):
         message = f"Silent or attested hosts could hold the unclaimed addresses of subnet {what.subnet}."

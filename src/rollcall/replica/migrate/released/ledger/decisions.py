@@ -2,13 +2,13 @@
 
 from collections.abc import Callable
 
-from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import Refused, RollcallError
 from rollcall.model.signed import Approval, Generation, Signed, contents
 from rollcall.replica.migrate.released.ledger import first_rules, jobs, lobby, proofs, runs, sessions, upgrade, verdicts
 from rollcall.replica.migrate.released.ledger.state import Ending, Run, Source, remember
 from rollcall.replica.migrate.released.ledger.world import World
 from rollcall.replica.migrate.released.model import requests
+from rollcall.replica.migrate.released.model.addresses import canonical_ip
 from rollcall.replica.migrate.released.model.tables import COLUMNS, make_row
 from rollcall.replica.migrate.released.model.views import AuditRecord, Decided, Problem, Progress
 

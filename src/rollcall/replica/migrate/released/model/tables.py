@@ -7,8 +7,8 @@ Rows are canonical (see `make_row`), so two rows say the same thing exactly when
 import ipaddress
 from collections.abc import Callable, Mapping
 
-from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
+from rollcall.replica.migrate.released.model.addresses import canonical_ip
 
 Row = tuple[str, ...]
 Key = tuple[str, ...]
