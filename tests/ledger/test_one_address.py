@@ -5,7 +5,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.ids import main_cidr
 from rollcall.replica.ledger import verdicts
-from rollcall.replica.queries import census
+from rollcall.replica.queries import census, leftovers
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_parts_in_flight import IP, cloud, holding, refusal
 from tests.sim.truth import merged
@@ -42,6 +42,7 @@ def test_an_address_held_in_any_subnet_is_absent_in_none():
     desk.decide(requests.Release())
     assert [desk.read("ip", ip, "s") for ip in ("10.0.0.4", IP)] == ["absent", "reserved"]
     assert_lists_agree(desk)
+    assert leftovers.releasable(desk.world, census.take(desk.world, "ips", census.RESERVED)) == 0
 
 
 def test_an_ipv4_address_in_its_ipv6_spelling_is_the_same_address():

@@ -84,11 +84,11 @@ def judge(world: World, table: str, key: Key) -> Verdict:
     if settled and (hosts := traces.awaited(world, table, key, rows, backup, vanished=not gone)):
         because = f"no agent reports it, but nobody saw its VM deleted, and {hosts[0]} may have a binding or an export"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
-    if table == "ips" and verdict.state != "unknown" and (other := in_any_subnet(world, key)):
-        if verdict.state == "absent" or other.state == "unknown":
-            state: State = "unknown" if other.state == "unknown" else "reserved"
-            because = f"it is {other.state} on a network that is not known, so it is free in no subnet"
-            return Verdict(state, other.reason, because, shown, backup, other.waiting_for)
+    other = in_any_subnet(world, key) if table == "ips" and verdict.state != "unknown" else None
+    if other and (verdict.state == "absent" or other.state == "unknown"):
+        because = f"it is {other.state} on a network that is not known, so it is free in no subnet"
+        state: State = "unknown" if other.state == "unknown" else "reserved"
+        return Verdict(state, other.reason, because, shown, backup, other.waiting_for)
     return verdict
 
 

@@ -30,6 +30,7 @@ def _records(world: World, addresses: census.Census) -> tuple[Numbers, NDArray[n
 
 def releasable(world: World, addresses: census.Census) -> int:
     lasting = {*world.spaces.gateway_keys(), *unplaced.unplaced_keys(world), *traced.find(world).kept}
+    lasting |= unplaced.shadowed_keys(world)
     verdicts_of = (verdicts.judge(world, "ips", key) for key in lasting if not world.claims.current("ips", key))
     kept = sum(verdict.state == "reserved" and verdict.row is not None for verdict in verdicts_of)
     return int(np.count_nonzero(~_records(world, addresses)[1])) - kept
