@@ -13,6 +13,7 @@ from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, co
 from rollcall.cli.overview import counts, print_status, with_scopes
 from rollcall.client import rebuild as procedure
 from rollcall.common.display import plain
+from rollcall.model.errors import Refused
 from rollcall.model.requests import RollCall
 from rollcall.model.views import Status
 
@@ -116,6 +117,9 @@ def rebuild(
 def call(timeout: Timeout = None, why: WhyOption = "", config: ConfigOption = None, json: JsonOption = False) -> None:
     """Have every reachable agent scan its machine again, and wait for the answers."""
     client = connect(config)
+    if (before := client.status()).phase == "empty" or before.backup_missing:
+        message = "agents answer roll calls once a rebuild is ordered and its backup is in."
+        raise Refused(message, code="not-rebuilt", next_step="Run `rollcall rebuild`, with --observe to only look.")
     called = client.decide(RollCall(), why).index
     status = procedure.wait_settled(client, timeout_s=timeout, answered=called)
     if json:

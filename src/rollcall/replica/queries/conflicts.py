@@ -11,6 +11,7 @@ from rollcall.replica.ledger.world import World
 from rollcall.replica.queries.lookups import Lookups
 
 LONG_MOVE_S = 300.0  # A migration that lasts longer than this needs a look.
+LASTING_S = 10.0  # A conflict has lasted by then, whoever has scanned.
 Sides = dict[str, list[Claim]]
 
 
@@ -84,7 +85,26 @@ def _lasts(rows: Lookups, table: str, key: Key, reason: str) -> bool:
     current = [(claim.source, origin) for (_, claim), origin in zip(claims, origins, strict=True) if not claim.ending]
     newest = max(current, key=lambda each: each[1].log_index)[1]
     answered = all(source.round > newest.log_index for source, _ in current)
-    return world.state.at > newest.at + (2.0 if answered else 10.0)
+    if world.state.at > newest.at + (2.0 if answered else LASTING_S):
+        return True
+    return world.state.at > _last_arrival(rows, claims) + LASTING_S
+
+
+def _last_arrival(rows: Lookups, claims: list[tuple[str, Claim]]) -> float:
+    """When the last side came. A row that only takes the place of its host's earlier one, as in a crash loop, is no
+    new side. One that ends a migration is."""
+    came: dict[tuple[object, ...], float] = {}
+    replaced: dict[tuple[object, ...], int] = {}
+    latest = 0.0
+    for table, claim in claims:
+        origin, side = rows.provenance(table, claim), (table, claim.source.id, claim.row[1:3] * (table != "vms"))
+        if replaced.pop(side, 0) != origin.log_index:
+            came[side] = origin.at
+        if not claim.ending:
+            latest = max(latest, came[side])
+        elif not (table == "vms" and claim.row[6].startswith("migrating")):
+            replaced[side] = claim.ending.log_index
+    return latest
 
 
 def _where(found: Sides, test: Callable[[Claim], bool]) -> list[str]:

@@ -1,7 +1,7 @@
 """Rows by key, for a query that asks about many keys, or often about one that has thousands of rows."""
 
 from collections.abc import Callable, Iterable
-from functools import cache
+from functools import cache, partial
 
 from rollcall.model.tables import Key
 from rollcall.replica.ledger.chains import layers
@@ -36,7 +36,10 @@ class Lookups:
         return self._of(source, (table, key), lambda: self.find(table, key))
 
     def own_children(self, source: Source, table: str, parent: str) -> list[Claim]:
-        return self._of(source, (table, parent), lambda: self.world.claims.children_of(table, parent))
+        """In every role, as its agent would list them."""
+        claims = self.world.claims
+        found = partial(claims.columns.look_up, table, (parent,), True)
+        return self._of(source, (table, parent), lambda: claims.at(table, (number for number, *_ in found())))
 
     def _of(self, source: Source, name: tuple[str, Key | str], find: Callable[[], list[Claim]]) -> list[Claim]:
         if (by_source := self._by_source.get(name)) is None:

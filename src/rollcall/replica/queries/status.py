@@ -37,6 +37,8 @@ def host_view(world: World, name: str) -> HostView:
         fenced=bool(world.state.signed) and is_fenced(sources),
         attested=name in world.state.attested,
     )
+    if view.status == "silent" and world.state.attested.get(name) is False:
+        view.attested, view.detail = False, "silent, and heard from since it was attested, so that no longer counts"
     for source in sources:
         view.vms += world.state.map.usage.get(source.id, (0,))[0]
         view.free_vcpus, view.free_ram_mb = proofs.room(world, source)

@@ -149,7 +149,7 @@ def _is_lone_switch(world: World, views: list[HostView]) -> bool:
 
 def _host_item(world: World, cause: str, name: str, views: list[HostView]) -> QueueItem:
     names = [view.host for view in views]
-    whole_rack = bool(name) and set(world.topology.racks.get(name, ())) <= set(names)
+    whole_rack = bool(name) and cause != "clone" and set(world.topology.racks.get(name, ())) == set(names)
     which = ["--rack", name] if whole_rack else [word for host in names for word in ("--host", host)]
     who = f"Rack {name} ({len(names)} hosts)" if whole_rack else names[0] if len(names) == 1 else f"{len(names)} hosts"
     who += f" in rack {name}" if name and not whole_rack and cause != "clone" else ""
