@@ -1,6 +1,7 @@
 """Whatever stays blocked has an item in the queue, and each command of an item, run as printed, clears it."""
 
 import shlex
+from itertools import pairwise
 
 import pytest
 
@@ -32,6 +33,8 @@ def carry_out(desk, line):
         assert ending(desk, file) == "done"
     elif name in ON_HOSTS:
         assert isinstance(desk.decide(ON_HOSTS[name](hosts=given("--host"), racks=given("--rack"))), Decided)
+    elif name == "seal":
+        assert isinstance(desk.decide(requests.Seal(subnets=words)), Decided)
     else:
         what = requests.Abandon(vm=words[0]) if name == "abandon" else requests.Release()
         assert isinstance(desk.decide(what), Decided)
@@ -72,6 +75,13 @@ def a_vms_host_is_retired():
     return desk
 
 
+def the_registrar_is_retired():
+    desk = cloud()
+    desk.cut("sw")
+    desk.decide(requests.Retire(hosts=["sw"]))
+    return desk
+
+
 def a_volume_is_on_two_nodes():
     desk = cloud()
     desk.join("st2", rows(volumes=[{"volume": "d", "host": "st2"}]))
@@ -83,6 +93,7 @@ TROUBLES = {
     "attested": an_attested_host_was_back_for_a_moment,
     "dead copy": a_vm_runs_again_beside_a_dead_copy,
     "retired": a_vms_host_is_retired,
+    "registrar": the_registrar_is_retired,
     "two nodes": a_volume_is_on_two_nodes,
     "leftovers": lambda: cloud(st=EXPORT, sw=BINDING),
     "trace": lambda: cloud(vm("v", "a", volume="d"), st=EXPORT),
@@ -118,7 +129,7 @@ def test_an_attestation_that_no_longer_counts_is_asked_for_again():
 def test_a_conflict_whose_rows_keep_changing_is_in_the_queue():
     desk, powers = cloud(a=vm("v", "a"), b=vm("v", "b")), ["running", "stopped"] * 3
     listed = []
-    for old, new in zip(powers, powers[1:], strict=False):
+    for old, new in pairwise(powers):
         desk.now += 4
         desk.report("b", {"vms": vm("v", "b", new)["vms"]}, {"vms": vm("v", "b", old)["vms"]})
         listed.append(bool(queue(desk.world)))
@@ -130,3 +141,10 @@ def test_a_step_has_the_held_addresses_that_its_agent_will_find():
     desk = cloud(a=(own := merged(vm("v", "a", ip="10.0.0.5"), held)))
     (step,) = approved(desk, requests.Goal(goal="delete", ref=VM)).plan.steps
     assert step.rows["ips"] == sorted(own["ips"])
+
+
+def test_a_subnet_that_has_lost_its_registrar_opens_once_it_is_sealed():
+    desk = lasting("registrar")
+    assert "rollcall seal s" in desk.provision("early").problem.next_step
+    desk.decide(requests.Seal(subnets=["s"]))
+    assert desk.provision("late").proof == "sealed"

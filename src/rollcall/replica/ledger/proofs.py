@@ -145,7 +145,11 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
     state, name = world.state, subnet.name
     if subnet.contradicted:
         return Obstacle("subnet-conflict", f"Agents describe subnet {name} differently", "See `rollcall queue`.")
-    if subnet.registrar:
+    if subnet.registrar in world.topology.map.retired:
+        if name not in state.sealed:
+            message = f"Subnet {name} has lost its registrar {subnet.registrar}, which is retired"
+            return Obstacle("subnet-blocked", message, f"Start another, or run `{command('seal', name)}`.")
+    elif subnet.registrar:
         if obstacle := answering(world, subnet.registrar, "registrar", 0):
             return obstacle
         if not world.topology.registrars.get(name):
@@ -368,18 +372,20 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
     if not subnet:
         silent = world.cover.everyone().missing
         return [Obstacle("subnet-unknown", f"No subnet {request.subnet} is known", "See `rollcall scopes`.", silent)]
+    binder = "" if subnet.registrar in world.topology.map.retired else subnet.registrar
     found = [
         check_address(world, subnet, request.ip, job) if request.ip else None,
         check_host(world, subnet, request.host, job) if request.host else None,
         storage := storage_node(world, job) if request.volume else "",
         answering(world, storage, "storage node", job.asked) if storage and isinstance(storage, str) else None,
         free := supply(world, subnet, job.asked, request.ip),
-        answering(world, subnet.registrar, "registrar", job.asked) if subnet.registrar else None,
+        answering(world, binder, "registrar", job.asked) if binder else None,
         _prove_vm_id(world, job),
     ]
     obstacles = [item for item in found if isinstance(item, Obstacle)]
     if obstacles or isinstance(free, Obstacle):
         return obstacles
+    subnet = subnet._replace(registrar=binder)
     if not request.volume:
         return Grant(free, subnet, "", "", False)
     volume = verdicts.judge(world, "volumes", (request.volume,))
