@@ -238,3 +238,10 @@ def test_a_port_may_go_on_using_a_range(complete, repair):
     port = complete.one("ports", vm=complete.vm("steady"))
     complete.change("ports", {"port": port["port"]}, allowed_ranges=f"10.244.0.0/16,{port['mac']}")
     assert statements(repair(complete)[0], "`allowedaddresspairs`", port["port"], "'10.244.0.0/16'")
+
+
+def test_a_volume_that_is_none_of_the_guests_disks_is_not_mapped(complete, repair):
+    own = complete.one("attachments", vm=complete.vm("mover"))
+    complete.add("attachments", **own | {"volume": SPARE, "attribute_source": "", "features": "backing-store"})
+    script, report = repair(complete)
+    assert not statements(script, "`block_device_mapping`", SPARE) and SPARE in held(report)

@@ -70,6 +70,8 @@ class Attachments:
         volume, row = fact["volume"], self.volumes.get(fact["volume"])
         if fact.disputed:
             why = f"reports of volume {volume} disagree"
+        elif roles := understood.NOT_ITS_DISKS.intersection(fact["features"].split()):
+            why = f"it has volume {volume} only as a {min(roles)}"
         elif row and image_of(fact) != (row.name_id or volume):
             why = f"volume {volume} has been migrated to image {image_of(fact)}, which its records do not name"
         elif volume in self._misplaced and (volume, fact["vm"]) in self._devices:

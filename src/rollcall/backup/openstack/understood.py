@@ -7,6 +7,11 @@ from rollcall.backup.openstack.evidence import Fact
 
 PLAIN_VIFS = ("", "ethernet", "bridge")  # A tap on the switch. Not SR-IOV, macvtap, vDPA or vhost-user.
 TRUNK_BRIDGE = "tbr-"
+NOT_ITS_DISKS = {
+    "backing-store",
+    "copy-target",
+    "next-boot",
+}  # A domain takes such a volume, but the guest has no disk for it.
 # These cost the host nothing that another VM could be given. Any other feature may: a pinned core, a huge page, a card.
 EMULATED = ("devices/channel", "devices/watchdog", "devices/tpm", "devices/sound", "features/", "os/")
 

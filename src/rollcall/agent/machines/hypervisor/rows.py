@@ -31,6 +31,7 @@ class _Learned:
     network: str = ""
     segment: Fields = field(default_factory=dict)
     allowed: set[tuple[str, str]] = field(default_factory=set)
+    ranges: str = ""
     bound: list[str] | None = None
     heard: set[str] = field(default_factory=set)
     about: Fields = field(default_factory=dict)
@@ -156,6 +157,7 @@ class Describer:
             "vif": nic.kind,
             "model": nic.model,
             "bridge": plug.bridge if plug else nic.bridge,
+            "allowed_ranges": learned.ranges,
             "cut_off": flag(plug and plug.tag == DEAD_VLAN),
         }
         ordered = next((each for each in domain.created.get("ports", ()) if each["port"] == port), None)
@@ -180,7 +182,7 @@ class Describer:
             network = plug.network or by_tag or network
             learned.segment = plug.segment if plug.network else learned.segment
             if any(mac == nic.mac for mac, _ in plug.allowed):  # Or else they are left from the number's last user.
-                learned.allowed = plug.allowed
+                learned.allowed, learned.ranges = plug.allowed, plug.ranges
             if plug.firewall == "off" or (plug.firewall and learned.allowed is plug.allowed):
                 learned.about = {"firewall": plug.firewall}
         if binding := around.bindings.get(port):
@@ -248,7 +250,7 @@ def _add_vm(reading: Reading, domain: Domain, doubts: Fields) -> None:
     listing = json.dumps(listed, separators=(",", ":")) if listed else ""
     reading.add("vms", domain.fields | doubts | {"vm": domain.vm, "power": domain.power, "disks": listing})
     boots_from_volume = domain.manager == "nova" and not domain.fields["image"]
-    first = next(iter(domain.dormant or domain.disks), None)
+    first = next((disk for disk in domain.dormant or domain.disks if disk.volume), None)  # Local ones come first.
     for volume, disk in {disk.volume: disk for disk in domain.disks + (domain.dormant or []) if disk.volume}.items():
         image = disk.stored_as if disk.stored_as != volume else ""
         about = {"device": disk.device, "bus": disk.bus, "protocol": disk.protocol, "source": disk.source}

@@ -20,6 +20,8 @@ _RULE_TABLES, _RULES_EVERY_S = (72, 82), 30
 _ARP_SPOOF_TABLE = 24  # The same under the hybrid firewall, without MACs.
 _ANSWERS_FOR = re.compile(r"\bin_port=(\d+),.*\b(?:arp_spa|nd_target)=([0-9a-f.:/]+)")
 _ALLOWED = re.compile(r"\bin_port=(\d+),.*\bdl_src=([0-9a-f:]{17}),.*\b(?:arp_spa|ipv6_src)=([0-9a-f.:/]+)")
+# A flow for the whole world has no source to match.
+_RANGE = re.compile(r"\b(arp|ipv6),\S*\bin_port=(\d+),dl_src=([0-9a-f:]{17})(?:,(?:arp_spa|ipv6_src)=(\S+/\d+))? ")
 
 
 @dataclass
@@ -38,6 +40,7 @@ class Plug:
     segment: Fields
     allowed: set[tuple[str, str]] = field(default_factory=set)  # (MAC, address) pairs that its firewall lets out.
     firewall: str = ""  # Its rules, or `off`. Empty if they cannot be told.
+    ranges: str = ""  # The whole ranges that its firewall lets out, each as RANGE,MAC.
 
 
 @dataclass
@@ -102,8 +105,10 @@ class Switch:
                 rules, filtered = self._rules(bridge, allowed), set(map(int, re.findall(r"\bin_port=(\d+)", egress)))
             else:
                 allowed, rules, filtered = answered_by_port(self._flows(bridge, _ARP_SPOOF_TABLE), plugs), {}, set()
+            ranges = ranges_by_port(egress)
             for plug in plugs:
                 number = plug.number or 0
+                plug.ranges = " ".join(sorted(ranges.get(number, ())))
                 is_open = has_firewall and number > 0 and number not in filtered and plug.tag not in (None, DEAD_VLAN)
                 plug.allowed, plug.firewall = allowed.get(number, set()), "off" if is_open else rules.get(number, "")
 
@@ -139,6 +144,14 @@ def allowed_by_port(flows: str) -> dict[int, set[tuple[str, str]]]:
         for ip in addresses_in([source]):
             allowed[int(number)].add((mac, ip))
     return dict(allowed)
+
+
+def ranges_by_port(flows: str) -> dict[int, set[str]]:
+    ranges = defaultdict(set)
+    for protocol, number, mac, source in _RANGE.findall(flows):
+        if not source.startswith("fe80:"):
+            ranges[int(number)].add(f"{source or ('0.0.0.0/0' if protocol == 'arp' else '::/0')},{mac}")
+    return dict(ranges)
 
 
 def _plug(bridge: str, port: Record, interface: Record) -> Plug:
