@@ -19,3 +19,7 @@ the item to go. The last two rows are in `tests/ledger/test_grounds.py`.
 **Already right.** The queue no longer offered `plan leftovers` for an RBD image that is merely open: both use `queries.leftovers`.
 
 **Cost.** None.
+
+**A false pass.** Once each step was proven again, the script for a binding whose address a host holds passed, since the step lapsed.
+But the draft and the queue still offered it, for ever, if the host's row was older than the binding. They now leave it out, and
+also an export that an unfenced host could use.

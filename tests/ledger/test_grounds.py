@@ -208,6 +208,7 @@ def test_a_leftover_that_may_be_needed_again_stays(news):
     start(desk, file)
     desk.run(2, obey=False)
     assert not sent(desk) and ending(desk, file).startswith("Step 1 was not sent")
+    assert passed or refusal(desk, LEFTOVERS) == "nothing-to-do"
 
 
 @pytest.mark.parametrize(("host", "record"), [("st", EXPORT), ("sw", BINDING)])
@@ -218,6 +219,7 @@ def test_a_leftover_stays_while_an_old_daemon_may_be_rebooting_its_user(host, re
     start(desk, file)
     answer(desk)
     assert not sent(desk) and "old management daemon" in ending(desk, file)
+    assert refusal(desk, LEFTOVERS) == "nothing-to-do"
 
 
 @pytest.mark.parametrize(("host", "record"), [("st", EXPORT), ("sw", binding(proofs.port_id(new_id("web"))))])
@@ -267,3 +269,8 @@ def test_an_export_to_a_retired_host_can_be_removed():
     desk.decide(requests.Retire(hosts=["a"]))
     start(desk, approved(desk, LEFTOVERS))
     assert sent(desk) == [("st", "unexport")]
+
+
+def test_the_binding_of_an_address_that_a_host_held_before_it_is_not_offered():
+    desk = cloud(a=NEWS["a host holds the address"][3], sw=BINDING)
+    assert refusal(desk, LEFTOVERS) == "nothing-to-do"

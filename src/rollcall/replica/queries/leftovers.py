@@ -44,9 +44,13 @@ def bindings(world: World, addresses: census.Census) -> list[Claim]:
         binding
         for binding in claims.at("ips", _to_absent_ports(world, rows).tolist())
         if binding.source.reachable
-        and not promised.binding(binding.row)
-        and not world.spaces.is_gateway(binding.row[:2])
+        and not (promised.binding(binding.row) or _is_held(world, binding) or world.spaces.is_gateway(binding.row[:2]))
     ]
+
+
+def _is_held(world: World, binding: Claim) -> bool:
+    """As a virtual IP is, with no port."""
+    return any(claim.role != "binding" for claim in world.claims.current("ips", binding.row[:2]))
 
 
 def _to_absent_ports(world: World, bindings: Numbers) -> Numbers:
@@ -87,7 +91,7 @@ def exports(rows: Lookups) -> list[Claim]:
 
 
 def _answered(world: World, client: str, after: int = 0) -> bool:
-    """Whether it is a hypervisor that sees all its attachments, and has answered a call after this log position.
+    """Whether it is a fenced hypervisor that sees all its attachments, and has answered a call after this log position.
     What a retired one had is written off."""
     topology, hosts = world.topology, world.topology.hosts_named(client)
     if not hosts:
@@ -95,7 +99,8 @@ def _answered(world: World, client: str, after: int = 0) -> bool:
     if any(topology.hosts[host].kind != "hypervisor" for host in hosts):
         return False
     sure = not any("attachments" in topology.unsure_guests[host] for host in hosts)
-    return sure and world.cover.hosts(hosts, table="attachments").whole(after)
+    windows = world.cover.hosts(hosts, table="attachments")
+    return sure and windows.whole(after) and not windows.unfenced
 
 
 def _is_at_rest(rows: Lookups, volume: str, travelling: set[str], absent: Callable[[], set[int]]) -> bool:
@@ -110,7 +115,7 @@ def _is_at_rest(rows: Lookups, volume: str, travelling: set[str], absent: Callab
     if any(vm in travelling for _, vm in holders):
         return False
     attached = {claim.row[:2]: claim for claim in attachments if not claim.ending}
-    if not all(claim.source.reachable for claim in attached.values()):
+    if not all(claim.source.reachable and not claim.source.legacy for claim in attached.values()):
         return False
     former = holders - attached.keys()
     if len(former) > _FEW_HOLDERS:  # Judging each would go through the rows of all.
@@ -138,7 +143,7 @@ def removable_traces(rows: Lookups) -> Iterator[tuple[Claim, str]]:
 
     def is_removable(trace: Claim) -> bool:
         if trace.role == "binding":
-            return not (blind or unsure.unseen_users(world, "ips", trace.row))
+            return not (blind or _is_held(world, trace) or unsure.unseen_users(world, "ips", trace.row))
         return not (follows_clients(rows, trace.row[0]) or unsure.unseen_users(world, "exports", trace.row))
 
     blind = unsure.blind_to(world, "ports")
