@@ -137,8 +137,8 @@ def test_continuity_the_position_is_on_disk_before_each_command():
     world.run(3)
     assert ask(world, agent, CREATE) == ""
     order = [type(effect) for effect in agent.performed if isinstance(effect, Save | Look | Act)]
-    assert order[-4:] == [Save, Look, Act, Look]
-    assert agent.disk.position == world.gateway.told(Command)[0].position
+    assert order[-5:] == [Save, Look, Act, Look, Save]
+    assert agent.did(Save)[-2].memory.position == world.gateway.told(Command)[0].position
 
 
 def test_continuity_a_command_fails_if_the_position_cannot_be_saved():

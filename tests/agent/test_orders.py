@@ -2,8 +2,8 @@
 
 import pytest
 
-from rollcall.model.machine import ActionFailed
-from rollcall.model.protocol.agent import Command, Hello, Order
+from rollcall.model.machine import UNCERTAIN, ActionFailed
+from rollcall.model.protocol.agent import Command, Order
 from tests.agent.fakes import Machine, address, bindings, flat, guest, row, vm
 from tests.agent.world import World
 
@@ -134,6 +134,6 @@ def test_the_next_scan_decides_after_an_unexpected_error(adds, done):
     assert outcome_of("create", NEW, Failing(TimeoutError("timed out"), adds))[2].done is done
 
 
-def test_an_action_that_broke_off_half_way_has_no_outcome_and_starts_a_new_session():
-    _, agent, outcome = outcome_of("create", NEW, Failing(TimeoutError("timed out"), {"ports": NEW["ports"]}))
-    assert outcome is None and len(agent.sent(Hello)) == 2
+def test_an_action_that_broke_off_half_way_is_uncertain():
+    _, _, outcome = outcome_of("create", NEW, Failing(TimeoutError("timed out"), {"ports": NEW["ports"]}))
+    assert not outcome.done and outcome.reason.startswith(UNCERTAIN)

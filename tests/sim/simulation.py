@@ -8,6 +8,7 @@ from rollcall.model import requests
 from rollcall.model.machine import Change
 from rollcall.replica.log.core.tuning import Tuning
 from tests.log.fakes import Clock, Network
+from tests.sim import doubts
 from tests.sim.agents import Agent
 from tests.sim.owed import Violation
 from tests.sim.people import Clients, Operator
@@ -165,4 +166,5 @@ class Simulation:
                 replica.start()
 
     def recover(self):
-        self.recovery.run()
+        with doubts.attended(self):
+            self.recovery.run()

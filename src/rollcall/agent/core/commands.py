@@ -1,22 +1,29 @@
-"""Commands from arrival to outcome. They run one at a time: fsync, scan, guards, act, scan."""
+"""Commands from arrival to outcome. They run one at a time: fsync, scan, guards, act, scan.
 
-from dataclasses import dataclass, field
+A create's intent is on disk before it runs, and its outcome follows. So a later process can say what became of it.
+"""
+
+from dataclasses import dataclass
+
+import msgspec
 
 from rollcall.agent.core.audit import Audit
 from rollcall.agent.core.effects import Act, Effect, Judged, Now
 from rollcall.agent.core.fence import Fence, Trust
+from rollcall.agent.core.memory import MAX_CREATES, MAX_ID_BYTES
 from rollcall.agent.core.orders import Approvals, check_creating, is_creating
-from rollcall.agent.core.rows import Rows, count
+from rollcall.agent.core.outcomes import Attempt
+from rollcall.agent.core.rows import Rows
 from rollcall.agent.core.session import Session
 from rollcall.model.errors import RollcallError
-from rollcall.model.machine import UNCERTAIN
+from rollcall.model.machine import UNCERTAIN, Scan
 from rollcall.model.protocol.agent import Command, Order, Outcome, Rejection
-from rollcall.model.tables import Tables
 
 MAX_WAITING = 1024
 REMEMBERED_OUTCOMES = 16_384
 MAX_REASON = 500
 MAX_LAPSED_RENEWALS = 8  # They come once a second.
+_UNKNOWN = f"{UNCERTAIN}its agent began the create, and has no record of how that ended"
 
 
 @dataclass(slots=True)
@@ -26,9 +33,12 @@ class _Job:
     session: Session
     revision: int  # The memory must be on disk up to here first.
     scanned: bool = False  # A scan has begun since it arrived.
-    rows: Tables = field(default_factory=dict)  # What the actuator was given.
-    outcome: Outcome | None = None  # After acting, None leaves it to the next scan.
-    error: str = ""
+    noted: bool = False  # Its intent is in the memory.
+    attempt: Attempt | None = None
+
+    @property
+    def lacks_intent(self) -> bool:
+        return self.command.order.action == "create" and not self.noted
 
 
 class Commands:
@@ -41,22 +51,46 @@ class Commands:
         self._done: dict[str, int] = {}  # Order id: a hash of what it asked. For as long as the store is the same.
         self._failed: dict[str, Outcome] = {}  # For this session only: a later one may ask again.
         self._untold: dict[str, Outcome] = {}  # Done, but the session ended before the store had saved that.
+        self._outcome_revision = 0  # The memory should soon be on disk up to here.
 
     @property
     def needs_save(self) -> bool:
-        return any(job.revision > self._fence.synced for job in self._waiting.values())
+        synced = self._fence.synced
+        return self._outcome_revision > synced or any(job.revision > synced for job in self._waiting.values())
 
     @property
     def needs_scan(self) -> bool:
         first = next(iter(self._waiting.values()), None)
-        return first is not None and first.revision <= self._fence.synced
+        return first is not None and first.revision <= self._fence.synced and not first.lacks_intent
+
+    def note_intent(self) -> None:
+        """Only for the create that is next, since a crash leaves each one that is noted in doubt."""
+        job = next(iter(self._waiting.values()), None)
+        if job and job.lacks_intent and not self._running and len(self._fence.creates) < MAX_CREATES:
+            self._fence.note_create(job.command.order.id, made=False)
+            job.noted, job.scanned, job.revision = True, False, self._fence.revision
+
+    def told(self, outcomes: list[Outcome]) -> None:
+        """The store has saved them."""
+        under_way = {job.command.order.id for job in (self._running, *self._waiting.values()) if job and job.noted}
+        for outcome in outcomes:
+            if outcome.command not in under_way:
+                self._fence.forget_create(outcome.command)
 
     def begin(self, session: Session) -> None:
         if session.store != self._store:
             self._done.clear()
             self._untold.clear()
         self._session, self._store = session, session.store
-        session.outcomes, self._untold = self._untold, {}
+        running = self._running.command.order.id if self._running else None  # It ends before the baseline's scan.
+        noted = {id: made for id, made in self._fence.creates.items() if id != running}
+        session.outcomes = {
+            id: Outcome(id, made, "" if made else _UNKNOWN) for id, made in noted.items()
+        } | self._untold
+        session.creates_from, self._untold = (
+            self._fence.memory.creates_from if self._fence.memory else session.number,
+            {},
+        )
 
     def end(self, session: Session, now: Now) -> None:
         """Abort what has not started. What has started ends before the next scan, and so before the next baseline."""
@@ -65,6 +99,7 @@ class Commands:
         self._session = None
         for job in self._waiting.values():
             self._reject(session.link, job.sender, job.command, "no-session", now)
+            self._record(job, None)
         self._waiting.clear()
         self._failed.clear()
         sent = session.unsaved.report if session.unsaved else None
@@ -93,6 +128,8 @@ class Commands:
         elif failed := self._failed.get(order.id):
             self._effects.append(Judged(link, order, False, failed.reason))
             self._tell_again(session, failed)
+        elif order.action == "create" and len(msgspec.json.encode(order.id)) > MAX_ID_BYTES:
+            self._refuse(_Job(command, sender, session, 0), "bad-order: its id is too long to remember", now)
         elif len(self._waiting) >= MAX_WAITING:
             self._reject(link, sender, command, "busy", now)
         else:
@@ -116,42 +153,39 @@ class Commands:
             # The lease may have run out, or the term risen, while it waited.
             if objection := self._objection(job.session, job.command, now):
                 self._reject(job.session.link, job.sender, job.command, objection, now)
+                self._record(job, None)
                 continue
             try:
                 if is_creating(order):
-                    job.rows = check_creating(order, self._host, rows)
+                    given = check_creating(order, self._host, rows)
                 else:
-                    job.rows = self._approvals.spend(order, job.session.generation, rows, now.unix)
+                    given = self._approvals.spend(order, job.session.generation, rows, now.unix)
             except RollcallError as error:
                 self._refuse(job, f"{error.code}: {error.message}", now)
                 continue
-            if job.rows or order.action in ("hold", "unhold"):
-                self._running = job
-                return Act(order.action, job.rows)
+            if given or order.action in ("hold", "unhold"):
+                self._running, job.attempt = job, Attempt(order, given)
+                return Act(order.action, given)
             self._effects.append(Judged(job.session.link, order, True, "already done"))
             self._conclude(job, Outcome(order.id, True))
         return None
 
     def acted(self, error: str, certain: bool) -> None:
-        if job := self._running:
-            order = job.command.order
-            job.error = (f"failed: {error}" if error and not error.startswith(UNCERTAIN) else error)[:MAX_REASON]
-            job.outcome = Outcome(order.id, not error, job.error) if certain else None
-            self._effects.append(Judged(job.session.link, order, True, job.error))
+        if (job := self._running) and (attempt := job.attempt):
+            error = (f"failed: {error}" if error and not error.startswith(UNCERTAIN) else error)[:MAX_REASON]
+            attempt.error, attempt.certain = error, certain
+            self._effects.append(Judged(job.session.link, job.command.order, True, error))
 
-    def settle(self, rows: Rows) -> Session | None:
-        """Give the last action its outcome, now that a scan shows its result.
+    def watch(self, scan: Scan) -> None:
+        """Every scan after an action, even one that proves nothing else."""
+        if self._running and self._running.attempt:
+            self._running.attempt.watch(scan)
 
-        One that broke off half way has no true outcome. Its session is returned, to be ended: a baseline settles it.
-        """
+    def settle(self, rows: Rows) -> None:
+        """Give the last action its outcome, now that a scan shows its result."""
         job, self._running = self._running, None
-        if job is None:
-            return None
-        outcome = job.outcome or _deduce(job, rows)
-        if outcome is None:
-            return job.session
-        self._conclude(job, outcome)
-        return None
+        if job and job.attempt:
+            self._conclude(job, job.attempt.outcome(rows))
 
     def _objection(self, session: Session | None, command: Command, now: Now) -> str:
         memory = self._fence.memory
@@ -189,7 +223,9 @@ class Commands:
         self._conclude(job, Outcome(job.command.order.id, False, reason[:MAX_REASON]))
 
     def _conclude(self, job: _Job, outcome: Outcome) -> None:
-        if job.session.store != self._store or not (outcome.done or job.session is self._session):
+        self._record(job, outcome)
+        lasts = outcome.done or outcome.reason.startswith(UNCERTAIN)
+        if job.session.store != self._store or not (lasts or job.session is self._session):
             return
         if outcome.done:
             self._done[outcome.command] = _fingerprint(job.command.order)
@@ -200,6 +236,17 @@ class Commands:
                 del record[next(iter(record))]
         (self._session.outcomes if self._session else self._untold)[outcome.command] = outcome
 
+    def _record(self, job: _Job, outcome: Outcome | None) -> None:
+        """Replace a create's intent by what is known now. None: it never ran."""
+        id = job.command.order.id
+        if not job.noted or id not in self._fence.creates or (outcome and outcome.reason.startswith(UNCERTAIN)):
+            return
+        if outcome and outcome.done:
+            self._fence.note_create(id, made=True)
+        else:
+            self._fence.forget_create(id)
+        self._outcome_revision = self._fence.revision
+
     def _tell_again(self, session: Session, outcome: Outcome) -> None:
         if not session.is_telling(outcome.command):
             session.outcomes[outcome.command] = outcome
@@ -208,13 +255,3 @@ class Commands:
 def _fingerprint(order: Order) -> int:
     rows = frozenset((table, row) for table, found in order.rows.items() for row in found)
     return hash((order.action, order.resource, rows))
-
-
-def _deduce(job: _Job, rows: Rows) -> Outcome | None:
-    """The actuator raised something unexpected, so only the scan can tell what happened."""
-    order, total = job.command.order, count(job.rows)
-    present = sum(rows.has(table, row) for table, found in job.rows.items() for row in found)
-    if not total or 0 < present < total:
-        return None
-    done = bool(present) == is_creating(order)
-    return Outcome(order.id, done, "" if done else job.error)

@@ -179,6 +179,7 @@ class AgentCore:
         self._busy, self._hung_at = False, inf
         # Even a scan that proves nothing is applied: the collector's next one may be a difference from it.
         self.inventory.apply(scan, now.steady)
+        self._commands.watch(scan)
         self._forget(now)
         self._needs_whole &= scan.whole is None
         if late:
@@ -260,6 +261,7 @@ class AgentCore:
     def _in_session(
         self, line: Line, session: Session, message: wire.Saved | wire.Call | wire.Slot | wire.Held, now: Now
     ) -> None:
+        told = session.unsaved.report.outcomes if session.unsaved else []
         match message:
             case wire.Call() if message.round > session.called:
                 session.called, self._scan_at = message.round, now.steady
@@ -269,6 +271,7 @@ class AgentCore:
                 line.made_progress()
                 if session.obeys:
                     self.inventory.drop_prepared()
+                    self._commands.told(told)
             case wire.Slot() if report := session.use_slot():
                 self._send(line, report)
             case wire.Held() if session.awaits_held:
@@ -279,12 +282,12 @@ class AgentCore:
 
     def _saw(self, scan: Scan, now: Now) -> None:
         was_blind, self.blind = self.blind, ""
-        unsettled = self._commands.settle(self.inventory.rows)
+        self._commands.settle(self.inventory.rows)
         for line in self.lines.values():
             session = line.session
             if was_blind and line.is_up:
                 line.ask_later(now.steady)
-            elif session and (session is unsettled or (scan.lost_events and session.sequence)):
+            elif session and scan.lost_events and session.sequence:
                 self._ask_again(line, now)
             elif session:
                 session.scan_ended()
@@ -358,6 +361,7 @@ class AgentCore:
                 self._hello(line, now)
             elif line.session and (message := line.session.next_message(self.inventory, self._audit, now.steady)):
                 self._send(line, message)
+        self._commands.note_intent()
         self._save_if_due(now)
         if self._may_scan and (self._scan_at <= now.steady or self._commands.needs_scan):
             self._scan_at = inf

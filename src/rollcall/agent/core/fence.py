@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec.structs import replace
 
 from rollcall.agent.core.memory import Memory
 from rollcall.model.errors import Forbidden
@@ -66,7 +67,7 @@ class Fence:
             fresh = abs(unix - offered.signed_at) <= FRESH_FOR_S
             return Admit(Trust.OBEY if fresh else Trust.UNPROVEN, offered.number, offered.store)
         if offered.number < memory.generation:
-            return Decline("older-generation")
+            return Decline("continuity" if offered.store == memory.store else "older-generation")
         if offered.number == memory.generation:
             if offered.store != memory.store:
                 return Decline("other-store")
@@ -75,9 +76,16 @@ class Fence:
         return Admit(Trust.OBEY, offered.number, offered.store)
 
     def adopt(self, admit: Admit, welcome: Welcome) -> None:
-        if self.memory is None or admit.generation > self.memory.generation:
-            self._remember(Memory(admit.generation, admit.store, welcome.position, welcome.term))
+        memory = self.memory
+        if memory is None or admit.generation > memory.generation:
+            creates, since = (
+                (memory.creates, memory.creates_from) if memory and memory.store == admit.store else ((), 0)
+            )
+            since = min(since or welcome.session, welcome.session)  # After a rollback, sessions' numbers come again.
+            self._remember(Memory(admit.generation, admit.store, welcome.position, welcome.term, creates, since))
             self._generation_revision = self.revision
+        elif not memory.creates_from:
+            self._remember(replace(memory, creates_from=welcome.session))
         self._latest_session = welcome.session
         self.advance(welcome.term, welcome.position)
 
@@ -85,7 +93,21 @@ class Fence:
         """Only for what was said in the session that the agent obeys."""
         if (memory := self.memory) and (term > memory.term or position.index > memory.position.index):
             latest = position if position.index > memory.position.index else memory.position
-            self._remember(Memory(memory.generation, memory.store, latest, max(term, memory.term)))
+            self._remember(replace(memory, position=latest, term=max(term, memory.term)))
+
+    @property
+    def creates(self) -> dict[str, bool]:
+        return dict(self.memory.creates) if self.memory else {}
+
+    def note_create(self, order: str, made: bool) -> None:
+        if self.memory:
+            self._remember(replace(self.memory, creates=tuple((self.creates | {order: made}).items())))
+
+    def forget_create(self, order: str) -> None:
+        if self.memory and order in self.creates:
+            self._remember(
+                replace(self.memory, creates=tuple(each for each in self.memory.creates if each[0] != order))
+            )
 
     def _remember(self, memory: Memory) -> None:
         self.memory = memory

@@ -3,6 +3,7 @@
 Format 2 is two slots, each of which holds one page twice. A page is a header line with the number of the save, JSON
 padded with spaces, and an XXH3-64 checksum of both. A save overwrites the older slot, and syncs once. So a torn write
 spoils nothing that the agent has acted on, and neither does one bad page. Format 1 was a single slot with no number.
+Versions before 0.4.0 ignore and drop `creates` and `creates_from`, which then rightly say that nothing is known.
 """
 
 import re
@@ -18,13 +19,17 @@ PAGE_BYTES = 4096
 SLOT_BYTES = 2 * PAGE_BYTES
 _HEADER = re.compile(rb"rollcall-agent/(?:1|2 ([0-9]{1,19}))\n")
 _CHECKSUM_BYTES = 8
+MAX_CREATES, MAX_ID_BYTES = 24, 100  # So that they fit in a page.
 
 
-class Memory(msgspec.Struct, frozen=True):
+class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     generation: int  # The highest that it has obeyed.
     store: str  # The one store that this generation is bound to.
     position: Position  # The latest that this store acknowledged.
     term: int = 0  # The highest heard from this store.
+    # The ids of creates that may have made a VM, until the store has saved their outcome; with True, that did.
+    creates: tuple[tuple[str, bool], ...] = ()
+    creates_from: int = 0  # The first session for which that list is whole. 0: none.
 
 
 class Page(NamedTuple):

@@ -45,6 +45,7 @@ class Session:
         self.unsaved: Unsaved | None = None
         self.called = 0
         self.outcomes: dict[str, Outcome] = {}  # Shown by the latest scan, and in no report yet.
+        self.creates_from = welcome.session
         self._base = welcome.digest
         self._in_doubt = in_doubt
         self._held: Tables | None = None
@@ -152,6 +153,7 @@ class Session:
             inventory.legacy,
             inventory.version,
             passages,
+            self.creates_from,
         )
         self.unsaved = Unsaved(report, inventory.version)
         size = len(msgspec.msgpack.encode(report))

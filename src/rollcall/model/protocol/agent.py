@@ -38,7 +38,7 @@ class Hello(Message, frozen=True):
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True):
     command: str
-    done: bool  # False: it changed nothing, and never will in this session.
+    done: bool  # False: it changed nothing, and never will in this session; unless `reason` begins with `UNCERTAIN`.
     reason: str = ""
 
 
@@ -98,6 +98,8 @@ class Report(Message, frozen=True):
     legacy: list[str] = []
     version: int | None = None  # How many changes this process knows of.
     passages: list[Passage] = []  # In order, since the previous report. A baseline has all that the agent knows of.
+    # A create that was sent to this session or a later one made no VM, unless its outcome is saved or in the baseline.
+    creates_from: int = 0
 
 
 class Answer(Message, frozen=True):

@@ -5,7 +5,7 @@ from itertools import chain
 from random import Random
 
 from rollcall.model.requests import Provision
-from rollcall.replica.ledger import entries, proofs, ranges
+from rollcall.replica.ledger import entries, made, proofs, ranges
 from rollcall.replica.ledger.cables import STORM
 from rollcall.replica.ledger.proofs import Obstacle
 from rollcall.replica.ledger.roll import ANSWERING, FRESH, LOST
@@ -104,7 +104,11 @@ class Placement:
             job = jobs[vm]
             if job.host and not draft.placed_at:
                 draft.placed_at = now
-            if looks and not job.orders and self._is_due(world, job, draft, now):
+            if looks and job.doubt and now >= draft.look_at:
+                looks -= 1
+                draft.look_at, draft.calls = now + max(RETRY_S, PAUSE_PER_LOOK_S * len(jobs)), None
+                planned += [entries.Confirm(vm)] if made.whole(world, job) else []
+            elif looks and not (job.orders or job.doubt) and self._is_due(world, job, draft, now):
                 looks -= 1
                 planned += self._look_at(world, job, draft, now, calls)
             if not job.orders and draft.calls:
@@ -115,7 +119,7 @@ class Placement:
     def choose(self, world: World, request: Provision) -> Choice | None:
         """On any replica, before the request is logged. None unless all that it lacks is a call of a few hosts."""
         state = world.state
-        if not state.has_settled or state.unvouched or len(state.choices) >= MOST_CHOICES:
+        if not state.has_settled or state.awaits_vouching or len(state.choices) >= MOST_CHOICES:
             return None
         job = Job(request, [], 0, state.generation)
         if proofs.foreign_backup(world) or isinstance(grant := proofs.check_request(world, job), list):
@@ -229,8 +233,10 @@ class Placement:
         if job.request.ip:
             return job.request.ip
         subnet, spans = grant.subnet, grant.supply.spans
-        if job.ip and ranges.holds(spans, job.ip) and not proofs.check_address(world, subnet, job.ip, job):
-            return job.ip
+        left = [binding.row[1] for binding in world.claims.bindings_to(proofs.port_id(job.request.vm))]
+        for ip in filter(None, (job.ip, *left)):  # An earlier try or request may have bound one already.
+            if ranges.holds(spans, ip) and not proofs.check_address(world, subnet, ip, job):
+                return ip
         size = ranges.size(spans)
         guesses = (self._random.randrange(1, size) for _ in range(_RANDOM_TRIES if size > 64 else 0))
         # Then everything in turn, a step at a time. The first address comes last: routers favour it.

@@ -58,15 +58,19 @@ class Planner:
         self._everyone_round = -1  # The ledger's round when that call was proposed.
         self._paid_at = now - REMOVAL_GAP_S  # When the last call would have come, had each waited for the gap.
         self._wanted: _Wanted | None = None
-        self._settled_at = -inf
+        self._settled_at = self._waited_at = -inf
         self._slices, self._slices_at = 0, now
         self._doubts: dict[tuple[str, str, str], int] = {}
 
     def plan(self, world: World, now: float) -> list[entries.Planned]:
         calls = Calls()
         # If every disk is old, the one agent that ran a later command may be the only one to know.
-        doubted = world.state.unvouched and not world.state.rolled_back and now < self._began_at + VOUCH_S
+        state = world.state
+        doubted = state.awaits_vouching and not state.rolled_back and now < self._began_at + VOUCH_S
         planned = [] if doubted else self._placement.plan(world, now, calls)
+        if state.awaits_vouching and not doubted and now > self._waited_at + RETRY_S:
+            self._waited_at = now
+            planned.append(entries.Waited(state.cold))
         if now >= self._chores_at + CHORES_EVERY_S:
             self._chores_at = now
             self._placement.note_silence(world, now)
@@ -74,7 +78,6 @@ class Planner:
             if before := history.due(world):
                 planned.append(entries.Forget(before))
                 calls.everyone = max(calls.everyone, before)  # Nothing is forgotten until a call has followed it.
-        state = world.state
         first = state.reports_count and not state.has_settled and state.round_wanted > 0
         called = state.round > state.round_wanted or (state.round > state.written_off and _is_large(world))
         if first and called and now > self._settled_at + RETRY_S and is_settled(world):

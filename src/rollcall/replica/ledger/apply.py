@@ -41,9 +41,11 @@ def apply(world: World, entry: log.Entry) -> None:
         state.store = state.store or entry.data.hex()
         state.terms.append((entry.index, entry.term, entry.data))
         world.effects.everyone = True
-        cold = entry.kind == "cold"
-        state.unvouched = state.unvouched | {s.id for s in state.sources.values() if s.reachable} if cold else set()
-        if cold:  # Every disk may be old: believe no agent reachable until it vouches for this history.
+        if entry.kind == "cold":  # Every disk may be old: believe no agent reachable until it vouches for this history.
+            state.unvouched |= {source.id for source in state.sources.values() if source.reachable}
+            state.cold = entry.index
+            for job in state.jobs.values():
+                job.revived = True
             for name in list(state.gateways):
                 sessions.expire(world, name)
     elif holders := leases.decode(entry.data):
@@ -79,6 +81,11 @@ def _apply(world: World, entry: entries.Entry) -> None:
             jobs.ask(world, entry.request, entry.who, entry.choice)
         case entries.CallRound():
             sessions.call(world, entry.hosts)
+            state.seal_call = state.index if entry.for_seal else state.seal_call
+        case entries.Confirm():
+            jobs.confirm(world, entry.vm)
+        case entries.Waited() if entry.cold == state.cold:
+            state.cold = 0
         case entries.Reserve():
             jobs.reserve(world, entry)
         case entries.Refuse():

@@ -62,8 +62,21 @@ class Refuse(Message, frozen=True):
     problem: Problem
 
 
+class Confirm(Message, frozen=True):
+    """The whole VM of a job in doubt has been reported."""
+
+    vm: str
+
+
+class Waited(Message, frozen=True):
+    """Agents have had their time to vouch for the history before this cold start."""
+
+    cold: int
+
+
 class CallRound(Message, frozen=True):
     hosts: list[str] | None  # None: everyone. The round's number is this entry's index.
+    for_seal: bool = False
 
 
 class Warm(Message, frozen=True):
@@ -89,7 +102,7 @@ class Migrated(Message, frozen=True):
     """Does nothing. Being of this format, it ends the part of the log that a released version wrote."""
 
 
-Planned = Reserve | Refuse | CallRound | Warm | Withdraw | Forget | Continue
+Planned = Reserve | Refuse | Confirm | Waited | CallRound | Warm | Withdraw | Forget | Continue
 Written = Begin | BackupPart | Decide | Ask
 Entry = Written | ByClient | Renew | Probe | Batch | Turned | Migrated | Planned
 

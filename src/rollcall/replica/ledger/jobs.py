@@ -2,18 +2,22 @@
 
 An order belongs to one session. It ends with its outcome, or with the baseline of a later session, which shows
 whether it took effect and after which it never can. Until then the job's reservation stands.
+
+A create that may have made a VM is never tried again or refused. If its agent cannot say how it ended, the job is in
+*doubt* until the whole VM is reported, or the operator abandons it.
 """
 
 import sys
 
 import msgspec
 
-from rollcall.model.protocol.agent import Order, Outcome
+from rollcall.model.machine import UNCERTAIN
+from rollcall.model.protocol.agent import Order, Outcome, Report
 from rollcall.model.requests import Provision
 from rollcall.model.signed import Creating
 from rollcall.model.tables import COLUMNS, Tables, make_row
 from rollcall.model.views import AuditRecord, Problem, Provisioned
-from rollcall.replica.ledger import entries, proofs, ranges, runs, sessions, terms
+from rollcall.replica.ledger import entries, made, proofs, ranges, runs, sessions, terms
 from rollcall.replica.ledger.state import Choice, Created, Job, Source, State, Task, remember
 from rollcall.replica.ledger.topology import Subnet
 from rollcall.replica.ledger.world import World
@@ -21,18 +25,21 @@ from rollcall.replica.ledger.world import World
 MAX_CREATED = 100_000
 MAX_REFUSED = 50_000
 MAX_TAKEN = 8
-_LOST = "host-retired"  # The one problem that leaves the outcome uncertain.
+_LOST, _ABANDONED = _UNDECIDED = "host-retired", "abandoned"  # The problems that leave the outcome uncertain.
 
 
 def outcome(state: State, request: Provision) -> Provisioned | None:
     terms.check(state, request)
     if problem := state.refused.get(request.request):
-        lost = problem.code == _LOST
+        lost = problem.code in _UNDECIDED
         return Provisioned(vm=request.vm, outcome="uncertain" if lost else "refused", problem=problem)
-    if (made := state.created.get(request.vm)) and made.terms == terms.digest(request):
-        port = proofs.port_id(request.vm)
-        return Provisioned(vm=request.vm, outcome="created", host=made.host, port=port, ip=made.ip, proof=made.proof)
-    return None
+    found = state.created.get(request.vm)
+    if not found or found.terms != terms.digest(request):
+        return None
+    if found.by_request and request.request not in state.created_terms:
+        return None
+    port = proofs.port_id(request.vm)
+    return Provisioned(vm=request.vm, outcome="created", host=found.host, port=port, ip=found.ip, proof=found.proof)
 
 
 def ask(world: World, request: Provision, who: str, choice: Choice | None) -> None:
@@ -45,8 +52,11 @@ def ask(world: World, request: Provision, who: str, choice: Choice | None) -> No
         if answer.outcome == "created":
             terms.keep(state, state.created_terms, id, digest, MAX_CREATED)
         world.effects.finished.append(id)
+    elif (found := state.created.get(request.vm)) and found.terms == digest and made.stands(world, request.vm, found):
+        terms.keep(state, state.created_terms, id, digest, MAX_CREATED)
+        world.effects.finished.append(id)
     elif (job and terms.digest(job.request) != digest) or request.vm in state.created:
-        message = f"Another request, with other terms, has VM id {request.vm}. Nothing was created."
+        message = f"Another request has VM id {request.vm}. Nothing was created."
         _conclude(world, new, Problem(code="vm-exists", message=message, next_step="Choose another id."))
     else:
         state.open_terms[id] = digest
@@ -65,23 +75,25 @@ def try_choices(world: World) -> None:
         job = state.jobs[vm]
         while choice.call and (source := agent(choice.call[-1])) and source.round > job.asked:
             choice.call.pop()
-        if not (choice.call or state.unvouched or proofs.answering(world, choice.host, "hypervisor", job.asked)):
+        if not (choice.call or state.awaits_vouching or proofs.answering(world, choice.host, "hypervisor", job.asked)):
             reserve(world, entries.Reserve(vm, job.asked, job.tries, choice.host, choice.ip))
 
 
 def _waiting(state: State, entry: entries.Reserve | entries.Refuse) -> Job | None:
     job = state.jobs.get(entry.vm)
-    return job if job and not job.orders and (job.asked, job.tries) == (entry.asked, entry.tries) else None
+    return (
+        job if job and not (job.orders or job.doubt) and (job.asked, job.tries) == (entry.asked, entry.tries) else None
+    )
 
 
 def refuse(world: World, entry: entries.Refuse) -> None:
-    if job := _waiting(world.state, entry):
+    if (job := _waiting(world.state, entry)) and not _doubts_history(world, job):
         _fail(world, job, entry.problem)
 
 
 def reserve(world: World, entry: entries.Reserve) -> None:
     """The planner chose the host and address. Everything is checked again here, where requests are in one order."""
-    if not (job := _waiting(world.state, entry)):
+    if not (job := _waiting(world.state, entry)) or _doubts_history(world, job):
         return
     job.tries += 1
     world.state.choices.pop(entry.vm, None)
@@ -146,6 +158,8 @@ def _issue(world: World, job: Job) -> None:
 
 def _requeue(world: World, job: Job) -> None:
     """Back to the planner, which needs fresh answers before it tries again."""
+    if _doubts_history(world, job):
+        return
     world.reserved.remove(job)
     job.orders, job.asked = [], world.state.index
 
@@ -154,6 +168,10 @@ def _fail(world: World, job: Job, problem: Problem) -> None:
     world.reserved.remove(job)
     del world.state.jobs[job.request.vm]
     world.state.choices.pop(job.request.vm, None)
+    if job.left:
+        evidence = [*problem.evidence, *(f"It leaves {each}." for each in job.left)]
+        next_step = f"{problem.next_step} `rollcall plan leftovers` removes what it leaves.".lstrip()
+        problem = msgspec.structs.replace(problem, evidence=evidence, next_step=next_step)
     _conclude(world, job, problem)
 
 
@@ -169,7 +187,7 @@ def _conclude(world: World, job: Job, problem: Problem | None) -> None:
             terms.keep(state, state.created_terms, id, digest, MAX_CREATED)
     world.effects.finished += job.ids
     if problem:
-        what = f"{'Lost track of' if problem.code == _LOST else 'Refused'} VM {request.vm[:100]}: {problem.code}"
+        what = f"{'Lost track of' if problem.code in _UNDECIDED else 'Refused'} VM {request.vm[:100]}: {problem.code}"
     else:
         what = f"Created VM {request.vm[:100]} on {job.host[:100]}, with {job.ip} in subnet {request.subnet[:100]}"
         what += f" and volume {request.volume[:100]}" * bool(request.volume)
@@ -177,9 +195,9 @@ def _conclude(world: World, job: Job, problem: Problem | None) -> None:
     world.audit(AuditRecord(index=state.index, at=state.at, kind="provision", who=job.who, what=what, why=why))
 
 
-def settle(world: World, source: Source, outcomes: list[Outcome]) -> None:
+def settle(world: World, source: Source, report: Report) -> None:
     """After a report of the source was saved."""
-    said = {outcome.command: outcome for outcome in outcomes}
+    said = {outcome.command: outcome for outcome in report.outcomes}
     failed = {outcome.command for outcome in said.values() if not outcome.done}
     # A failed step first, so that one which succeeded beside it sends no more.
     for task in sorted(source.tasks, key=lambda task: not (task.plan and task.order.id in failed)):
@@ -191,20 +209,27 @@ def settle(world: World, source: Source, outcomes: list[Outcome]) -> None:
             runs.settle(world, source, task, outcome)
         else:
             # An outcome of another session says nothing of what this order did in its own.
-            same = task.session == source.session or (outcome and outcome.done)
-            _settle_order(world, world.state.jobs[task.vm], source, outcome if same else None)
+            same = task.session == source.session or (
+                outcome and (outcome.done or outcome.reason.startswith(UNCERTAIN))
+            )
+            job = world.state.jobs[task.vm]
+            job.create_unheard |= task.order.action == "create" and not same
+            _settle_order(world, job, source, outcome if same else None, task.session < report.creates_from)
 
 
-def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | None) -> None:
+def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | None, forgotten: bool) -> None:
     order, request = job.orders[0][1], job.request
-    if order.action == "create" and ((outcome and outcome.done) or _was_created(world, job)):
-        world.reserved.remove(job)
-        del world.state.jobs[request.vm]
-        made = Created(terms.digest(request), sys.intern(job.host), job.ip, job.proof)
-        for forgotten in remember(world.state.created, request.vm, made, MAX_CREATED):
-            terms.spend_vm_id(world.state, forgotten)
-        _conclude(world, job, None)
-    elif not outcome or (outcome.done and _lost_address(world, job)):
+    uncertain = outcome is not None and outcome.reason.startswith(UNCERTAIN)
+    if order.action != "create" and outcome and (outcome.done or uncertain):
+        what = "binding of" if order.action == "bind" else "export of volume"
+        job.left = list(dict.fromkeys([*job.left, f"the {what} {order.resource} on {source.host}"]))
+    if order.action == "create" and outcome and outcome.done:
+        _succeed(world, job)
+    elif order.action == "create" and outcome and uncertain:
+        _doubt(world, job, f"on {source.host}, {outcome.reason[len(UNCERTAIN) : 300]}")
+    elif order.action == "create" and not outcome and (forgotten or made.has_trace(world, job)):
+        _doubt(world, job, f"the agent on {source.host} has lost its record of the order")
+    elif not outcome or (outcome.done and not proofs.still_holds(world, job)):
         _requeue(world, job)
     elif outcome.done:
         del job.orders[0]
@@ -212,20 +237,48 @@ def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | Non
     elif order.action == "bind" and not request.ip and len(job.taken) < MAX_TAKEN:
         job.taken.append(job.ip)
         _requeue(world, job)
-    else:
+    elif not _doubts_history(world, job):
         message = f"{source.host} would not {order.action} {order.resource}: {outcome.reason[:300]}. No VM was created."
         _fail(world, job, Problem(code=f"{order.action}-failed", message=message, next_step="See `rollcall queue`."))
 
 
-def _lost_address(world: World, job: Job) -> bool:
-    """Another may bind it between the registrar's check and its act. The report with the outcome shows that."""
-    subnet = world.topology.subnet(job.request.subnet)
-    return not (subnet and proofs.is_unnamed(world, subnet, job.ip, job))
+def _succeed(world: World, job: Job) -> None:
+    world.reserved.remove(job)
+    del world.state.jobs[job.request.vm]
+    record = Created(terms.digest(job.request), sys.intern(job.host), job.ip, job.proof, by_request=True)
+    for forgotten in remember(world.state.created, job.request.vm, record, MAX_CREATED):
+        terms.spend_vm_id(world.state, forgotten)
+    _conclude(world, job, None)
 
 
-def _was_created(world: World, job: Job) -> bool:
-    """Only this job can have made this port, wherever the VM has gone since."""
-    return bool(world.claims.find("ports", (proofs.port_id(job.request.vm),)))
+def _doubt(world: World, job: Job, why: str) -> None:
+    """No further order is sent, and what the job has reserved stays so."""
+    job.doubt = why
+    world.state.choices.pop(job.request.vm, None)
+    confirm(world, job.request.vm)
+
+
+def _doubts_history(world: World, job: Job) -> bool:
+    """Puts the job in doubt if it may have been carried out in a history that the store has lost."""
+    state = world.state
+    if job.revived and (state.rolled_back or job.generation != state.generation or made.has_trace(world, job)):
+        _doubt(world, job, "the store may have been restored from a copy made while the request was under way")
+    elif job.create_unheard and made.has_trace(world, job):
+        _doubt(world, job, "an agent had no record of its create, but its port has been reported")
+    return bool(job.doubt)
+
+
+def confirm(world: World, vm: str) -> None:
+    if (job := world.state.jobs.get(vm)) and job.doubt and (found := made.whole(world, job)):
+        world.reserved.remove(job)
+        job.orders, (job.host, job.ip) = [], found
+        _succeed(world, job)
+
+
+def give_up(world: World, job: Job) -> None:
+    """The operator's word frees what a job in doubt has reserved. Its VM id is never given out again."""
+    terms.spend_vm_id(world.state, job.request.vm)
+    _fail(world, job, Problem(code=_ABANDONED, message=f"An operator gave up waiting for the VM: {job.doubt}."))
 
 
 def abandon_tasks(world: World, source: Source) -> None:
@@ -234,6 +287,8 @@ def abandon_tasks(world: World, source: Source) -> None:
     for task in source.tasks:
         if task.plan:
             runs.abandon(world, task, problem)
-        else:
+        elif task.order.action == "create":
             _fail(world, world.state.jobs[task.vm], problem)
+        else:
+            _requeue(world, world.state.jobs[task.vm])
     source.tasks = []

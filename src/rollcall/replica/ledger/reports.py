@@ -46,4 +46,4 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
             )
         )
     if source.tasks:
-        jobs.settle(world, source, report.outcomes)
+        jobs.settle(world, source, report)

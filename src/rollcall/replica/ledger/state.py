@@ -199,6 +199,10 @@ class Job(msgspec.Struct):
     bound_in: list[str] = []  # The overlapping subnets whose registrars bind `ip` as well.
     volume_ids: list[str] = []  # Every id of its volume.
     who: str = ""  # The first caller.
+    left: list[str] = []  # Its bindings and exports, in words.
+    doubt: str = ""  # Why nobody knows whether it made its VM. No order of it is then in flight.
+    revived: bool = False  # It was open at a cold start, so a history that is lost may have carried it out.
+    create_unheard: bool = False  # A create was sent, of which its agent had no record. An old disk has none either.
 
 
 class Choice(msgspec.Struct, array_like=True):
@@ -214,6 +218,7 @@ class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
     host: str
     ip: str
     proof: str
+    by_request: bool = False  # Its requests' ids are in `created_terms`. Versions before 0.4.0 kept none.
 
 
 class Proof(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -297,7 +302,8 @@ class State(msgspec.Struct):
     generation: int = 0
     highest_generation: int = 0
     rolled_back: str = ""  # The host that noticed.
-    unvouched: set[int] = set()  # Sources that were reachable before this term's cold start, and are not back yet.
+    unvouched: set[int] = set()  # Sources that were reachable before a cold start, and are not back yet.
+    cold: int = 0  # The index of the last cold start, until provisions have waited long enough for those.
     has_settled: bool = False  # Every agent that could answer has done so, once in this generation.
     backup: str = ""
     trusted_backup: str = ""  # One that the operator vouches for, however foreign it seems.
@@ -313,6 +319,7 @@ class State(msgspec.Struct):
     last_source: int = 0
     round: int = 0
     round_wanted: int = 0  # The last baseline or return: no cover until everyone answers a later call.
+    seal_call: int = 0  # The last round that was called for a seal.
     removed_index: int = 0
     changed_index: int = 0
     map: Map = msgspec.field(default_factory=Map)
@@ -357,6 +364,10 @@ class State(msgspec.Struct):
     spared: dict[str, set[str]] = {}  # By subnet: the addresses that something still held at its last release.
     unheard_at_release: dict[str, int] = {}  # By host: the last release that came before its first answer.
     last_calls: dict[str, LastCall] = {}  # Of each plan that is running.
+
+    @property
+    def awaits_vouching(self) -> bool:
+        return bool(self.cold and self.unvouched)
 
     @property
     def granting(self) -> bool:

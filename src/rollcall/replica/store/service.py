@@ -11,7 +11,7 @@ from rollcall.model import requests, views
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import Refused, Revoked, RollcallError, Unavailable
 from rollcall.model.protocol.gateway import Turned
-from rollcall.replica.control.node import Done
+from rollcall.replica.control.node import PROPOSE_AGAIN_S, Done
 from rollcall.replica.ledger import entries, jobs, parts, terms, tracker
 from rollcall.replica.ledger.decisions.hosts import retirable
 from rollcall.replica.ledger.world import JUDGED_KEYS, World
@@ -236,15 +236,28 @@ class StoreService:
                 raise self._not_done(serial)
 
     async def decide(self, decision: requests.Decision, who: str, *, serial: str) -> views.Decided:
+        if isinstance(decision.what, requests.Seal):
+            await self._call_for_seal()
         if isinstance(decision.what, requests.Seal | requests.Release):
             await self._await_roll_call()
             await self._judge_all(WRITE_S)  # Or else applying it would, in one step.
         return await self._decide(decision.id, entries.Decide(who, decision), serial)
 
+    async def _call_for_seal(self) -> None:
+        index, deadline, again_at = (await self._world()).state.index, time.monotonic() + WRITE_S, 0.0
+        while self._node.world.state.seal_call <= index:
+            if (now := time.monotonic()) > deadline:
+                raise self._no_quorum()
+            if now > again_at:
+                again_at = now + PROPOSE_AGAIN_S
+                self._node.propose(entries.CallRound(None, for_seal=True), time.time())
+                self._driver.soon()
+            await asyncio.sleep(0.02)
+
     async def _await_roll_call(self) -> None:
         """Give one that is due the time to end, so that what an operator gets does not depend on how fast they type."""
         state, deadline = (await self._world()).state, time.monotonic() + ROLL_CALL_S
-        due = max(state.round_wanted, state.removed_index)
+        due = max(state.round_wanted, state.removed_index, state.seal_call - 1)
         while not self._node.world.cover.progress().answered(due) and time.monotonic() < deadline:
             await asyncio.sleep(0.05)
 
@@ -266,7 +279,11 @@ class StoreService:
         if not taken() and (not finished or self.revoked(serial)):
             raise self._not_done(serial)
         message = "An agent has not said whether it carried out its order. The reservation stands until it does."
-        if (job := node.world.state.jobs.get(request.vm)) and not job.host:
+        next_step = "Send the same request again later."
+        if (job := node.world.state.jobs.get(request.vm)) and job.doubt:
+            message = f"Nobody knows whether the VM was created: {job.doubt}. What was reserved for it stays reserved."
+            next_step = "See `rollcall queue`."
+        elif job and not job.host:
             message = "The request is saved, and still waits for hosts to answer. It may yet be carried out."
-        problem = views.Problem(code="unanswered", message=message, next_step="Send the same request again later.")
+        problem = views.Problem(code="unanswered", message=message, next_step=next_step)
         return views.Provisioned(vm=request.vm, outcome="uncertain", problem=problem)

@@ -8,6 +8,7 @@ from rollcall.replica.ledger import proofs, ranges
 from rollcall.replica.ledger.decisions.common import Result, name_some, need_rebuild
 from rollcall.replica.ledger.rows import SubnetRow
 from rollcall.replica.ledger.state import Chore
+from rollcall.replica.ledger.topology import Subnet
 from rollcall.replica.ledger.world import World
 
 
@@ -19,16 +20,21 @@ def seal(world: World, what: requests.Seal) -> Result | Chore:
     for name in what.subnets:
         if not (subnet := world.topology.subnet(name)):
             raise Refused(f"No subnet {name} is known.", code="subnet-unknown")
-        if not isinstance(proof := proofs.cover_proof(world, subnet), str):
+        if not isinstance(proof := _proof(world, subnet), str):
             evidence = proof.problem().evidence
             raise Refused(f"{proof.message}.", code=proof.code, evidence=evidence, next_step=proof.next_step)
     world.state.sealed |= dict.fromkeys(what.subnets, world.state.index)
     return _summary(list(what.subnets))
 
 
+def _proof(world: World, subnet: Subnet) -> str | proofs.Obstacle:
+    """Another allocator may have given out an address just before the operator stopped it."""
+    return proofs.cover_proof(world, subnet, world.state.seal_call - 1)
+
+
 def seal_some(world: World, names: list[str]) -> list[str]:
     subnets = filter(None, map(world.topology.subnet, names if world.state.reports_count else ()))
-    proven = [subnet.name for subnet in subnets if isinstance(proofs.cover_proof(world, subnet), str)]
+    proven = [subnet.name for subnet in subnets if isinstance(_proof(world, subnet), str)]
     world.state.sealed |= dict.fromkeys(proven, world.state.index)
     return proven
 

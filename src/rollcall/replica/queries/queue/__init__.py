@@ -5,6 +5,7 @@ from rollcall.model.views import QueueItem, QueuePage
 from rollcall.replica.ledger.world import World
 from rollcall.replica.queries.queue.hosts import host_items, store_items
 from rollcall.replica.queries.queue.items import Line
+from rollcall.replica.queries.queue.provisions import provision_items
 from rollcall.replica.queries.queue.subnets import subnet_items
 from rollcall.replica.queries.queue.traces import trace_items
 from rollcall.replica.queries.queue.troubles import Troubles
@@ -24,6 +25,7 @@ def _lines(world: World, *, grouped: bool, like: str = "", id: str = "") -> list
         troubles.look_up_holders()
     if not like and not id.startswith(_TROUBLES):
         items = [*store_items(world, scopes), *host_items(world, scopes), *subnet_items(world, scopes)]
+        items += provision_items(world)
         if world.state.reports_count:
             items += [*trace_items(world, scopes), *leftover_items(world)]
         lines += map(Line.of, items)

@@ -1,0 +1,29 @@
+"""What agents have reported of a job's VM. It can prove that the VM was made, and never that it was not."""
+
+from rollcall.replica.ledger import proofs, verdicts
+from rollcall.replica.ledger.state import Created, Job
+from rollcall.replica.ledger.world import World
+
+
+def has_trace(world: World, job: Job) -> bool:
+    """Only a request for this VM id makes this port, wherever the VM has gone since."""
+    return bool(world.claims.find("ports", (proofs.port_id(job.request.vm),)))
+
+
+def stands(world: World, vm: str, created: Created) -> bool:
+    """It is live where it was made, so a further request for the very same VM is told of it."""
+    verdict = verdicts.judge(world, "vms", (vm,))
+    return verdict.state == "live" and verdict.shown[0].source.host == created.host
+
+
+def whole(world: World, job: Job) -> tuple[str, str] | None:
+    """Its host and address, if it has run, and has had its port, address and volume."""
+    request, claims, port = job.request, world.claims, proofs.port_id(job.request.vm)
+    ran = [claim.source.host for claim in claims.find("vms", (request.vm,)) if claim.row[6] != "stopped"]
+    # What a lost history chose is known only from the reports.
+    host, wanted = (request.host, request.ip) if job.revived else (job.host, job.ip)
+    ips = [claim.row[1] for claim in claims.children_of("ips", port) if wanted in ("", claim.row[1])]
+    attached = not request.volume or claims.find("attachments", (request.volume, request.vm))
+    if not (ran and ips and attached and has_trace(world, job)):
+        return None
+    return host or (job.host if job.ip in ips else ran[0]), job.ip if job.ip in ips else ips[0]

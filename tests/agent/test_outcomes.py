@@ -1,0 +1,150 @@
+"""An action's outcome is what the actuator said or the scan proves, and a create's outlives the agent."""
+
+import pytest
+from msgspec.structs import replace
+
+from rollcall.agent.core import memory
+from rollcall.agent.core.effects import Act, Look, Send
+from rollcall.model.actions import subject
+from rollcall.model.machine import UNCERTAIN, ActionFailed
+from rollcall.model.protocol.agent import Declined, Order, Position, Report
+from rollcall.model.signed import Approval, sign
+from tests.agent.fakes import OPERATOR, TODAY, Machine, flat, guest, row, vm
+from tests.agent.world import World
+
+NEW = guest("new", "10.0.0.9")
+MAKE = Order("make", "create", "new", NEW)
+DISK = {"attachments": [row("attachments", volume="data", vm="db", host="hv")]}
+MARKED = {"attachments": [row("attachments", volume="data", vm="db", host="hv", status="error")]}
+DB = {"vms": [vm("db")]}
+BROKE = TimeoutError("it broke")  # The rig's kind of error that says nothing of what was changed.
+
+
+class Scripted(Machine):
+    def __init__(self, steps, error=None, *contents):
+        super().__init__("hv", *contents)
+        self.steps, self.error = steps, error
+
+    def act(self, action, rows):
+        self.acts.append((action, rows))
+        for step in self.steps:
+            self.change(*step)
+        if self.error:
+            raise self.error
+
+
+def started(machine=None, **more):
+    world = World()
+    agent = world.add_agent(machine=machine, **more)
+    world.run()
+    return world, agent
+
+
+def fate(outcome):
+    return "done" if outcome.done else "uncertain" if outcome.reason.startswith(UNCERTAIN) else "failed"
+
+
+def baseline_after_restart(world, agent):
+    agent.holding = ()
+    agent.restart()
+    world.run(3)
+    return [report for report in agent.sent(Report) if report.sequence == 1][-1]
+
+
+@pytest.mark.parametrize(
+    ("action", "target", "steps", "error", "expected"),
+    [
+        ("detach", DISK, [(DISK, MARKED)], BROKE, "uncertain"),
+        ("detach", DISK, [(DISK, {}, "detached")], BROKE, "done"),
+        ("detach", DISK, [], BROKE, "failed"),
+        ("detach", DISK, [], None, "uncertain"),
+        ("detach", DISK, [(DB | DISK, {}, "migrated")], BROKE, "uncertain"),
+        ("delete", DB, [(DB | DISK, {}, "migrated")], BROKE, "uncertain"),
+        ("delete", DB, [(DB | DISK, {}, "deleted")], BROKE, "done"),
+        ("stop", DB, [(DB, {"vms": [vm("db", power="paused")]})], BROKE, "uncertain"),
+        ("stop", DB, [(DB, {"vms": [vm("db", power="stopped")]})], BROKE, "done"),
+    ],
+)
+def test_a_step_is_done_only_if_its_whole_result_shows(action, target, steps, error, expected):
+    world, agent = started(Scripted(steps, error, DB, DISK))
+    rows = subject(action, target, agent.core.inventory.rows.find)
+    terms = {"host": "hv", "boot": agent.core.boot, "action": action, "resource": "db", "rows": rows}
+    approval = sign(Approval(plan="p", step=0, generation=100, expires_at=TODAY + 60, **terms), OPERATOR)
+    world.store.order(Order("p.0", action, "db", rows, approval))
+    world.run()
+    assert agent.machine.acts and fate(world.store.outcomes()["p.0"]) == expected
+
+
+@pytest.mark.parametrize(
+    ("steps", "error", "expected"),
+    [
+        ([({}, {"vms": NEW["vms"], "ports": NEW["ports"]})], BROKE, "uncertain"),
+        ([({}, NEW), (NEW, {}, "migrated")], BROKE, "uncertain"),
+        ([({}, NEW), (NEW, {}, "migrated")], None, "done"),
+        ([({}, {"ports": NEW["ports"]}), ({"ports": NEW["ports"]}, {}, "deleted")], BROKE, "failed"),
+        ([], None, "uncertain"),
+    ],
+)
+def test_a_create_fails_only_if_it_can_have_made_no_vm(steps, error, expected):
+    world, _ = started(Scripted(steps, error))
+    world.store.order(MAKE)
+    world.run()
+    assert fate(world.store.outcomes()["make"]) == expected
+
+
+def test_a_restarted_agent_says_that_it_had_begun_a_create():
+    world, agent = started()
+    session, agent.holding = world.store.of().session, (Act,)
+    world.store.order(MAKE)
+    world.run()
+    assert agent.held
+    baseline = baseline_after_restart(world, agent)
+    assert [(each.command, fate(each)) for each in baseline.outcomes] == [("make", "uncertain")]
+    assert baseline.creates_from <= session and not agent.core.fence.creates
+
+
+@pytest.mark.parametrize(("error", "told"), [(None, ["done"]), (ActionFailed("no"), [])])
+def test_a_restarted_agent_knows_an_outcome_that_the_store_never_heard(error, told):
+    world, agent = started(Scripted([] if error else [({}, NEW)], error))
+    agent.holding = (Send,)
+    world.store.order(MAKE)
+    world.run()
+    assert agent.machine.acts and not world.store.outcomes()
+    agent.machine.rows -= flat(NEW)  # It leaves, and nothing records that.
+    agent.machine.history.clear()
+    assert [fate(each) for each in baseline_after_restart(world, agent).outcomes] == told
+
+
+def test_of_several_creates_that_wait_a_crash_leaves_only_the_first_in_doubt():
+    world, agent = started()
+    agent.holding = (Look,)
+    world.store.change(orders=[MAKE, Order("next", "create", "x", guest("x", "10.0.0.7"))])
+    world.run()
+    assert [each.command for each in baseline_after_restart(world, agent).outcomes] == ["make"]
+
+
+@pytest.mark.parametrize("older_version", [False, True])
+def test_an_agent_with_no_record_of_creates_says_so(older_version):
+    world, agent = started()
+    session = world.store.of().session
+    agent.disk = replace(agent.disk, creates_from=0) if older_version else None
+    assert baseline_after_restart(world, agent).creates_from > session
+
+
+def test_creates_whose_outcomes_are_unsaved_never_outgrow_the_page():
+    world, agent = started()
+    agent.holding = (Send,)
+    ids = [f"{n:0{memory.MAX_ID_BYTES - 2}}" for n in range(memory.MAX_CREATES + 5)]
+    orders = [Order(id, "create", id, guest(id, f"10.0.0.{n + 1}")) for n, id in enumerate(ids)]
+    world.store.change(orders=[*orders, replace(MAKE, id="x" * memory.MAX_ID_BYTES)])
+    world.run()
+    assert len(agent.machine.acts) == memory.MAX_CREATES
+    assert memory.decode(memory.encode(2, agent.disk)).memory == agent.disk
+    agent.release()
+    world.run()
+    assert len(agent.machine.acts) == len(ids) and agent.verdict("x" * memory.MAX_ID_BYTES) == "bad-order"
+
+
+def test_an_older_generation_of_the_very_store_that_it_remembers_is_a_rollback():
+    _, agent = started(memory=memory.Memory(101, "ours", Position(5000, b"later")))
+    assert agent.sent(Declined)[0].code == "continuity"

@@ -1,0 +1,47 @@
+"""Once faults stop, the operator abandons those provisions in doubt that no evidence can ever settle."""
+
+from contextlib import contextmanager
+
+from rollcall.model import requests
+
+
+@contextmanager
+def attended(sim):
+    def look():
+        if over:
+            return
+        sim.clock.after(0.5, look)
+        if sim.operator.waiting or not sim.operator.ordered or sim.plane.moving:
+            return
+        status = (reader := sim.reader()).status()
+        if status.settled and status.provisioning and (vm := _unconfirmable(sim, reader)):
+            sim.counts["abandoned, a provision in doubt"] += 1
+            sim.operator.decide(requests.Abandon(vm=vm))
+
+    over = False
+    sim.clock.after(0.5, look)
+    try:
+        yield
+    finally:
+        over = True
+
+
+def _unconfirmable(sim, reader):
+    """Never one whose VM runs as it was made: the store must confirm that unaided."""
+    items = (item for item in reader.queue() if item.cause == "uncertain-provisions")
+    for vm in (each.split()[2] for item in items for each in item.commands if each.startswith("rollcall abandon")):
+        life = sim.truth.lives.get(("vms", (vm,)))
+        made = [tables for tables in sim.promises.made.values() if tables["vms"][0][0] == vm]
+        if not any(_runs_whole(box, row, tables) for box, row in (life.holders if life else ()) for tables in made):
+            return vm
+    return None
+
+
+def _runs_whole(box, vm, made):
+    here = {_part(table, row) for table, row in box.rows()}
+    parts = (_part(table, row) for table in made if table != "vms" for row in made[table])
+    return vm[6] != "stopped" and vm[2] == made["vms"][0][2] and here.issuperset(parts)
+
+
+def _part(table, row):
+    return table, row[: 1 if table == "ports" else 2]
