@@ -166,13 +166,11 @@ def test_a_damaged_log_never_yields_a_wrong_entry_and_never_loses_one_silently()
         if folder.times_set_aside:
             assert stored.state.empty and not stored.entries
             return "set aside"
-        count = len(stored.entries)
-        assert disks.perform(storage, Read(1, count)) == disks.records(1, count)
-        # Only the end of the newest segment can go unnoticed, as a torn write or a file cut between two frames.
-        assert count == 30 or spoiled == max(files)
-        return "whole" if count == 30 else "torn"
+        assert len(stored.entries) == 30
+        assert disks.perform(storage, Read(1, 30)) == disks.records(1, 30)
+        return "whole"
 
-    assert outcomes(attempt) == {"set aside", "whole", "torn"}
+    assert outcomes(attempt) == {"set aside", "whole"}
 
 
 def test_a_damaged_agent_state_is_the_same_memory_or_none():
@@ -180,7 +178,7 @@ def test_a_damaged_agent_state_is_the_same_memory_or_none():
     assert outcomes(lambda random: memory.decode(mutate(random, memory.encode(7, kept)))) == {(7, kept), None}
 
 
-def test_a_damaged_list_of_revoked_serials_is_read_or_refused(tmp_path):
+def test_a_damaged_list_of_revoked_serials_is_read_and_mended(tmp_path):
     revoked.add(tmp_path, ["ab12", "cd34"])
     sound = (tmp_path / "revoked").read_bytes()
 
@@ -189,7 +187,7 @@ def test_a_damaged_list_of_revoked_serials_is_read_or_refused(tmp_path):
         revoked.add(tmp_path, ["ef56"])
         return "ef56" in revoked.read(tmp_path)
 
-    assert outcomes(attempt, 0.05) == {True, "refused"}
+    assert outcomes(attempt, 0.05) == {True}
 
 
 def test_a_damaged_snapshot_is_never_taken_for_another_ledger():

@@ -12,7 +12,7 @@ from rollcall.replica.log import storage
 from rollcall.replica.log.core.member import Diverged
 from rollcall.replica.log.core.messages import lane_of
 from rollcall.replica.log.core.node import Node
-from rollcall.replica.log.frames import Damaged
+from rollcall.replica.log.frames import HEADER_BYTES, Damaged
 
 _SHARE_SECONDS = 0.002
 
@@ -126,6 +126,9 @@ class FakeFolder:
         self._synced_names = {}
         self._renames = []  # Unsynced (old name, new name, file); either name may be None.
 
+    def check(self):
+        pass
+
     def names(self):
         return sorted(self.files)
 
@@ -227,6 +230,10 @@ class FakeFolder:
 
 
 def _torn(synced, written, random):
+    head = synced[:HEADER_BYTES]
+    if len(head) == HEADER_BYTES <= len(written) and not written.startswith(head):  # A mark lies within one sector.
+        marks = head, written[:HEADER_BYTES]
+        return random.choice(marks) + _torn(synced[HEADER_BYTES:], written[HEADER_BYTES:], random)
     if synced == written or not written.startswith(synced):
         return random.choice([synced, written])
     start, end = sorted(random.randint(len(synced), len(written)) for _ in range(2))

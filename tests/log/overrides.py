@@ -6,7 +6,7 @@ all replicas, while some disk still holds every acknowledged entry. So nothing m
 
 from contextlib import suppress
 
-from rollcall.replica.log.core.node import NoOverride
+from rollcall.replica.log.core.overrides import NoOverride
 from tests.log import simulation
 from tests.log.fakes import FakeFolder
 

@@ -8,7 +8,7 @@ import pytest
 from rollcall.model.protocol.log import Propose
 from rollcall.replica.log import storage
 from rollcall.replica.log.core.messages import Standing
-from rollcall.replica.log.core.node import NoOverride
+from rollcall.replica.log.core.overrides import NoOverride
 from rollcall.replica.log.core.waiting import OVERRIDE
 from tests.log.fakes import FakeFolder
 from tests.log.simulation import TUNING, Cluster
@@ -204,8 +204,8 @@ def test_the_leader_is_killed_while_a_follower_rejoins(delay, disk):
     assert recovers(cluster)
 
 
-@pytest.mark.parametrize(("size", "needed"), [(1, 1), (3, 3), (5, 4)])
-def test_a_cold_start_needs_one_more_than_a_majority(size, needed):
+@pytest.mark.parametrize(("size", "needed"), [(1, 1), (3, 3), (5, 5)])
+def test_a_cold_start_needs_every_replica(size, needed):
     cluster, machines = started(size)
     for machine in machines:
         machine.kill(power_loss=True)

@@ -48,7 +48,10 @@ def without_rejoin(patch):
 
 
 def without_cold_quorum(patch):
-    patch.setattr(quorum, "cold_size", quorum.majority)
+    def any_majority_with_disks(size, members, rolled_back):
+        return sum(each is not Standing.EMPTY for each in members) - max(0, rolled_back - 1) >= quorum.majority(size)
+
+    patch.setattr(quorum, "cold", any_majority_with_disks)
 
 
 def without_fsync(patch):

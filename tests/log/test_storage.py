@@ -63,8 +63,10 @@ def test_entries_votes_and_replacements_survive_a_restart(folder):
 
 @pytest.mark.parametrize("missing", [1, 8, 20, 45])
 def test_a_torn_tail_is_dropped_and_reported(folder, missing):
-    fill(folder)
-    newest = folder.names()[-1]
+    storage, newest = fill(folder, 29), folder.names()[-1]
+    mark = folder.read(newest, 0, frames.HEADER_BYTES)
+    perform(storage, Write(30, records(30, 30)))
+    folder.write(newest, 0, [mark])  # The power failed before the sync had returned.
     folder.truncate(newest, folder.size(newest) - missing)
     storage, stored = reopen(folder)
     assert (len(stored.entries), stored.state.empty) == (29, False)
@@ -73,12 +75,11 @@ def test_a_torn_tail_is_dropped_and_reported(folder, missing):
     assert perform(reopen(folder)[0], Read(1, 31)) == records(1, 31)
 
 
-def test_a_flipped_bit_anywhere_before_the_last_write_sets_the_log_aside():
+def test_a_flipped_bit_anywhere_sets_the_log_aside():
     original = FakeFolder()
     fill(original, 12)
-    last_write = frames.HEADER_BYTES + len(b"entry 12")
     for name in original.names():
-        for offset in range(original.size(name) - last_write * (name == original.names()[-1])):
+        for offset in range(original.size(name)):
             folder = original.copy()
             spoil(folder, name, offset)
             _, stored = reopen(folder)

@@ -65,7 +65,7 @@ def _replica(client: Client, server: str) -> Iterator[Finding]:
         detail = f"replica {view.replica}, {view.role} in term {view.term}" + (
             f"; waiting for {view.waiting_for}" if view.waiting_for else ""
         )
-        yield _judge("replica", server, detail, failed=not view.serving)
+        yield _judge("replica", server, detail, failed=not view.serving or view.waiting_for)
         machine = one.machine()
     ahead_s, free = machine.time - time.time(), machine.disk_free_bytes
     yield _expiry(server, machine.certificate_expires_at)

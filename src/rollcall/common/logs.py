@@ -2,9 +2,12 @@
 
 import logging
 import os
+import select
+import stat
 import sys
 import traceback
-from typing import Any
+from contextlib import suppress
+from typing import Any, TextIO, cast
 
 import msgspec
 
@@ -16,6 +19,33 @@ from structlog.typing import EventDict, Processor, WrappedLogger  # noqa: E402
 
 if _rich is None:
     del _modules["rich"]
+
+_PATIENCE_MS = 1000  # For a reader of stderr that has stopped reading.
+
+
+class _Stderr:
+    """Drops what it cannot write. A log line must never end, hold up or cut short the work that it tells of."""
+
+    def __init__(self) -> None:
+        self._failed = self._mid_line = False
+
+    def write(self, text: str) -> None:
+        rest = b"\n" * (self._failed and self._mid_line) + text.encode(errors="backslashreplace")
+        room = select.poll()
+        room.register(2, select.POLLOUT)
+        with suppress(OSError):
+            while rest and room.poll(0 if self._failed else _PATIENCE_MS):
+                written = os.write(2, rest[: select.PIPE_BUF] if _can_block() else rest)
+                self._mid_line, rest = not rest[:written].endswith(b"\n"), rest[written:]
+        self._failed = bool(rest)
+
+    def flush(self) -> None:
+        """Nothing is buffered."""
+
+
+def _can_block() -> bool:
+    """A pipe, socket or terminal holds up a write that is larger than its room."""
+    return not stat.S_ISREG(os.fstat(2).st_mode)
 
 
 def setup(process_name: str) -> None:
@@ -35,12 +65,13 @@ def setup(process_name: str) -> None:
     if sys.stderr.isatty():
         plain = structlog.dev.plain_traceback
         renderer = structlog.dev.ConsoleRenderer(exception_formatter=plain, repr_native_str=True)
+    stderr = cast(TextIO, _Stderr())
     structlog.configure(
         processors=[*processors, renderer],
         wrapper_class=structlog.make_filtering_bound_logger(level),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=structlog.WriteLoggerFactory(stderr),
     )
-    handler = logging.StreamHandler()
+    handler = logging.StreamHandler(stderr)
     handler.setFormatter(structlog.stdlib.ProcessorFormatter(renderer, foreign_pre_chain=processors))
     handler.addFilter(_worth_logging)
     logging.basicConfig(handlers=[handler], level=max(level, logging.WARNING), force=True)

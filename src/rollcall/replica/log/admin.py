@@ -2,15 +2,16 @@
 
 import os
 import socket
+from contextlib import suppress
 from pathlib import Path
 
-from rollcall.model.errors import BadInput
+from rollcall.model.errors import BadInput, Unavailable
 from rollcall.replica.log import storage
 from rollcall.replica.log.folder import RealFolder
 
 SIZES = (1, 3, 5)
 OVERRIDE_REQUEST = b"override 1\n"
-OVERRIDE_DONE = "ok: "
+OVERRIDE_DONE, OVERRIDE_REFUSED = "ok: ", "Nothing was changed: "
 _LONGEST_SOCKET_PATH = 100
 _directories: dict[tuple[int, int], int] = {}
 
@@ -46,14 +47,19 @@ def socket_address(data: Path, name: str = "log.sock") -> str:
 
 def override(data: Path) -> str:
     """Tells the running replica to go on without a safe quorum, and says what came of it."""
-    try:
-        with socket.socket(socket.AF_UNIX) as connection:
-            connection.settimeout(60)
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(60)
+        try:
             connection.connect(socket_address(data, "admin.sock"))
             connection.sendall(OVERRIDE_REQUEST)
-            answer = connection.makefile(encoding="utf-8").read()
-    except OSError as error:
-        raise BadInput(f"no running log answers in {data} ({error}); start `rollcall server` here first") from error
+        except OSError as error:
+            raise BadInput(f"no running log answers in {data} ({error}); start `rollcall server` here first") from error
+        answer = "The log took the override, but gave no answer."
+        with suppress(OSError):
+            answer = connection.makefile(encoding="utf-8").read() or answer
+    if answer.startswith(OVERRIDE_REFUSED):
+        raise BadInput(answer)
     if not answer.startswith(OVERRIDE_DONE):
-        raise BadInput(answer or "the log stopped before it answered; see `rollcall status`")
+        next_step = "See `rollcall status`. An override lapses after a minute, or when this replica restarts."
+        raise Unavailable(answer, code="uncertain", next_step=next_step)
     return answer.removeprefix(OVERRIDE_DONE)

@@ -5,6 +5,7 @@ import mmap
 import os
 import threading
 import time
+import weakref
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -13,7 +14,9 @@ from pathlib import Path
 from typing import Protocol
 
 from rollcall.common import disk
+from rollcall.model.errors import Unavailable
 from rollcall.model.protocol.log import Opaque
+from rollcall.replica.log.frames import Damaged
 
 _MOST_PARTS = os.sysconf("SC_IOV_MAX")
 _PAGE = mmap.PAGESIZE
@@ -23,9 +26,17 @@ _STAGE_BYTES = 8 << 20
 _DIRECT_READ_BYTES = 2 << 20  # Snapshots are read in smaller steps, and stay in the cache for the store.
 _WARMING_THREADS = 4
 _COPY_BYTES = 1 << 20  # At once. Other threads cannot run meanwhile.
+_LOST = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # The last two: a file system's own checks failed.
+
+
+class Replaced(Unavailable):
+    """The path leads to another folder now. That one may be whole, so it is opened afresh, and never set aside."""
 
 
 class Folder(Protocol):
+    def check(self) -> None:
+        """May raise `Replaced`."""
+
     def names(self) -> list[str]: ...
     def path(self, name: str) -> str: ...
     def size(self, name: str) -> int: ...
@@ -67,6 +78,16 @@ def _if_direct_works() -> Iterator[None]:
             raise
 
 
+@contextmanager
+def _loss_is_damage(name: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in _LOST:
+            raise
+        raise Damaged(f"{name} cannot be read: {error.strerror}") from error
+
+
 def _skip(parts: deque[Opaque], count: int) -> None:
     while parts and len(parts[0]) <= count:
         count -= len(parts.popleft())
@@ -85,36 +106,49 @@ def _gather(parts: deque[Opaque], into: memoryview) -> None:
 
 
 class RealFolder:
+    """Holds its directory open, so that nothing is written to a disk that is mounted over it later."""
+
     def __init__(self, directory: Path) -> None:
         self._directory = directory.absolute()
         self._prefix = f"{self._directory}/"
         self._stage = memoryview(mmap.mmap(-1, _STAGE_BYTES, mmap.MAP_PRIVATE))  # Aligned. Only one thread writes.
         self._make()
 
+    def check(self) -> None:
+        with suppress(FileNotFoundError):
+            if os.path.samestat(os.stat(self._prefix), self._identity):
+                return
+        raise Replaced(f"{self._directory} was removed, replaced or mounted over while it was in use")
+
     def names(self) -> list[str]:
-        return sorted(os.listdir(self._directory))
+        return sorted(os.listdir(self._held))
 
     def path(self, name: str) -> str:
         return self._prefix + name
 
     def size(self, name: str) -> int:
-        return os.stat(self.path(name)).st_size
+        with _loss_is_damage(name):
+            return os.stat(self._held + name).st_size
 
     def read(self, name: str, offset: int, size: int) -> Opaque:
+        with _loss_is_damage(name):
+            return self._read(name, offset, size)
+
+    def _read(self, name: str, offset: int, size: int) -> Opaque:
         if size >= _DIRECT_READ_BYTES:
-            with _if_direct_works(), _opened(self.path(name), os.O_RDONLY | os.O_DIRECT) as direct:
+            with _if_direct_works(), _opened(self._held + name, os.O_RDONLY | os.O_DIRECT) as direct:
                 odd = offset % _PAGE
                 pages = mmap.mmap(-1, (odd + size + _PAGE - 1) // _PAGE * _PAGE, mmap.MAP_PRIVATE)
                 if os.preadv(direct, [pages], offset - odd) >= odd + size:
                     return memoryview(pages)[odd : odd + size]
-        with open(self.path(name), "rb") as file:
+        with open(self._held + name, "rb") as file:
             file.seek(offset)
             return file.read(size)
 
     def warm(self, name: str) -> None:
         def read_some(starts: range) -> None:
             scratch = bytearray(_STAGE_BYTES)
-            with suppress(OSError), _opened(self.path(name), os.O_RDONLY) as descriptor:
+            with suppress(OSError), _opened(self._held + name, os.O_RDONLY) as descriptor:
                 for start in starts:
                     os.preadv(descriptor, [scratch], start)
 
@@ -124,7 +158,7 @@ class RealFolder:
 
     def write(self, name: str, offset: int, parts: list[Opaque]) -> None:
         rest = deque(part for part in parts if part)
-        with _opened(self.path(name), os.O_WRONLY | os.O_CREAT) as descriptor:
+        with _opened(self._held + name, os.O_WRONLY | os.O_CREAT) as descriptor:
             if (size := sum(map(len, rest))) >= _DIRECT_FROM_BYTES:
                 offset = self._write_pages(name, offset, offset + size, rest)
             while rest:
@@ -134,7 +168,7 @@ class RealFolder:
 
     def _write_pages(self, name: str, offset: int, end: int, rest: deque[Opaque]) -> int:
         """Writes from the front of `rest` as far as whole pages go, and says how far that was."""
-        with _if_direct_works(), _opened(self.path(name), os.O_WRONLY | os.O_DIRECT) as direct:
+        with _if_direct_works(), _opened(self._held + name, os.O_WRONLY | os.O_DIRECT) as direct:
             while size := min(_STAGE_BYTES, end - offset) // _PAGE * _PAGE:
                 odd = -offset % _PAGE
                 _gather(rest, piece := self._stage[: odd or size])
@@ -146,24 +180,27 @@ class RealFolder:
         return offset
 
     def truncate(self, name: str, size: int) -> None:
-        os.truncate(self.path(name), size)
+        os.truncate(self._held + name, size)
 
     def sync(self, name: str) -> None:
-        disk.sync(self.path(name))
+        disk.sync(self._held + name)
 
     def sync_names(self) -> None:
-        disk.sync(self._directory)
+        disk.sync(self._held)
 
     def take(self, path: str, name: str) -> None:
-        os.rename(path, self.path(name))
+        self.check()
+        os.rename(path, self._held + name)
 
     def remove(self, name: str) -> None:
         with suppress(FileNotFoundError):
-            os.unlink(self.path(name))
+            os.unlink(self._held + name)
 
     def set_aside(self) -> str:
+        self.check()
         aside = self._directory.with_name(f"{self._directory.name}.aside-{time.time_ns()}")
         self._directory.rename(aside)
+        self._release()
         self._make()
         return str(aside)
 
@@ -171,3 +208,6 @@ class RealFolder:
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         disk.sync(self._directory.parent)
         disk.sync(self._directory.parent.parent)
+        descriptor = os.open(self._directory, os.O_RDONLY | os.O_DIRECTORY)
+        self._release = weakref.finalize(self, os.close, descriptor)
+        self._held, self._identity = f"/proc/self/fd/{descriptor}/", os.fstat(descriptor)

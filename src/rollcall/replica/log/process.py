@@ -9,6 +9,7 @@ import random
 import signal
 import socket
 import sys
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -24,7 +25,8 @@ from rollcall.model.protocol.log import LogStatus
 from rollcall.replica.log import admin
 from rollcall.replica.log.core.disk import Adopt
 from rollcall.replica.log.core.member import Diverged
-from rollcall.replica.log.core.node import Node, NoOverride
+from rollcall.replica.log.core.node import Node
+from rollcall.replica.log.core.overrides import NoOverride, term_at
 from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.folder import RealFolder
 from rollcall.replica.log.frames import Damaged
@@ -38,6 +40,7 @@ logger = structlog.get_logger()
 _TICK_SECONDS = 0.02
 _TICKS_PER_MEASURE = 10
 _OVERRIDE_SECONDS = 30
+_UNKNOWN_REQUEST = f"{admin.OVERRIDE_REFUSED}this log does not know that request."
 
 
 def run(config: ServerConfig, tuning: Tuning | None = None) -> None:
@@ -171,21 +174,21 @@ class _Driver:
     async def _adopt(self, adoption: Adopt) -> None:
         try:
             snapshot = await asyncio.to_thread(self._storage.snapshots.adopt, adoption)
-        except OSError as error:
+        except (OSError, Damaged) as error:
             logger.warning("cannot take over a snapshot; the log stays as it is", path=adoption.path, error=str(error))
         else:
             self._handle(self._node.adopted, snapshot)
 
     async def _serve_admin(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         known = await reader.readline() == admin.OVERRIDE_REQUEST
-        writer.write((await self._override() if known else "this log does not know that request").encode())
+        writer.write((await self._override() if known else _UNKNOWN_REQUEST).encode())
         writer.close()
 
     async def _override(self) -> str:
         try:
-            plan = self._node.override()
+            plan = self._node.override(term_at(time.time()))
         except NoOverride as refusal:
-            return f"Nothing was changed: {refusal}."
+            return f"{admin.OVERRIDE_REFUSED}{refusal}."
         logger.warning("an operator overrode the quorum rule; acknowledged writes may be lost", plan=plan)
         deadline = self._loop.time() + _OVERRIDE_SECONDS
         while not (status := self._node.status()).serving:

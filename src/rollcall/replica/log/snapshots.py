@@ -26,6 +26,10 @@ class Snapshots:
         if not self._matches(name_of(snapshot), snapshot):
             raise Damaged(f"{name_of(snapshot)} is missing or fails its checksum")
 
+    def check_file(self, snapshot: Snapshot, names: list[str]) -> None:
+        if name_of(snapshot) not in names or self._folder.size(name_of(snapshot)) != snapshot.size:
+            raise Damaged(f"{name_of(snapshot)} was removed or changed while it was in use")
+
     def adopt(self, job: Adopt) -> Snapshot:
         """Shares no state with the other methods, so it may run on another thread."""
         name = f"{job.index:020}.part"

@@ -1,7 +1,7 @@
 """The write-ahead log: entries, terms and votes in numbered, append-only segments.
 
-Nothing is rewritten in place. An entry replaces those at and after its index, and each segment opens with the whole
-state, so that older segments can simply be deleted.
+Only a segment's mark is rewritten in place. An entry replaces those at and after its index, and each segment opens with
+the whole state, so that older segments can simply be deleted.
 """
 
 from array import array
@@ -12,25 +12,33 @@ import msgspec
 
 from rollcall.model.errors import BadInput
 from rollcall.replica.log import frames
-from rollcall.replica.log.core.disk import Install, Job, Read, ReadChunk, Save, State, Stored, Trim, Write, WriteChunk
+from rollcall.replica.log.core.disk import (
+    Install,
+    Job,
+    Read,
+    ReadChunk,
+    Save,
+    State,
+    Stored,
+    Trim,
+    Verify,
+    Write,
+    WriteChunk,
+)
 from rollcall.replica.log.core.messages import Kind, Record, Snapshot
 from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.folder import Folder
 from rollcall.replica.log.frames import HEADER_BYTES, Damaged, Frame
+from rollcall.replica.log.marks import SUFFIX, Marks, name_of
 from rollcall.replica.log.snapshots import Snapshots
 
 _KINDS: tuple[Kind, ...] = get_args(Kind)
 _STATE, _RESET = 100, 101  # Frames that hold a `_Header`. A reset also discards every earlier entry.
-_SUFFIX = ".segment"
 
 
 class _Header(msgspec.Struct, frozen=True):
     state: State
     snapshot: Snapshot | None
-
-
-def _name(segment: int) -> str:
-    return f"{segment:012}{_SUFFIX}"
 
 
 class _Places:
@@ -79,6 +87,13 @@ class Storage:
         self.notes.append(f"moved the log to {self._folder.set_aside()}, and will rejoin as an empty disk: {reason}")
         self._forget(msgspec.structs.replace(self._blank, cluster=self._header.state.cluster))
 
+    def check(self) -> None:
+        """Whether the files are still those that were written. Cheap: it reads none."""
+        self._folder.check()
+        self._marks.check_files(names := self._folder.names())
+        if self._header.snapshot:
+            self.snapshots.check_file(self._header.snapshot, names)
+
     def perform(self, jobs: deque[Job]) -> list[Any]:
         """Does one or more jobs from the front, with one sync for neighbouring writes, and gives their results.
 
@@ -108,6 +123,8 @@ class Storage:
                 self.snapshots.write(job)
             case Install():
                 return self._install(job.snapshot)
+            case Verify():
+                self.snapshots.verify(job.snapshot)
             case Trim():
                 self._append([], _Header(self._header.state, job.snapshot))
                 self._drop_through(job.base)
@@ -117,6 +134,7 @@ class Storage:
     def _forget(self, state: State) -> None:
         self._header = _Header(state, None)
         self._places = _Places()
+        self._marks = Marks(self._folder)
         self._segment = 1
         self._end = 0  # Everything in the newest segment up to here is synced.
         self._spoiled = False  # A failed write may have left bytes beyond that.
@@ -132,17 +150,19 @@ class Storage:
 
     def _append(self, entries: list[tuple[int, Record]], header: _Header | None, kind: int = _STATE) -> None:
         folder = self._folder
-        if self._spoiled and _name(self._segment) in folder.names():
-            folder.truncate(_name(self._segment), self._end)
-            folder.sync(_name(self._segment))
+        if self._spoiled and name_of(self._segment) in folder.names():
+            folder.truncate(name_of(self._segment), self._end)
+            folder.sync(name_of(self._segment))
         self._spoiled = False
+        if self._end and folder.size(name_of(self._segment)) != self._end:
+            raise Damaged(f"{name_of(self._segment)} was changed while it was in use")
         if self._end >= self._tuning.segment_bytes or (kind == _RESET and self._end):
             self._segment, self._end = self._segment + 1, 0
         batch = [Frame(_KINDS.index(r.kind), index, r.stamp, self._end, r.data) for index, r in entries]
         if header or not self._end:
             batch.insert(0, Frame(kind, 0, 0, self._end, msgspec.msgpack.encode(header or self._header)))
         self._spoiled = True
-        name = _name(self._segment)
+        name = name_of(self._segment)
         folder.write(name, self._end, [part for frame in batch for part in (frames.header(frame), frame.body)])
         folder.sync(name)
         if not self._end:
@@ -152,6 +172,10 @@ class Storage:
             if frame.number:
                 self._places.put(frame.number, self._segment, self._end, len(frame.body))
             self._end += HEADER_BYTES + len(frame.body)
+        if batch:
+            self._marks.note(self._segment, batch[0], self._end)
+            self._marks.write()
+        folder.check()
 
     def _read(self, first: int, last: int) -> list[Record]:
         places = self._places
@@ -162,11 +186,11 @@ class Storage:
             while end < stop and places.segments[end] == segment:
                 end += 1
             size = places.offsets[end - 1] + HEADER_BYTES + places.lengths[end - 1] - start
-            data = self._folder.read(_name(segment), start, size)
+            data = self._folder.read(name_of(segment), start, size)
             for place in range(at, end):
                 frame = frames.parse(data, places.offsets[place] - start)
                 if frame is None or frame.number != places.first + place:
-                    raise Damaged(f"entry {places.first + place} in {_name(segment)} fails its checksum")
+                    raise Damaged(f"entry {places.first + place} in {name_of(segment)} fails its checksum")
                 records.append(Record(frame.stamp, _KINDS[frame.kind], frame.body))
             at = end
         return records
@@ -184,10 +208,11 @@ class Storage:
         needed = self._places.segments[0] if self._places.segments else self._segment
         for segment in self._segments():
             if segment < needed:
-                self._folder.remove(_name(segment))
+                self._marks.forget(segment)
+                self._folder.remove(name_of(segment))
 
     def _segments(self) -> list[int]:
-        stems = (name.removesuffix(_SUFFIX) for name in self._folder.names() if name.endswith(_SUFFIX))
+        stems = (name.removesuffix(SUFFIX) for name in self._folder.names() if name.endswith(SUFFIX))
         return [int(stem) for stem in stems if stem.isdecimal()]
 
     def _load(self) -> Stored:
@@ -197,6 +222,9 @@ class Storage:
         stamps: dict[int, int] = {}
         for segment in segments[max(gaps, default=0) :]:
             self._replay(segment, stamps, newest=segment == segments[-1])
+        self._marks.check_found()
+        if segments:
+            self._settle_newest()
         self._folder.sync_names()
         state, snapshot, places = self._header.state, self._header.snapshot, self._places
         if (state.replica, state.size) != (self._blank.replica, self._blank.size):
@@ -214,7 +242,7 @@ class Storage:
         return Stored(state, snapshot, [(stamps[i], length) for i, length in enumerate(places.lengths, places.first)])
 
     def _replay(self, segment: int, stamps: dict[int, int], newest: bool) -> None:
-        name = _name(segment)
+        name = name_of(segment)
         data = self._folder.read(name, 0, self._folder.size(name))
         self._segment, self._end = segment, 0
         try:
@@ -227,15 +255,18 @@ class Storage:
                     if frame.kind == _RESET:
                         self._places.clear(1)
                 self._end = offset + HEADER_BYTES + len(frame.body)
+                self._marks.note(segment, frame, self._end)
         except Damaged as damage:
             raise Damaged(f"{name}: {damage}") from damage
         if not newest and (self._end < len(data) or not data):
             raise Damaged(f"{name}: byte {self._end} starts a bad frame that had been synced")
-        if self._end < len(data):
-            self.notes.append(f"dropped a torn write of {len(data) - self._end} bytes from the end of {name}")
+
+    def _settle_newest(self) -> None:
+        name = name_of(self._segment)
+        if torn := self._folder.size(name) - self._end:
+            self.notes.append(f"dropped a torn write of {torn} bytes from the end of {name}")
             self._folder.truncate(name, self._end)
-        if newest:
-            self._folder.sync(name)  # A killed process leaves writes that are readable but not yet safe.
+        self._folder.sync(name)  # A killed process leaves writes that are readable but not yet safe.
 
 
 def create(folder: Folder, replica: int, size: int, cluster: str) -> None:

@@ -6,7 +6,8 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from queue import SimpleQueue
+from contextlib import suppress
+from queue import Empty, SimpleQueue
 from typing import Any
 
 from rollcall.common import heap
@@ -15,6 +16,7 @@ from rollcall.replica.log.storage import Storage
 
 _RETRY_SECONDS = 0.2
 _TRIM_EVERY_SECONDS = 5
+_CHECK_EVERY_SECONDS = 0.5
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 
@@ -30,7 +32,7 @@ class Worker:
         self._loop = asyncio.get_running_loop()
         self._queue: SimpleQueue[list[Job]] = SimpleQueue()
         self._stopping = False
-        self._trimmed_at = time.monotonic()
+        self._trimmed_at = self._checked_at = time.monotonic()
         self._thread = threading.Thread(target=self._run, name="disk", daemon=True)
         self._thread.start()
 
@@ -46,13 +48,21 @@ class Worker:
         jobs: deque[Job] = deque()
         try:
             while not self._stopping:
+                self._check()
                 if jobs and self._queue.empty():
                     self._perform(jobs)
                     self._trim_heap()
                 else:
-                    jobs.extend(self._queue.get())
+                    with suppress(Empty):
+                        jobs.extend(self._queue.get(timeout=_CHECK_EVERY_SECONDS))
         except Exception as error:  # After any other failure, nobody knows what is on the disk. Stop and look.
             self._loop.call_soon_threadsafe(self._failed, error)
+
+    def _check(self) -> None:
+        """A replica with nothing to write must notice too: it may be waiting on a bare mount point for its disk."""
+        if (now := time.monotonic()) >= self._checked_at + _CHECK_EVERY_SECONDS:
+            self._checked_at = now
+            self._storage.check()
 
     def _trim_heap(self) -> None:
         """The arrays that hold a number for each entry move as they grow, and each move leaves a hole."""

@@ -73,6 +73,13 @@ class Install:
 
 
 @dataclass(frozen=True, slots=True)
+class Verify:
+    """Ends only if the snapshot's file is still intact."""
+
+    snapshot: Snapshot
+
+
+@dataclass(frozen=True, slots=True)
 class Trim:
     """Records the newest snapshot, and lets go of entries up to `base` and of older snapshots not `in_use`."""
 
@@ -90,7 +97,7 @@ class Adopt:
     path: str
 
 
-Job = Save | Write | Read | ReadChunk | WriteChunk | Install | Trim
+Job = Save | Write | Read | ReadChunk | WriteChunk | Install | Verify | Trim
 
 
 class Jobs:
@@ -101,6 +108,10 @@ class Jobs:
     def submit(self, job: Job, then: Callable[[Any], None] | None = None) -> None:
         self._new.append(job)
         self._waiting.append(then)
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._waiting)
 
     def take(self) -> list[Job]:
         jobs, self._new = self._new, []

@@ -29,6 +29,11 @@ class Follower:
         self._incoming: Snapshot | None = None
         self._offset = 0
 
+    @property
+    def matches(self) -> bool:
+        """Whether all that is committed here is known to be in the leader's log."""
+        return self._received >= self.member.commit
+
     def on_beat(self, beat: Beat) -> None:
         self._leader_commit = max(self._leader_commit, beat.commit)
         self._leader_released = max(self._leader_released, beat.released)
@@ -143,7 +148,7 @@ class Follower:
         member = self.member
         index = max(min(wanted, member.log.last), member.commit)
         start, stamp = member.log.run_at(index)
-        member.send(self.leader, Reject(attempt, max(start, member.commit + 1), index, stamp))
+        member.send(self.leader, Reject(attempt, max(start, member.commit + 1), index, stamp, member.commit))
 
     def _written(self, term: int, ack: ChunkAck, _: None) -> None:
         if self.member.term == term:

@@ -29,6 +29,7 @@ class History:
 
     def reset(self, snapshot: Snapshot | None) -> None:
         self.snapshot = snapshot
+        self.verified = snapshot  # Its file has been checked, and given to no store since.
         # Entries above `base` can be read. base <= snapshot.index <= last.
         self.base = self.last = self.synced = snapshot.index if snapshot else 0
         self._starts = [self.base]  # Runs of one stamp.

@@ -37,7 +37,7 @@ class Leader:
         self._reads: deque[_Read] = deque()
         self._confirmed: deque[_Read] = deque()
         self._beat_due = True
-        self._synced, self._kept_up_at = member.log.synced, member.now
+        self._kept_up_at = member.now  # When this disk last had all that was committed.
         self.leases, self.pace = Leases(member, self._first, self._add), Pace(member)
         self._nonce = member.random.randbytes(16)
         self._add("cold" if cold else "lead", self._nonce)
@@ -69,8 +69,11 @@ class Leader:
 
     def heartbeat(self) -> None:
         self._beat_due = True
+        if self.member.log.synced >= self.member.commit:
+            self._kept_up_at = self.member.now
         for progress in self.followers.values():
             progress.probe()
+            progress.watch()
 
     def has_quorum(self) -> bool:
         member = self.member
@@ -84,27 +87,36 @@ class Leader:
         able = [n for n, at in heard.items() if standings[n] is Standing.CURRENT or 0 < at <= member.commit]
         return len(able) >= quorum.majority(member.size)
 
-    def watch_disk(self) -> None:
-        """Followers can commit without this disk, but only until the backlog is full or one needs an older entry."""
-        member, synced = self.member, self.member.log.synced
-        if synced >= member.commit or synced != self._synced:
-            self._synced, self._kept_up_at = synced, member.now
-        elif member.now > self._kept_up_at + member.tuning.hung:
-            member.disk_trouble = "a sync does not return"
+    def disk_holds_others_up(self) -> bool:
+        """Whether a majority's disks have done without this hung one, or waited for it, for long.
+
+        Followers can commit without it, but only until the backlog is full or one needs an older entry.
+        """
+        member = self.member
+        since = member.now - member.tuning.hung
+        idle = [progress for progress in self._in_touch() if progress.awaited_at < since]
+        return self._kept_up_at < since or len(idle) >= quorum.majority(member.size)
+
+    def unreached(self) -> list[int]:
+        """The followers that answer but get no entries, if nothing can be committed without them."""
+        in_touch = self._in_touch()
+        stalled = [progress.follower for progress in in_touch if progress.is_stalled()]
+        return stalled if 1 + len(in_touch) - len(stalled) < quorum.majority(self.member.size) else []
+
+    def _in_touch(self) -> list[Progress]:
+        since = self.member.now - self.member.tuning.silence
+        return [progress for progress in self.followers.values() if progress.acked_at > since]
 
     def can_be_spared(self) -> bool:
         """Whether a majority without this replica is in touch, can write, and has not been slow itself."""
         member = self.member
-        since = member.now - member.tuning.silence
-        peers = [member.peers[number] for number, progress in self.followers.items() if progress.acked_at > since]
+        peers = [member.peers[progress.follower] for progress in self._in_touch()]
         hellos = [peer.hello for peer in peers if peer.standing is Standing.CURRENT and peer.hello]
         return sum(not hello.slow and not hello.disk_trouble for hello in hellos) >= quorum.majority(member.size)
 
     def needs(self) -> list[int]:
         """For each follower in touch, the index after which it still needs entries."""
-        since = self.member.now - self.member.tuning.silence
-        in_touch = [progress for progress in self.followers.values() if progress.acked_at > since]
-        return [p.transfer.snapshot.index if p.transfer else p.sent for p in in_touch]
+        return [p.transfer.snapshot.index if p.transfer else p.sent for p in self._in_touch()]
 
     def snapshots_in_use(self) -> list[Snapshot]:
         return [progress.transfer.snapshot for progress in self.followers.values() if progress.transfer]
@@ -147,17 +159,21 @@ class Leader:
         return {n: member.standing if n == member.id else member.peers[n].standing for n in numbers}
 
     def _advance_commit(self) -> None:
-        member = self.member
-        synced = {number: progress.synced for number, progress in self.followers.items()}
-        synced[member.id] = member.log.synced
+        """An entry is committed once a majority's disks have it, and a quorum has it at least in memory."""
+        member, need = self.member, quorum.majority(self.member.size)
+        synced = sorted([member.log.synced, *(progress.synced for progress in self.followers.values())], reverse=True)
+        if len(synced) < need or (saved := synced[need - 1]) <= member.commit:
+            return
+        received = {number: min(progress.received, saved) for number, progress in self.followers.items()}
+        received[member.id] = saved
         if member.commit < self._cold_until:
-            holders = self._standings([number for number, index in synced.items() if index >= self._cold_until])
+            holders = self._standings([number for number, index in received.items() if index >= self._cold_until])
             if member.cold_quorum(holders, self._override):
                 member.commit = self._cold_until
-        for index in sorted(set(synced.values()), reverse=True):
+        for index in sorted(set(received.values()), reverse=True):
             if index <= member.commit or index < self._first:
                 return
-            if quorum.warm(member.size, self._standings([n for n, at in synced.items() if at >= index]).values()):
+            if quorum.warm(member.size, self._standings([n for n, at in received.items() if at >= index]).values()):
                 member.commit = index
 
     def _answer_reads(self) -> None:

@@ -15,6 +15,7 @@ from rollcall.replica.log.core.pool import Pool
 from rollcall.replica.log.core.tuning import Tuning
 
 NEVER = float("-inf")
+HUNG = "a sync does not return"
 _BOOTS_REMEMBERED = 4
 
 
@@ -42,6 +43,7 @@ class Peer:
     heard_at: float = NEVER
     hello: Hello | None = None
     kept: dict[int, int] = field(default_factory=dict)  # By boot.
+    has_quorum: bool = False
     cluster: str = ""
     stranger: str = ""  # Why its last message was refused.
 
@@ -77,11 +79,14 @@ class Member:
         self.clock = 0.0  # Unlike `now`, it counts this process's own stalls.
         self.store = StoreProgress()
         self.last_boot_seen_at = 0.0
-        self.override_until = NEVER
+        self.has_quorum = False
+        self.override_until = NEVER  # By `clock`.
+        self.override_term = 0
         self.override_named: list[int] = []  # Those present when the override was given.
         self.saving = 0  # Changes of `state` that are not yet synced.
         self.installing = False  # The disk is swapping the log for a snapshot, so the log must not change.
         self.disk_trouble = ""
+        self.disk_moved_at = 0.0  # When it last finished a job, or had none.
         self.slow_at = NEVER  # When it was last far behind the others.
         self.pull_rate = 0.0
         self._rejoined = False
@@ -139,7 +144,7 @@ class Member:
     def hello(self) -> Hello:
         caught = [peer.boot for peer in self.peers.values() if peer.rolled_back]
         kept = min(self.commit, self.log.synced)
-        override = self.now < self.override_until
+        override = self.clock < self.override_until
         named = self.override_named if override else []
         return Hello(
             self.log.position,
@@ -151,6 +156,9 @@ class Member:
             named,
             self.was_slow,
             self.pull_rate,
+            self.has_quorum,
+            [number for number in self.peers if not self.hears(number)],
+            self.override_term if override else 0,
         )
 
     def present(self) -> dict[int, Standing]:
@@ -175,7 +183,7 @@ class Member:
         return [hello for number in self.present() if number != self.id and (hello := self.peers[number].hello)]
 
     def overridden(self) -> bool:
-        return self.now < self.override_until or any(hello.override for hello in self.hellos())
+        return self.clock < self.override_until or any(hello.override for hello in self.hellos())
 
     def override_among(self) -> set[int]:
         """The replicas whose entries an override must keep. One that it named stays here if it falls silent."""

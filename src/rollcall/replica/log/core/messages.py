@@ -72,6 +72,9 @@ class Hello(_Body, frozen=True):
     named: list[int] = []  # The replicas among which the sender's override promised to choose.
     slow: bool = False  # It was slow lately.
     pull_rate: float = 0  # How fast payloads have lately come to it while it waited for some, in bytes a second.
+    has_quorum: bool = False  # It has rejoined, and hears a leader that has committed in its term.
+    unheard: list[int] = []  # The replicas that it does not hear.
+    override_term: int = 0  # The least term that the sender's override may lead.
 
 
 class AskVote(_Body, frozen=True):
@@ -81,8 +84,11 @@ class AskVote(_Body, frozen=True):
 
 
 class Vote(_Body, frozen=True):
+    """Sent at once, and again when it is on the disk."""
+
     term: int
     trial: bool
+    saved: bool = True
 
 
 class Beat(_Body, frozen=True):
@@ -123,6 +129,7 @@ class Reject(_Body, frozen=True):
     start: int
     index: int
     stamp: int
+    commit: int = 0  # The logs agree up to here, unless an override parted them. The follower must find out which.
 
 
 class Chunk(_Body, frozen=True):

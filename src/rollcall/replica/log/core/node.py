@@ -32,6 +32,7 @@ from rollcall.replica.log.core.disk import Adopt, Job, Stored, Trim
 from rollcall.replica.log.core.feed import Feed
 from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import AskRead, Envelope, Forward, Ref, Snapshot, Standing, StoreProgress
+from rollcall.replica.log.core.overrides import NoOverride
 from rollcall.replica.log.core.pool import ref_to
 from rollcall.replica.log.core.raft import Raft
 from rollcall.replica.log.core.tuning import Tuning
@@ -137,7 +138,7 @@ class Node:
             reads[:] = [read for read in reads if read[0] != STORE]
 
     def disk_finished(self, results: list[Any]) -> None:
-        self.member.disk_trouble = ""
+        self.member.disk_trouble, self.member.disk_moved_at = "", self.member.now
         self.member.jobs.finish(results)
 
     def disk_failed(self, reason: str) -> None:
@@ -158,11 +159,12 @@ class Node:
         log.trim(snapshot, base)
         member.jobs.submit(Trim(snapshot, base, in_use))
 
-    def override(self) -> str:
+    def override(self, least_term: int = 0) -> str:
         """Lets any majority of running replicas go on with the best log among them. Says what will happen."""
         member = self.member
         present = member.present()
-        if self.raft.leader is not None or quorum.warm(member.size, present.values()):
+        led = self.raft.leader is not None or any(p.has_quorum for n, p in member.peers.items() if n in present)
+        if led or quorum.warm(member.size, present.values()):
             raise NoOverride("the cluster has a quorum, so there is nothing to override")
         if len(present) < quorum.majority(member.size):
             raise NoOverride(
@@ -171,7 +173,7 @@ class Node:
             )
         if not member.state.cluster and not any(p.cluster for n, p in member.peers.items() if n in present):
             raise NoOverride("every disk here is empty and belongs to no cluster; only `rollcall init` makes one")
-        member.override_until = member.now + member.tuning.override_lasts
+        member.override_until, member.override_term = member.clock + member.tuning.override_lasts, least_term
         member.override_named = sorted(present)
         return f"Replicas {', '.join(map(str, member.override_named))} go on with the longest history among them."
 
@@ -181,7 +183,7 @@ class Node:
         if member.current:
             role = "leader" if self.raft.leading else "candidate" if leader is None else "follower"
         serving = member.current and leader is not None
-        awaited, slow = waiting_for(member, leader), self.raft.slow
+        awaited, slow = waiting_for(self.raft), self.raft.slow
         return LogStatus(member.id, role, member.term, leader, serving, awaited, self._presence(), slow)
 
     def _presence(self) -> Presence:
@@ -209,6 +211,10 @@ class Node:
         return ready
 
     def _ask_reads(self) -> None:
+        following = self.raft.following
+        if following and self.raft.leader is not None and not following.matches:
+            del self._new_reads[:-_MOST_READ_BATCHES]
+            return  # An index in the leader's history says nothing to a store that may have applied another.
         ids, self._new_reads = self._new_reads, []
         self._ask(ids, None)
 
@@ -239,7 +245,3 @@ class Node:
                     yield client, LeaseRenewed(read, answer.index, *answer.lease)
                 elif client in self._told:
                     yield client, IndexIs(read, answer.index)
-
-
-class NoOverride(Exception):
-    """Why an override was refused. Nothing was changed."""

@@ -35,10 +35,12 @@ class Progress:
         self._attempt = 0  # One lost append makes all behind it fail. Only the first refusal is acted on.
         self._probing = False
         self._stream_from = after
+        self._moved_at = self.awaited_at = member.now  # When more last arrived there; when its disk last had work.
 
     def on_ack(self, ack: Ack) -> None:
         self.acked_at, self.store = self.member.now, ack.store
-        self.received = max(self.received, ack.received)
+        if ack.received > self.received:
+            self.received, self._moved_at = ack.received, self.member.now
         self.synced = max(self.synced, ack.synced)
         self.round = max(self.round, ack.round)
         if self.received >= self.sent and self.received:
@@ -52,7 +54,7 @@ class Progress:
         log = self.member.log
         end = log.end_of(reject.stamp)
         agreed = reject.start - 1 if end is None else min(end, reject.index)
-        self.sent = self._stream_from = min(max(agreed, self.received), log.last)
+        self.sent = self._stream_from = min(max(agreed, self.received, reject.commit), log.last)
         self._attempt += 1
         self._probing = end is None and self.sent > self.received
         self.transfer = None
@@ -65,8 +67,23 @@ class Progress:
         if ack.gap:
             self._attempt += 1
             self.transfer = Transfer(transfer.snapshot, ack.written, ack.written, ack.written)
+        elif ack.written > transfer.written:
+            transfer.written, self._moved_at = ack.written, self.member.now
+
+    def watch(self) -> None:
+        if self.received >= self.member.log.last:
+            self._moved_at = self.member.now
+        if self.synced < self.received:
+            self.awaited_at = self.member.now
+
+    def is_stalled(self) -> bool:
+        """Whether it lacks entries, and has got none for longer than those on their way should take."""
+        member, transfer = self.member, self.transfer
+        if transfer:
+            on_the_way = transfer.sent - transfer.written
         else:
-            transfer.written = max(transfer.written, ack.written)
+            on_the_way = member.log.bytes_between(self.received or self._stream_from, self.sent)
+        return member.now > self._moved_at + member.tuning.hung + on_the_way / member.tuning.least_bytes_per_s
 
     def probe(self) -> None:
         """An empty message behind all the others. Its refusal shows that something was lost, and resends no more."""

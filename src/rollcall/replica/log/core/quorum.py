@@ -1,6 +1,7 @@
 """Which sets of replicas may decide.
 
-Whatever was committed is on a majority's disks. A set may decide if it must hold one of those copies, intact.
+Whatever was committed is on a majority's disks. A set may decide if it must hold one of those copies, intact. Its
+members answer from memory, so one that cannot write still counts. What they decide must reach a majority's disks too.
 """
 
 from collections.abc import Collection
@@ -13,7 +14,7 @@ def majority(size: int) -> int:
 
 
 def cold_size(size: int) -> int:
-    """One more than a majority, which outvotes one rolled-back disk."""
+    """How many need their disks. An empty one is known to be bad, and this leaves room for one that is not known."""
     return min(majority(size) + 1, size)
 
 
@@ -22,10 +23,15 @@ def warm(size: int, members: Collection[Standing]) -> bool:
 
 
 def cold(size: int, members: Collection[Standing], rolled_back: int) -> bool:
-    """`rolled_back` counts the members that are known to have an old disk."""
+    """`rolled_back` counts the members that are known to have an old disk.
+
+    Nobody may be absent. It could hold the only copy left of a write whose other holders, a minority, were rolled back.
+    """
+    if len(members) < size:
+        return False
     empty = sum(standing is Standing.EMPTY for standing in members)
-    if len(members) - empty - max(0, rolled_back - 1) >= cold_size(size):
+    if size - empty - max(0, rolled_back - 1) >= cold_size(size):
         return True
     # With every replica here, waiting can turn up no better copy, and one is intact unless a majority of disks went
     # bad. That is taken on trust only if some replica stayed up, since it can catch the others' disks going back.
-    return len(members) == size and Standing.CURRENT in members and empty + rolled_back < majority(size)
+    return Standing.CURRENT in members and empty + rolled_back < majority(size)

@@ -3,11 +3,12 @@
 from dataclasses import dataclass, field
 from functools import partial
 
-from rollcall.replica.log.core import quorum
+from rollcall.replica.log.core import overrides, quorum
 from rollcall.replica.log.core.follower import Follower
 from rollcall.replica.log.core.leader import Leader
-from rollcall.replica.log.core.member import NEVER, Chase, Member
+from rollcall.replica.log.core.member import HUNG, NEVER, Chase, Member
 from rollcall.replica.log.core.messages import (
+    NO_STORE,
     Ack,
     Append,
     AskRead,
@@ -25,17 +26,18 @@ from rollcall.replica.log.core.messages import (
     Spreading,
     Standing,
     Vote,
+    term_of,
 )
 from rollcall.replica.log.core.spread import Spread
-
-_OVERRIDE_TERMS = 1000  # Skipped, to get above any term that only the absent replicas remember.
 
 
 @dataclass(slots=True)
 class Campaign:
     term: int
     trial: bool
+    override: bool  # It began under one, and so in a term above the history that is given up.
     votes: dict[int, Standing] = field(default_factory=dict)  # Each voter's standing when it voted.
+    saved: set[int] = field(default_factory=set)  # The voters whose disks have the vote.
     no_longer: set[int] = field(default_factory=set)  # Those whose `Hello` of this term showed no longer log.
 
 
@@ -44,7 +46,9 @@ class Raft:
         self.member = member
         self.spread = Spread(member)
         self.slow = False
-        self._disk = Chase()
+        self._disk, self._store = Chase(), Chase()
+        self._store_works = True
+        self.behind_s = 0.0  # How long the entries that others have committed take to get here.
         self.leading: Leader | None = None
         self.following: Follower | None = None  # Kept for the whole term, even while its leader is silent.
         self.campaign: Campaign | None = None
@@ -69,22 +73,22 @@ class Raft:
             member.broadcast(member.hello())
             self.spread.heartbeat()
             self._watch_speed()
+            self._watch_disk()
             if self.leading:
                 self.leading.heartbeat()
-                self.leading.watch_disk()
         if self.leading:
             self.leading.leases.tick()
-        if self.leading and (not self.leading.has_quorum() or (member.disk_trouble and member.size > 1)):
+        if self.leading and not self.leading.has_quorum():
             self._stop_leading()
-        if self.leading and (self.leading.pace.own_store_lags() or (self.slow and self.leading.can_be_spared())):
+        if self.leading and self._should_resign(self.leading):
             self._stop_leading()
             member.broadcast(Resign())
             self._wait(2 * member.tuning.silence)  # Until the others have had their turn.
         if self.leader is None and member.now >= self._campaign_at:
             self._wait(member.tuning.retry)
             if self._may_campaign():
-                skip = _OVERRIDE_TERMS if member.overridden() and not self._warm_possible() else 1
-                self._start(Campaign(member.term + skip, trial=True))
+                override = member.overridden() and not self._warm_possible()
+                self._start(Campaign(overrides.next_term(member) if override else member.term + 1, True, override))
 
     def lose(self, number: int) -> None:
         """A hint that a peer has died. If it is wrong, the others refuse the pre-vote and nothing changes."""
@@ -103,6 +107,9 @@ class Raft:
         if envelope.to_boot != member.boot:
             return
         if isinstance(body, Hello):
+            member.peers[sender].has_quorum = body.has_quorum  # Not before: it could be a dead process's last word.
+            if body.has_quorum and envelope.term == member.term:
+                member.override_until = NEVER
             self._compare(envelope, body)
         elif isinstance(body, AskVote):
             self._on_ask_vote(envelope, body)
@@ -132,25 +139,51 @@ class Raft:
         elif self.following:
             self.following.flush()
         self.spread.flush()
-        if self.leader is not None and self.member.current:
-            self.member.override_until = NEVER
+        member = self.member
+        led = self.leader is not None and member.current
+        member.has_quorum = led and term_of(member.log.run_at(member.commit)[1]) == member.term
+        if member.has_quorum:
+            member.override_until = NEVER
+
+    def _should_resign(self, leading: Leader) -> bool:
+        """Heartbeats show that a leader is there, not that it gets anything done."""
+        member = self.member
+        if member.disk_trouble and member.size > 1 and (member.disk_trouble != HUNG or leading.disk_holds_others_up()):
+            return True
+        if leading.unreached() and leading.can_be_spared():
+            member.slow_at = member.now
+            return True
+        return leading.pace.own_store_lags() or (self.slow and leading.can_be_spared())
+
+    def _watch_disk(self) -> None:
+        member = self.member
+        if not member.jobs.busy:
+            member.disk_moved_at = member.now
+        elif member.now > member.disk_moved_at + member.tuning.hung:
+            member.disk_trouble = member.disk_trouble or HUNG
+
+    def _stands_last(self) -> bool:
+        return self.member.was_slow or not self._store_works
 
     def _succeed(self, following: Follower) -> None:
-        """Survivors stand one by one, so as not to split the vote, and slow ones last."""
+        """Survivors stand one by one, so as not to split the vote, and last those that are slow or lack a store."""
         member = self.member
         following.heard_at = NEVER
-        turn = (member.id - following.leader - 1) % member.size + member.size * member.was_slow
+        turn = (member.id - following.leader - 1) % member.size + member.size * self._stands_last()
         self._campaign_at = member.now + member.tuning.retry * (0.1 + turn / 2)
 
     def _watch_speed(self) -> None:
         member, tuning = self.member, self.member.tuning
-        link = self.leading.intake.lag() if self.leading else self.following.lag() / 2 if self.following else 0
+        self.behind_s = self.following.lag() if self.following else 0
+        link = self.leading.intake.lag() if self.leading else self.behind_s / 2
         if sum(hello.pull_rate > tuning.slower * member.pull_rate for hello in member.hellos()) <= member.size // 2:
             link = 0  # Among equals a queue gathers somewhere too, and moving the work would only move it.
         disk = self._disk.lag(member.log.synced, member.commit, member.now)
         if member.current and self.leader is not None and (link > tuning.slow or disk > tuning.slow_disk):
             member.slow_at = member.now
         self.slow = member.now < member.slow_at + tuning.slow_disk
+        store = self._store.lag(member.store.applied, member.released, member.now)
+        self._store_works = member.store.applied != NO_STORE and store < tuning.store_hung
 
     def _admit(self, envelope: Envelope) -> bool:
         """Screens a message, and notes what it shows of its sender."""
@@ -165,7 +198,7 @@ class Raft:
         if envelope.boot != peer.boot:
             self.lose(sender)
             self.spread.part_with(sender)
-            peer.boot, peer.standing, peer.hello = envelope.boot, envelope.standing, None
+            peer.boot, peer.standing, peer.hello, peer.has_quorum = envelope.boot, envelope.standing, None, False
             member.last_boot_seen_at = member.now
             member.send(sender, member.hello())
             if self.leading:
@@ -185,7 +218,8 @@ class Raft:
         if not following.resigned:
             following.heard_at = member.now
             self.campaign, self._fruitless = None, 0
-            self._campaign_at = member.now + member.tuning.silence + member.tuning.retry * (1 + member.id) / 2
+            turn = 1 + member.id + member.size * self._stands_last()
+            self._campaign_at = member.now + member.tuning.silence + member.tuning.retry * turn / 2
         if isinstance(body, Beat):
             following.on_beat(body)
         elif isinstance(body, Append):
@@ -268,6 +302,7 @@ class Raft:
                     self._give_way()
         elif ask.term == member.term and member.state.vote in (None, candidate) and self._deserves_vote(envelope):
             member.save(vote, vote=candidate)
+            member.send(candidate, Vote(ask.term, trial=False, saved=False))
 
     def _give_way(self) -> None:
         if self.campaign and self.campaign.trial:
@@ -275,10 +310,7 @@ class Raft:
         self._campaign_at = max(self._campaign_at, self.member.now + self.member.tuning.retry)
 
     def _compare(self, envelope: Envelope, hello: Hello) -> None:
-        """A `Hello` of the campaign's term cannot be stale: its sender takes no more entries from earlier leaders.
-
-        Unlike a vote it needs no sync, so a replica with a full disk can give it.
-        """
+        """A `Hello` of the campaign's term cannot be stale: its sender takes no more entries from earlier leaders."""
         campaign = self.campaign
         if campaign and campaign.term == envelope.term and hello.last <= self.member.log.position:
             campaign.no_longer.add(envelope.sender)
@@ -288,18 +320,20 @@ class Raft:
         campaign = self.campaign
         if campaign and (campaign.term, campaign.trial) == (vote.term, vote.trial):
             campaign.votes[voter] = standing
+            if vote.saved:
+                campaign.saved.add(voter)
             self._decide(campaign)
 
     def _decide(self, campaign: Campaign) -> None:
         member = self.member
-        if member.id not in campaign.votes:
+        if member.id not in campaign.saved or len(campaign.saved) < quorum.majority(member.size):
             return
         cold = not quorum.warm(member.size, campaign.votes.values())
-        override = cold and member.overridden()
+        override = cold and campaign.override and member.overridden()
         if cold and (self._warm_possible() or not member.cold_quorum(campaign.votes, override)):
             return
         if campaign.trial:
-            self._start(Campaign(campaign.term, trial=False))
+            self._start(Campaign(campaign.term, False, campaign.override))
         elif not override or member.override_among() <= {*campaign.votes, *campaign.no_longer}:
             # An override's majority may be all bad disks, so it proves nothing of the logs outside it.
             self.campaign, self._fruitless = None, 0

@@ -11,7 +11,8 @@ class Tuning:
     retry: float = 0.15  # Between attempts at an election.
     settle: float = 0.2  # After a restart, to hear who else is there before a cold start.
     longest_tick: float = 0.1  # A longer gap means that this process was stalled, which is not its peers' silence.
-    hung: float = 5.0  # A leader gives way if its disk finishes nothing for this long, while others' commit entries.
+    hung: float = 5.0  # A disk that finishes nothing for this long is hung, and so is a link that delivers no entry,
+    least_bytes_per_s: int = 1 << 20  # once those on their way have had time at this rate.
     slow_store: float = 1.5  # One this far behind most others loses its gateways, and after as long again its lead.
     store_hung: float = 3.0  # If most stores are this far behind another, that one sets the pace.
     override_lasts: float = 60.0

@@ -1,18 +1,25 @@
 """Says in plain words why a replica is not serving."""
 
 from rollcall.replica.log.core import quorum
-from rollcall.replica.log.core.member import Member
+from rollcall.replica.log.core.member import HUNG, Member
 from rollcall.replica.log.core.messages import Standing
+from rollcall.replica.log.core.raft import Raft
 
 OVERRIDE = "rollcall override --config SERVER_TOML --accept-data-loss"
 
 
-def waiting_for(member: Member, leader: int | None) -> str:
+def waiting_for(raft: Raft) -> str:
+    member, leader = raft.member, raft.leader
     if member.disk_trouble:
         return f"a working disk: replica {member.id} acknowledges nothing while it cannot write ({member.disk_trouble})"
     present, stuck = member.present(), member.stuck()
-    if stuck and (leader is None or len(present) - len(stuck) < quorum.majority(member.size)):
-        return f"room on the disk of {_names(stuck)}: nothing is acknowledged there until it can be written"
+    working = [standing for number, standing in present.items() if number not in stuck]
+    if stuck and (leader is None or not quorum.warm(member.size, working)):
+        return f"{_disks(member, stuck)}: nothing is acknowledged there until it can be written"
+    if raft.leading and (unreached := raft.leading.unreached()):
+        return f"entries to reach {_names(unreached)}, although heartbeats do: check the links, and their MTU"
+    if leader is not None and member.current and raft.behind_s > 2 * member.tuning.hung:
+        return f"entries from leader {leader}, whose heartbeats do arrive: check the link, and its MTU"
     if leader is not None:
         return (
             "" if member.current else f"its copy of the log to catch up with leader {leader}, and its rejoin to commit"
@@ -22,7 +29,7 @@ def waiting_for(member: Member, leader: int | None) -> str:
     if silent := [number for number in member.override_among() if number not in present]:
         return f"{_names(silent)}, named by the override but silent since. {_way_out(member, present)}"
     if member.cold_quorum(present, member.overridden()):
-        return "the election that ends a cold start"
+        return _deaf(member) or "the election that ends a cold start"
     return f"{_lacking(member, present)}: {'; '.join(_facts(member, present))}. {_way_out(member, present)}"
 
 
@@ -30,12 +37,27 @@ def _names(numbers: list[int]) -> str:
     return f"replica{'s' if len(numbers) > 1 else ''} {', '.join(map(str, sorted(numbers)))}"
 
 
+def _disks(member: Member, stuck: list[int]) -> str:
+    hung = [number for number in stuck if (hello := member.peers[number].hello) and hello.disk_trouble == HUNG]
+    full = [number for number in stuck if number not in hung]
+    groups = {"room on the disk of": full, "a sync to return on the disk of": hung}
+    return ", and ".join(f"{what} {_names(numbers)}" for what, numbers in groups.items() if numbers)
+
+
+def _deaf(member: Member) -> str:
+    if member.overridden():
+        return ""
+    unheard = {number: peer.hello.unheard for number, peer in member.peers.items() if peer.hello}
+    facts = [f"replica {number} to hear {_names(others)}" for number, others in unheard.items() if others]
+    return f"{', and '.join(facts)}: a cold start needs every replica" if facts else ""
+
+
 def _lacking(member: Member, present: dict[int, Standing]) -> str:
     size = member.size
     absent = [number for number in range(size) if number not in present]
     rule = (
         f"A quorum is {quorum.majority(size)} of {size} that stayed up or rejoined,"
-        f" or after restarts {quorum.cold_size(size)} of {size} with their disks"
+        f" or after restarts all {size}, and {quorum.cold_size(size)} of them with their disks"
     )
     return f"{_names(absent) if absent else 'the lost disks, or an operator'}. {rule}"
 
@@ -55,5 +77,11 @@ def _facts(member: Member, present: dict[int, Standing]) -> list[str]:
 
 def _way_out(member: Member, present: dict[int, Standing]) -> str:
     need = quorum.majority(member.size)
+    lacks_one = len(present) == member.size - 1
+    harmless = lacks_one and quorum.cold(
+        member.size, [*present.values(), Standing.EMPTY], len(member.rolled_back(present))
+    )
+    replace = "If its disk is lost, start it with an empty one. " * harmless
     first = f"start {need} replicas (empty disks will do), then " if len(present) < need else ""
-    return f"To go on regardless, which may lose acknowledged writes, {first}run `{OVERRIDE}` on a replica's machine"
+    override = f"{first}run `{OVERRIDE}` on a replica's machine"
+    return f"{replace}To go on regardless, which may lose acknowledged writes, {override}"

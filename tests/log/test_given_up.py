@@ -1,0 +1,169 @@
+"""A history that an override gave up never wins, and never answers a read."""
+
+import socket
+import threading
+
+import pytest
+
+from rollcall.model.errors import BadInput, RollcallError
+from rollcall.replica.log import admin
+from rollcall.replica.log.core.messages import Append, AskVote
+from rollcall.replica.log.core.overrides import NoOverride, term_at
+from tests.log.fakes import FakeFolder
+from tests.log.test_scenarios import recovers, restart, started
+
+NOON = 1_800_000_000
+
+
+def override(cluster, machine):
+    machine.node.override(term_at(NOON + cluster.clock.now))
+
+
+def elect_again(cluster, machines):
+    term = machines[0].node.member.term
+    cut = set(cluster.network.cut)
+    cluster.network.isolate(machines[0].number, range(3))
+    cluster.clock.run(2)
+    cluster.network.cut = cut
+    assert cluster.clock.run(5, lambda: all(m.store.status.serving and m.store.status.term > term for m in machines))
+
+
+def leave_behind(**options):
+    """`a` and `b` are to go on without `c`. Also says how many entries `c` has."""
+    cluster, (a, b, c) = started(3, **options)
+    cluster.network.isolate(c.number, range(3))
+    return cluster, (a, b, c), len(cluster.entries)
+
+
+def give_up(cluster, a, b, kept):
+    """`a` stays up out of reach, and `b` loses its disk."""
+    b.kill()
+    cluster.clock.run(0.1)  # Or a message on its way would tell the empty disk the term.
+    cluster.network.heal()
+    cluster.network.isolate(a.number, range(3))
+    restart(b, FakeFolder())
+    cluster.clock.run(3)
+    cluster.forget_after(kept)
+
+
+def test_a_campaign_that_began_before_the_override_does_not_win_by_it():
+    cluster, (a, b, c), kept = leave_behind()
+    for _ in range(2):
+        elect_again(cluster, [a, b])
+    give_up(cluster, a, b, kept)
+    asked = []
+    deliver, b.from_peer = b.from_peer, lambda sent: (asked.append if type(sent.body) is AskVote else deliver)(sent)
+    assert cluster.clock.run(2, lambda: asked)
+    override(cluster, c)
+    b.from_peer = deliver
+    deliver(asked[-1])
+    assert cluster.clock.run(5, lambda: b.store.status.serving)
+    assert c.node.member.term > a.node.member.term
+    assert cluster.commit(c)
+    cluster.network.heal()
+    assert recovers(cluster)
+
+
+def test_a_second_override_outranks_a_first_that_none_of_its_replicas_saw():
+    cluster, (a, b, c), kept = leave_behind()
+    for machine in (a, b):
+        restart(machine)
+    cluster.clock.run(3)
+    override(cluster, a)
+    assert cluster.clock.run(5, lambda: a.store.status.serving and b.store.status.serving)
+    for _ in range(2):
+        elect_again(cluster, [a, b])
+    give_up(cluster, a, b, kept)
+    override(cluster, c)
+    assert cluster.clock.run(5, lambda: b.store.status.serving)
+    assert cluster.commit(c)
+    cluster.network.heal()
+    for machine in (a, b, c):
+        restart(machine)
+    assert recovers(cluster)
+
+
+def test_an_override_is_refused_by_a_clock_that_was_never_set():
+    with pytest.raises(NoOverride, match="clock"):
+        term_at(86_400)
+
+
+def test_a_returner_whose_snapshot_holds_what_was_given_up_adopts_the_new_history():
+    cluster, (a, b, c), kept = leave_behind()
+    a.store.compact_at, cluster.compact_every = kept + 30, 10**9
+    for _ in range(32):
+        assert cluster.commit(a)
+    cluster.clock.run(1)
+    assert a.node.member.log.base > kept
+    give_up(cluster, a, b, kept)
+    override(cluster, c)
+    assert cluster.clock.run(5, lambda: b.store.status.serving)
+    for _ in range(60):
+        assert cluster.commit(c)
+    cluster.network.heal()
+    assert recovers(cluster)
+    assert a.folder.times_set_aside == 1
+
+
+def test_a_returner_gets_no_read_index_until_its_log_has_been_compared():
+    cluster, (a, b, c), kept = leave_behind()
+    for _ in range(20):
+        assert cluster.commit(a)
+    give_up(cluster, a, b, kept)
+    override(cluster, c)
+    assert cluster.clock.run(5, lambda: b.store.status.serving)
+    cluster.network.heal()
+    cluster.network.withheld = {(a.number, Append)}
+    assert cluster.clock.run(2, lambda: a.node.raft.leader == c.number)
+    a.store.read()
+    assert not cluster.clock.run(3, lambda: a.store.answered)
+    cluster.network.heal()
+    assert recovers(cluster)
+
+
+def cut_from_the_leader():
+    cluster, (a, b, c) = started(3)
+    cluster.network.isolate(a.number, [c.number])
+    restart(c)
+    return cluster, (a, b, c)
+
+
+def test_an_override_is_refused_where_only_another_replica_hears_the_leader():
+    cluster, (_, _, c) = cut_from_the_leader()
+    cluster.clock.run(2)
+    with pytest.raises(NoOverride, match="has a quorum"):
+        override(cluster, c)
+
+
+def test_an_override_lapses_when_the_others_find_a_quorum_without_it():
+    cluster, (a, b, c) = cut_from_the_leader()
+    cluster.network.isolate(a.number, range(3))
+    cluster.clock.run(3)
+    c.folder.full = True  # So that it cannot take effect.
+    override(cluster, c)
+    cluster.clock.run(0.01)
+    cluster.network.cut = {(a.number, c.number), (c.number, a.number)}
+    assert cluster.clock.run(10, lambda: b.store.status.serving and not c.node.member.overridden())
+
+
+def test_an_override_lapses_while_its_process_is_paused():
+    cluster, (a, b, c), kept = leave_behind()
+    give_up(cluster, a, b, kept)
+    override(cluster, b)
+    b.paused_until = cluster.clock.now + 61
+    assert not cluster.clock.run(70, lambda: c.node.raft.leading)
+
+
+@pytest.mark.parametrize("answer", [b"", b"The override is in force, but this replica still waits."])
+def test_an_override_that_may_still_take_effect_is_not_called_bad_input(tmp_path, answer):
+    def serve():
+        connection, _ = server.accept()
+        with connection:
+            connection.recv(100)
+            connection.sendall(answer)
+
+    with socket.create_server(admin.socket_address(tmp_path, "admin.sock"), family=socket.AF_UNIX) as server:
+        threading.Thread(target=serve).start()
+        with pytest.raises(RollcallError) as raised:
+            admin.override(tmp_path)
+    assert (isinstance(raised.value, BadInput), raised.value.code) == (False, "uncertain")
