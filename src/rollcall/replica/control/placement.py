@@ -1,5 +1,6 @@
 """The leader's choices for each waiting job: whom to call, where to place it, which address, and when to give up."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import chain
 from random import Random
@@ -50,8 +51,26 @@ class Draft:
     calls: Calls | None = None  # Those still to answer, if it waits for any.
     hosts: list[str] = field(default_factory=list)  # Chosen and called.
     chosen_at: float = 0
-    swept: int = 0
+    sweeps_from: int | None = None  # Where its search for an address began, until that ends.
     placed_at: float = 0  # When it was first seen with a host.
+
+
+@dataclass(slots=True)
+class _Sweep:
+    """Goes round a subnet's addresses, a step at a time. All requests share it, so that none searches them alone."""
+
+    seen: int = 0  # How many it has looked at,
+    found: int = 0  # and had when one was last free.
+
+    def left(self, began: int, size: int) -> int:
+        return max(0, max(began, self.found) + size - 1 - self.seen)
+
+    def places(self, began: int, size: int) -> Iterator[int]:
+        for _ in range(min(self.left(began, size), _SWEEP_STEP)):
+            self.seen += 1
+            yield 1 + (self.seen - 1) % (size - 1)
+        if size and not self.left(began, size):
+            yield 0  # The first address comes last: routers favour it.
 
 
 def _answered(world: World, calls: Calls) -> bool:
@@ -77,6 +96,7 @@ class Placement:
     def __init__(self, random: Random) -> None:
         self._random = random
         self._drafts: dict[str, Draft] = {}
+        self._sweeps: dict[str, _Sweep] = {}  # By subnet, if it is large.
         self._silent_since: dict[str, float] = {}
         self._backlog, self._planned_at, self._next_plan_at = 0, 0.0, 0.0
         self._busy_at = -PATIENCE_S  # When the store was last working through a backlog, or held up.
@@ -149,7 +169,7 @@ class Placement:
         draft.calls = None if _answered(world, own) else own
         longest_s = max(LOOK_AGAIN_S, PAUSE_PER_LOOK_S * len(self._drafts))
         pause_s = min((now - draft.since) / 4, longest_s) if draft.calls is None else longest_s
-        draft.look_at = now if draft.swept else now + pause_s
+        draft.look_at = now + pause_s if draft.sweeps_from is None else now
         calls.everyone = max(calls.everyone, own.everyone)
         return []
 
@@ -172,7 +192,7 @@ class Placement:
                 return entries.Reserve(request.vm, job.asked, job.tries, str(host), str(ip))
         lasting = [obstacle for obstacle in obstacles if not self._may_pass(world, obstacle, now)]
         called = all(obstacle.call != () for obstacle in obstacles)
-        outwaited = not called and now > max(draft.since, self._busy_at) + PATIENCE_S
+        outwaited = not called and draft.sweeps_from is None and now > max(draft.since, self._busy_at) + PATIENCE_S
         if lasting or outwaited or now > draft.since + LONGEST_WAIT_S:
             return entries.Refuse(request.vm, job.asked, job.tries, (lasting or obstacles)[0].problem())
         for obstacle in obstacles:
@@ -239,14 +259,19 @@ class Placement:
                 return ip
         size = ranges.size(spans)
         guesses = (self._random.randrange(1, size) for _ in range(_RANDOM_TRIES if size > 64 else 0))
-        # Then everything in turn, a step at a time. The first address comes last: routers favour it.
-        sweep = ((n + 1) % size for n in range(draft.swept, min(draft.swept + _SWEEP_STEP, size)))
-        for place in chain(() if draft.swept else guesses, sweep):
+        sweep = self._sweeps.setdefault(subnet.name, _Sweep()) if size > _SWEEP_STEP else _Sweep()
+        began = sweep.seen if draft.sweeps_from is None else draft.sweeps_from
+        places = chain(guesses if draft.sweeps_from is None else (), sweep.places(began, size))
+        draft.sweeps_from = None
+        for place in places:
             ip = ranges.nth(spans, place)
             if proofs.is_unnamed(world, subnet, ip, job):
+                sweep.found = sweep.seen
                 return ip
-        draft.swept += _SWEEP_STEP
-        passing = draft.swept < size or any(key[0] in world.spaces.mates(subnet) for key in world.reserved.addresses)
-        draft.swept *= draft.swept < size
+        if sweep.left(began, size):
+            draft.sweeps_from = began
+            message = f"The search for a free address of subnet {subnet.name} has not ended"
+            return Obstacle("subnet-blocked", message, "Try again, or name an address.", passing=True)
+        passing = any(key[0] in world.spaces.mates(subnet) for key in world.reserved.addresses)
         next_step = "Release reserved addresses (`rollcall release`), or add a range (`rollcall subnet add`)."
         return Obstacle("subnet-full", f"Subnet {subnet.name} has no free address", next_step, passing=passing)
