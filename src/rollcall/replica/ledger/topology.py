@@ -14,6 +14,7 @@ from rollcall.model.tables import KINDS, Row, unpack_attributes
 from rollcall.replica.ledger import ranges
 from rollcall.replica.ledger.catalogue import Catalogue, describe
 from rollcall.replica.ledger.catalogue import Subnet as Subnet
+from rollcall.replica.ledger.contradictions import safer_host, safer_subnet
 from rollcall.replica.ledger.host import Host, KnownFrom, take_first
 from rollcall.replica.ledger.names import Names, Pairs
 from rollcall.replica.ledger.rows import HostRow, LinkRow, SubnetRow
@@ -179,15 +180,17 @@ class Topology:
 
     def take_backup(self, hosts: list[HostRow], holders: list[str], subnets: list[SubnetRow]) -> None:
         """What some of the backup's parts say. `holders` are the hosts that its other rows name."""
-        known, listed = self.map, {row.host: row for row in hosts}
-        known.backup_hosts |= listed
+        known, listed = self.map, [row.host for row in hosts]
+        for host in hosts:
+            if (earlier := known.backup_hosts.setdefault(host.host, host)) != host:
+                known.backup_hosts[host.host] = safer_host(earlier, host)
         unlisted = dict.fromkeys(filter(None, filterfalse(known.backup_hosts.__contains__, holders)))
         known.backup_holders |= unlisted
         self.unlocated |= dict.fromkeys(listed) | unlisted
         if self._spaced_racks or any(map(_is_spaced, {row.rack for row in hosts})):  # They change how a reach is read.
             self.catch_up()
         for row in subnets:
-            known.backup_subnets[row.subnet] = row
+            known.backup_subnets[row.subnet] = safer_subnet(known.backup_subnets.get(row.subnet, row), row)
             self.forget_subnet(row.subnet)
 
     def _use(self, source: Source, vms: int, vcpus: int, ram: int) -> None:

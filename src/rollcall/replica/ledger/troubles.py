@@ -48,7 +48,7 @@ def unseen_columns(row: Row) -> list[str]:
 
 
 def is_multiattach(volume: Row, backup: list[Row]) -> bool:
-    return (backup[0] if backup and "multiattach" in unseen_columns(volume) else volume)[4] == "true"
+    return all(row[4] == "true" for row in (backup if backup and "multiattach" in unseen_columns(volume) else [volume]))
 
 
 def _migration_pair(claims: list[Claim]) -> bool:

@@ -1,0 +1,57 @@
+"""Of two rows in a backup that disagree, the safer counts. What it holds for a VM that is left out is not given."""
+
+import pytest
+
+from tests.ledger.desk import Desk, host_row, rows, vm
+from tests.ledger.test_addresses import WIDE, cloud, described
+
+VOLUME = {"volume": "data", "host": "st"}
+
+
+def with_volume(*listed, on_a=None):
+    desk = Desk(rows(hosts=map(host_row, ("a", "b", "st")), subnets=[WIDE], volumes=listed))
+    desk.join("a", on_a or {})
+    desk.join("b")
+    desk.join("st", rows(volumes=[VOLUME | {"unseen": "multiattach project"}]))
+    desk.settle()
+    return desk
+
+
+def is_given(desk, **terms):
+    return desk.provision(f"new-{desk.world.state.index}", **terms).outcome == "created"
+
+
+@pytest.mark.parametrize(("second", "is_shared"), [("true", True), ("false", False)])
+def test_a_volume_is_shared_only_if_every_row_says_so(second, is_shared):
+    listed = VOLUME | {"size_gb": "10", "multiattach": "true"}, VOLUME | {"size_gb": "20", "multiattach": second}
+    desk = with_volume(*listed, on_a=vm("old", "a", "stopped", volume="data"))
+    assert is_given(desk, volume="data", host="b") == is_shared
+
+
+def test_a_volume_is_held_for_a_vm_that_no_agent_sees():
+    problem = with_volume(VOLUME | {"held_for": "shelved"}).provision("new", volume="data").problem
+    assert problem and problem.code == "volume-taken" and "shelved" in problem.message
+
+
+def test_the_hold_ends_if_that_vm_is_seen_without_it():
+    assert is_given(with_volume(VOLUME | {"held_for": "shelved"}, on_a=vm("shelved", "a")), volume="data")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(
+    "stricter",
+    [{"cidr": "10.0.0.0/29"}, {"gateway_ip": "10.0.0.9"}, {"allocation_pools": "10.0.0.2-10.0.0.5"}],
+    ids=str,
+)
+def test_an_address_is_given_only_if_every_row_of_its_subnet_allows_it(stricter, order):
+    desk = cloud(described(*[WIDE | stricter, WIDE][::order]))
+    assert not is_given(desk, ip="10.0.0.9") and is_given(desk, ip="10.0.0.4")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_silent_host_of_two_kinds_may_have_vms(order):
+    twice = [host_row("x"), host_row("x") | {"kind": "switch"}][::order]
+    desk = Desk(rows(hosts=[host_row("a"), *twice], subnets=[WIDE]))
+    desk.join("a")
+    desk.settle()
+    assert desk.read("vm", "anything") == "unknown unconfirmed"
