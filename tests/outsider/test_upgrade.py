@@ -102,6 +102,12 @@ def stored(cloud, replica, source=None):
     fields = ("source", "fields", "current", "role", "session", "sequence", "index", "ended_index", "ended_why")
     claims = [cloud.get(replica, "explain", **query)[1]["claims"] for query in asked]
     histories = [sorted(str([claim[name] for name in fields]) for claim in each) for each in claims]
+    # A release shows the side of a conflict that it can reach at that moment. `histories` has both, so either will do.
+    (twin,) = (cells for cells in tables["vms"] if ("vm", "v0") in cells)
+    shown = dict(twin)
+    sides = {(c["source"], f"{c['session']}.{c['sequence']}@{c['index']}"): c["fields"] for c in claims[0]}
+    assert sides[shown["source"], shown["report"]].items() <= shown.items()
+    tables["vms"] ^= {twin, tuple(c for c in twin if c[0] not in ("host", "name", "source", "report"))}
     return tables, histories, cloud.get(replica, "audit", kind="decision")[1]
 
 
@@ -157,6 +163,18 @@ def test_crashes_during_the_migration_and_a_disk_from_before_it_lose_nothing(tmp
         (added,) = after[0]["vms"] ^ before[0]["vms"]
         assert ("name", "later") in added
         assert not cloud.tracebacks()
+
+
+@latest
+def test_a_conflict_keeps_both_sides_if_the_release_could_reach_only_one(tmp_path, old):
+    with Cloud(tmp_path, source=old) as cloud:
+        released_cluster(cloud, old, snapshot=False)
+        later = until(lambda: cloud.get(0, "read", kind="vm", id="v0")[1].get("host"))
+        cloud.kill(later)
+        until(lambda: cloud.get(0, "read", kind="vm", id="v0")[1].get("host", later) != later)
+        before = stored(cloud, 0, old)
+        upgrade(cloud)
+        assert stored(cloud, 0) == before
 
 
 @latest

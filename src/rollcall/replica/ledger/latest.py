@@ -10,6 +10,8 @@ from typing import NamedTuple
 
 from rollcall.replica.ledger.reported import Claim, Reported
 
+_Place = tuple[int, int]  # In the log: an entry's index, then a row's number, since one entry can hold many reports.
+
 
 class _Latest:
     """The latest of many moments, leaving out those of any one source. It is -1 if there is none."""
@@ -49,6 +51,10 @@ class _Sighting(NamedTuple):
     told: int  # The index of the report that first had it. It began before that,
     seen: int  # and was there after the call with this index.
     ended: float
+
+    @property
+    def place(self) -> _Place:
+        return self.told, self.claim.number
 
 
 class _Returns:
@@ -98,15 +104,15 @@ def _showable(reported: Reported, table: str, claims: list[Claim]) -> list[_Sigh
     Reports and answers only ever add to these, so every row that was shown is among them, and nothing is recorded.
     See journal/second-reading.md."""
     earlier: list[tuple[_Sighting, bool]] = []
-    stays: dict[int, tuple[Claim, int]] = {}  # By source: its last row, and when that stay was first told.
+    stays: dict[int, tuple[Claim, _Place]] = {}  # By source: its last row, and where that stay was first told.
     returns, rivals = _Returns(earlier), earlier[:]
     for _, own in groupby(claims, lambda claim: claim.source.id):
         run = []
         for claim in own:
             told = reported.provenance(table, claim).log_index
             sighting = _Sighting(claim, told, _seen(claim), claim.ending.log_index if claim.ending else inf)
-            last, since = stays.get(claim.source.id, (claim, told))
-            since = since if last.ending and last.ending.why == "changed" else told
+            last, since = stays.get(claim.source.id, (claim, sighting.place))
+            since = since if last.ending and last.ending.why == "changed" else sighting.place
             stays[claim.source.id] = claim, since
             run.append((sighting, _follows(sighting, since, rivals) and not returns.hold_back(sighting)))
         rivals += run
@@ -115,13 +121,13 @@ def _showable(reported: Reported, table: str, claims: list[Claim]) -> list[_Sigh
     return [sighting for sighting, showable in earlier if showable]
 
 
-def _follows(new: _Sighting, since: int, rivals: list[tuple[_Sighting, bool]]) -> bool:
+def _follows(new: _Sighting, since: _Place, rivals: list[tuple[_Sighting, bool]]) -> bool:
     """A further state of a stay, told of `since`, follows a copy that came meanwhile only once it has outlasted it.
 
     It drops the `rivals` that can hold back no later row either."""
     for place in reversed(range(len(rivals))):
         old, showable = rivals[place]
-        if old.told < min(new.seen, since):
+        if old.told < new.seen and old.place < since:
             break
         undecided = old.ended >= new.told  # While a row is current, any answer of its host may make it showable.
         if not (showable or undecided):
