@@ -1,0 +1,14 @@
+# The upgrade undoes every earlier release of a subnet if any host is attested at that time
+
+Found by an independent tester (a model), whose part was the operator's tools.
+
+**How it showed.** Under 0.3.0, with every host answering, `release --all` freed an address. A host was attested only
+later. After the upgrade the address read `unknown`, and `reserved` once the host was readmitted. With 0.4.0 throughout
+it stays `absent`.
+
+The test, with its control, is `tests/outsider/test_upgrade_undoes_release.py` (set `ROLLCALL_ALL_ESTATES=1`).
+
+**Cause.** `replica/migrate/convert.py`, `_release`, drops the proof of every release if `attested` is not empty at the
+upgrade, whenever and wherever that host was attested.
+
+Not fixed.

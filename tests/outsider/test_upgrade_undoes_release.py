@@ -1,0 +1,29 @@
+"""A release that every host had answered for stands, whoever is attested later."""
+
+import pytest
+
+from tests.outsider.cloud import Cloud, slow
+from tests.outsider.test_upgrade import SUBNETS, latest, old, upgrade, vm_on  # noqa: F401
+from tests.outsider.test_upgrade_during_an_action import wait
+
+pytestmark = slow
+BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-upgrade-undoes-release.md")
+
+
+@latest
+@pytest.mark.parametrize("upgraded", [pytest.param(True, marks=BUG), False])
+def test_a_release_from_before_an_attestation_stands(tmp_path, old, upgraded):  # noqa: F811
+    source = old if upgraded else None
+    with Cloud(tmp_path, source=source) as cloud:
+        cloud.start(*cloud.replicas, source=source)
+        cloud.add_agents({"a": ("hypervisor", {}), "b": ("hypervisor", {})}, source=source)
+        cloud.rebuild(vm_on("a", 5) | {"subnets": SUBNETS[:1]}, source=source)
+        for command in ("roster confirm", "call", "release --all"):
+            cloud.cli(*command.split(), source=source)
+        cloud.kill("b")
+        wait(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+        cloud.cli("attest", "--host", "b", source=source)
+        upgrade(cloud)
+        cloud.cli("readmit", "--host", "b")
+        cloud.cli("call")
+        assert cloud.get(0, "read", kind="ip", id="10.1.0.5", within="wide")[1]["state"] == "absent"
