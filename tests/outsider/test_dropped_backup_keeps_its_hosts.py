@@ -1,0 +1,26 @@
+"""docs/backups.md: when a backup is replaced, what only the old one named is forgotten."""
+
+import pytest
+
+from tests.outsider.cloud import Cloud, slow, until
+from tests.outsider.estate import row, write_tables
+
+pytestmark = slow
+BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-dropped-backup-keeps-its-hosts.md")
+
+
+@pytest.mark.parametrize("at_once", [pytest.param(True, marks=BUG), False])
+def test_going_on_with_a_roster_and_no_backup(tmp_path, at_once):
+    with Cloud(tmp_path) as cloud:
+        cloud.start(*cloud.replicas)
+        cloud.add_agents({"a": ("hypervisor", {})})
+        strangers = [row("hosts", f"other-{n}", "hypervisor", "r9", 8, 8192) for n in range(5)]
+        write_tables(tmp_path / "wrong", {"hosts": strangers})
+        cloud.ready()
+        until(lambda: cloud.hosts_are("connected"))
+        cloud.cli("rebuild", "--backup", "wrong")
+        if not at_once:
+            cloud.cli("rebuild", "--replace-backup")
+        cloud.cli("rebuild", "--replace-backup", "--roster", "roster/hosts.csv")
+        hosts = [host["host"] for host in cloud.get(0, "hosts")[1]]
+        assert (hosts, cloud.get(0, "read", kind="scope", id="cloud")[1]["state"]) == (["a"], "complete")
