@@ -11,4 +11,6 @@ The test, with its control, is `tests/outsider/test_upgrade_during_an_action.py`
 **Cause.** `agent/machines/programs.py` finds earlier actions by the path `_KEEPER`, now
 `/rollcall/agent/machines/keeper.py`. In 0.3.0 it was `/rollcall/machines/keeper.py`, which no longer matches.
 
-Not fixed.
+**Fix.** Both paths are recognised.
+
+**Cost.** None.

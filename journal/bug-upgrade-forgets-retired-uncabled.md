@@ -11,4 +11,7 @@ The test, with its control, is `tests/outsider/test_upgrade_forgets_retired_unca
 **Cause.** `replica/migrate/convert.py` leaves `Map.retired_uncabled` empty. Only today's `retire` fills it
 (`decisions/hosts.py`, `_note_uncabled`).
 
-Not fixed.
+**Fix.** `migrate/words.py` notes the rack of each retired hypervisor that no cable ever named. If history has dropped its row, every rack
+counts.
+
+**Cost.** In that last case an upgraded store needs `roster confirm` once.

@@ -13,4 +13,6 @@ The test, with its control, is `tests/outsider/test_upgrade_splits_a_stay.py` (s
 `_stays`, begins a new stay after each such ending, and calls the second one `seen`. That is a flight too many, or an
 arrival that never was.
 
-Not fixed.
+**Fix.** A stay ends only with the last of its host's rows that share one ending.
+
+**Cost.** None.

@@ -12,4 +12,6 @@ The test, with its control, is `tests/outsider/test_upgrade_takes_rows_for_first
 (and `after` 0) for every row, even those with `sequence` above 1. `ledger/latecomers.py`, `_came_before`, goes by
 `first`.
 
-Not fixed.
+**Fix.** `convert._origins` takes only a source's earliest report, if it began a session, for its first.
+
+**Cost.** None.

@@ -11,4 +11,8 @@ The test, with its control, is `tests/outsider/test_upgrade_undoes_release.py` (
 **Cause.** `replica/migrate/convert.py`, `_release`, drops the proof of every release if `attested` is not empty at the
 upgrade, whenever and wherever that host was attested.
 
-Not fixed.
+**Fix.** `words.releases` reads from the audit log when hosts were attested, and drops the proof only of a release that came between the first
+`attest` and the last `readmit`. That also closes the unsafe twin of this bug: after `attest`, `release` and `readmit`, nobody was attested
+at the upgrade, and the release kept a proof that it never had.
+
+**Cost.** A release between two separate attestations loses its proof, and must be run again.

@@ -12,4 +12,6 @@ The test, with its control, is `tests/outsider/test_upgraded_roster_loses_hosts.
 **Cause.** Today's `decisions/roster.py`, `confirmed`, turns the backup's hosts into named ones.
 `replica/migrate/convert.py` carries over `State.roster` without doing that.
 
-Not fixed.
+**Fix.** The conversion of a confirmed roster calls today's `confirmed`.
+
+**Cost.** None.

@@ -9,7 +9,6 @@ from tests.outsider.estate import random_id, row
 from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-upgrade-during-an-action.md")
 # The first action lasts until the file `go` appears, or two minutes.
 GATE = 'if mkdir begun; then for _ in $(seq 1200); do [ -e go ] || sleep 0.1; done; "$@"; touch ended; else "$@"; fi'
 
@@ -32,7 +31,7 @@ def wait(holds):
 
 
 @latest
-@pytest.mark.parametrize("upgraded", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("upgraded", [True, False])
 def test_a_create_that_is_under_way_is_not_run_again(tmp_path, old, upgraded):  # noqa: F811
     source, host = old if upgraded else None, f"hv-{random_id(str(tmp_path))}"  # Agents find actions by host name.
     wish = {"request": "r", "vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "s"}

@@ -8,11 +8,10 @@ from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 from tests.outsider.test_upgrade_during_an_action import wait
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-upgrade-forgets-retired-uncabled.md")
 
 
 @latest
-@pytest.mark.parametrize("upgraded", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("upgraded", [True, False])
 def test_a_list_of_cables_that_was_shown_to_be_partial_proves_nothing(tmp_path, old, upgraded):  # noqa: F811
     """The switch lists only `a`. `b` shows that it misses hosts, and so it may miss a dark one with 10.1.0.3."""
     source = old if upgraded else None

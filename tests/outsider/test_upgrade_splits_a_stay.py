@@ -9,8 +9,7 @@ from tests.outsider.estate import random_id, row
 from tests.outsider.test_upgrade import SUBNETS, latest, old, upgrade, vm_on  # noqa: F401
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-upgrade-splits-a-stay.md")
-both = pytest.mark.parametrize("upgraded", [pytest.param(True, marks=BUG), False])
+both = pytest.mark.parametrize("upgraded", [True, False])
 READ = """import fcntl, json, sys
 with open(sys.argv[1] + ".lock", "w") as lock:
     fcntl.flock(lock, fcntl.LOCK_EX)

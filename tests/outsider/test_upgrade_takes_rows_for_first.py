@@ -7,11 +7,10 @@ from tests.outsider.estate import row
 from tests.outsider.test_upgrade import SUBNETS, latest, old, upgrade, vm_on  # noqa: F401
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-upgrade-takes-rows-for-first.md")
 
 
 @latest
-@pytest.mark.parametrize("upgraded", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("upgraded", [True, False])
 def test_a_vm_whose_trace_is_an_export_stays_unknown(tmp_path, old, upgraded):  # noqa: F811
     """v5 has left a, and its volume is exported to b, where it has yet to arrive."""
     source, volumes = old if upgraded else None, [row("volumes", "x", "st", 1, "p", "true")]

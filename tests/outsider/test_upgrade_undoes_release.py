@@ -7,11 +7,10 @@ from tests.outsider.test_upgrade import SUBNETS, latest, old, upgrade, vm_on  # 
 from tests.outsider.test_upgrade_during_an_action import wait
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-upgrade-undoes-release.md")
 
 
 @latest
-@pytest.mark.parametrize("upgraded", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("upgraded", [True, False])
 def test_a_release_from_before_an_attestation_stands(tmp_path, old, upgraded):  # noqa: F811
     source = old if upgraded else None
     with Cloud(tmp_path, source=source) as cloud:
@@ -27,3 +26,18 @@ def test_a_release_from_before_an_attestation_stands(tmp_path, old, upgraded):  
         cloud.cli("readmit", "--host", "b")
         cloud.cli("call")
         assert cloud.get(0, "read", kind="ip", id="10.1.0.5", within="wide")[1]["state"] == "absent"
+
+
+@latest
+def test_a_release_beside_an_attested_host_proves_nothing_once_that_is_readmitted(tmp_path, old):  # noqa: F811
+    with Cloud(tmp_path, source=old) as cloud:
+        cloud.start(*cloud.replicas, source=old)
+        cloud.add_agents({"a": ("hypervisor", {}), "b": ("hypervisor", {})}, source=old)
+        cloud.rebuild(vm_on("a", 5) | {"subnets": SUBNETS[:1]}, source=old)
+        cloud.kill("b")
+        wait(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+        for command in ("roster confirm", "attest --host b", "call", "release --all", "readmit --host b"):
+            cloud.cli(*command.split(), source=old)
+        upgrade(cloud)
+        cloud.cli("call")
+        assert cloud.get(0, "read", kind="ip", id="10.1.0.5", within="wide")[1]["state"] == "reserved"

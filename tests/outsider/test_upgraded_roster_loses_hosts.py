@@ -8,11 +8,10 @@ from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 from tests.outsider.test_upgrade_during_an_action import wait
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-upgraded-roster-loses-hosts.md")
 
 
 @latest
-@pytest.mark.parametrize("upgraded", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("upgraded", [True, False])
 def test_a_dark_host_on_the_confirmed_list_is_still_waited_for(tmp_path, old, upgraded):  # noqa: F811
     source, subnets = old if upgraded else None, [row("subnets", "s", "n", "10.1.0.0/24", "", "")]
     with Cloud(tmp_path, source=source) as cloud:

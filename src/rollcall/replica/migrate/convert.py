@@ -11,9 +11,9 @@ from rollcall.model import blocks
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.tables import COLUMNS, Row
 from rollcall.replica.ledger import terms
-from rollcall.replica.ledger.state import Ending, Proof, Provenance, Release, State
+from rollcall.replica.ledger.state import Ending, Provenance, State
 from rollcall.replica.ledger.world import World
-from rollcall.replica.migrate import itineraries
+from rollcall.replica.migrate import itineraries, words
 from rollcall.replica.migrate.released.ledger import lobby, sessions
 from rollcall.replica.migrate.released.ledger.column import Numbers, view
 from rollcall.replica.migrate.released.ledger.reported import CURRENT
@@ -37,14 +37,16 @@ def convert(old: OldWorld) -> World:
     if not state.backup_missing:
         world.backup.finish()
         world.backup_changed()
+    origins = _origins(old)
     for table in COLUMNS:  # Subnets come before addresses, whose role depends on them.
-        for numbers, origin, ending in _lots(old, table):
-            world.claims.add(_encode(table, old.claims.columns.rows(table, numbers)), origin, ending)
+        for numbers, report, ending in _lots(old, table):
+            world.claims.add(_encode(table, old.claims.columns.rows(table, numbers)), origins[report], ending)
     for source in state.sources.values():
         world.claims.recast_guests(source)
     notes = world.claims.notes
     notes.dropped_floor = notes.dropped_to = old.claims.notes.horizon
     itineraries.derive(world)
+    words.derive(world)
     return world
 
 
@@ -65,7 +67,7 @@ def _encode(table: str, rows: list[Row]) -> list[bytes]:
 def _state(old: OldWorld) -> dict[str, Any]:
     state = asdict(old.state) | {"has_settled": old.state.warm}
     state["map"] = {name: value for name, value in asdict(old.state.map).items() if name not in _DERIVED}
-    state["releases"] = {subnet: _release(old, subnet) for subnet in old.state.released_subnets}
+    state["releases"] = words.releases(old)
     state["once_attested"] = list(old.state.attested)
     state["sources"] = {
         id: asdict(source) | {"lapse": (source.trouble_kind, source.trouble) if source.trouble_kind else None}
@@ -75,14 +77,16 @@ def _state(old: OldWorld) -> dict[str, Any]:
     return plain
 
 
-def _release(old: OldWorld, subnet: str) -> Release:
-    """The old rules took an attested host for empty, so a release beside one proves nothing about what it may hold."""
-    index = old.state.released_subnets[subnet]
-    proof = Proof() if old.state.attested else Proof(old.state.released_rounds.get(subnet, 0), index)
-    return Release(index, proof)
+def _origins(old: OldWorld) -> dict[int, Provenance]:
+    """By report. A released version did not note which was its source's first."""
+    origins, heard = {}, set()
+    for number, report in sorted(old.claims.notes.reports.items(), key=lambda each: each[1].log_index):
+        origins[number] = Provenance(*astuple(report), first=report.sequence == 1 and report.source not in heard)
+        heard.add(report.source)
+    return origins
 
 
-def _lots(old: OldWorld, table: str) -> Iterator[tuple[Numbers, Provenance, Ending | None]]:
+def _lots(old: OldWorld, table: str) -> Iterator[tuple[Numbers, int, Ending | None]]:
     """Runs of rows that came in one report, and ended together if at all. Oldest first."""
     notes, reports = old.claims.notes, view(old.claims.report[table])
     endings: dict[object, int] = {None: 0}
@@ -93,4 +97,4 @@ def _lots(old: OldWorld, table: str) -> Iterator[tuple[Numbers, Provenance, Endi
     kept = np.flatnonzero(fates >= 0)
     changes = np.flatnonzero((np.diff(reports[kept]) != 0) | (np.diff(fates[kept]) != 0)) + 1
     for numbers in np.split(kept, changes) if len(kept) else ():
-        yield numbers, Provenance(*astuple(notes.reports[int(reports[numbers[0]])])), ended[fates[numbers[0]]]
+        yield numbers, int(reports[numbers[0]]), ended[fates[numbers[0]]]

@@ -21,7 +21,9 @@ def derive(world: World) -> None:
 
 
 def _stays(world: World, table: str, rows: list[Claim]) -> list[Stay]:
+    """Every state that a VM passed through in the report of its departure ended with that departure's cause."""
     stays, unbroken = [], dict[str, Stay]()
+    last = {(claim.source.host, claim.ending): claim for claim in rows}
     for claim in rows:
         host, ending, power = claim.source.host, claim.ending, claim.row[POWER] if table == "vms" else ""
         if host not in unbroken:
@@ -31,7 +33,7 @@ def _stays(world: World, table: str, rows: list[Claim]) -> list[Stay]:
         stay = unbroken[host]
         stay.landed |= power != "migrating-in"
         stay.ran |= power != "stopped"
-        if ending and ending.why not in ("changed", "retired"):
+        if ending and ending.why not in ("changed", "retired") and last[host, ending] is claim:
             stay.left, stay.after, stay.why = ending.log_index, ending.after, ending.why
             del unbroken[host]
     return stays

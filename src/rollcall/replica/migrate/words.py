@@ -1,0 +1,48 @@
+"""What today's rules note when an operator decides, worked out for decisions that a released version took."""
+
+from rollcall.replica.ledger.decisions import roster
+from rollcall.replica.ledger.rows import HostRow
+from rollcall.replica.ledger.state import Proof, Release
+from rollcall.replica.ledger.world import World
+from rollcall.replica.migrate.released.ledger.world import World as OldWorld
+
+_WORDS = "Attested as off", "Readmitted"
+
+
+def releases(old: OldWorld) -> dict[str, Release]:
+    """The old rules took an attested host for empty, so a release beside one proves nothing about what it may hold.
+
+    Only the audit log tells when hosts were attested, and only by its wording, which no release has changed."""
+    state = old.state
+    attests, readmits = ([each.index for each in state.decisions if each.what.startswith(w)] for w in _WORDS)
+    first = min(attests, default=0)
+    last = state.index if state.attested else max(readmits, default=0)
+    return {
+        subnet: Release(index, Proof() if first < index <= last else Proof(state.released_rounds.get(subnet, 0), index))
+        for subnet, index in state.released_subnets.items()
+    }
+
+
+def derive(world: World) -> None:
+    """Call once every row is added."""
+    if world.state.roster:
+        roster.confirmed(world)
+    _note_uncabled(world)
+
+
+def _note_uncabled(world: World) -> None:
+    """A retired hypervisor that had no cable still shows that its rack's list of cables misses hosts."""
+    topology, known = world.topology, world.state.map
+    reporters = {source.host for source in world.state.sources.values() if source.last_report}
+    for name in (name for name in known.retired if not known.named_hosts.get(name)):
+        told = [HostRow._make(claim.row) for claim in world.claims.find("hosts", (name,))]
+        rows = [row for row in (*told[-1:], known.roster_hosts.get(name), known.backup_hosts.get(name)) if row]
+        if next((row.kind for row in rows if row.kind), "hypervisor") != "hypervisor":
+            continue
+        racks = [row.rack for row in rows if row.rack][:1]
+        if name in reporters and not rows:  # History has dropped its row, so it may have stood in any.
+            racks = list(filter(None, topology.racks))
+        for rack in (rack for rack in racks if rack not in known.retired_racks):
+            others = (topology.hosts[other] for other in topology.racks.get(rack, ()))
+            partial = name in reporters and any(other.kind == "switch" and other.reported for other in others)
+            known.retired_uncabled[rack] = known.retired_uncabled.get(rack, False) or partial
