@@ -49,7 +49,7 @@ def test_the_binding_of_a_vm_on_a_dark_host_is_not_stale(tmp_path, reported):
         assert cloud.tables("sw")["ips"], cloud.get(0, "read", kind="ip", id="10.2.0.5", within="reg")
 
 
-@pytest.mark.parametrize("rule", [pytest.param("backup", marks=BUG), "registrar"])
+@pytest.mark.parametrize("rule", ["backup", "registrar"])
 def test_a_binding_alone_is_nothing_to_keep(tmp_path, rule):
     with Cloud(tmp_path) as cloud:
         begin(cloud, "ab", "deleted")

@@ -8,11 +8,10 @@ from tests.outsider.test_upgrade import latest, old  # noqa: F401
 from tests.outsider.test_upgrade_during_an_action import wait
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-old-approve-drops-kept.md")
 
 
 @latest
-@pytest.mark.parametrize("released", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("released", [True, False])
 def test_a_plan_does_not_delete_the_last_copy_whoever_approves_it(tmp_path, old, released):  # noqa: F811
     machines = {host: ("hypervisor", {"vms": [row("vms", "v", host, "", "p", 1, 1, "running")]}) for host in "ab"}
     with Cloud(tmp_path) as cloud:
