@@ -81,7 +81,7 @@ def _origins(old: OldWorld) -> dict[int, Provenance]:
     """By report. A released version did not note which was its source's first."""
     origins, heard = {}, set()
     for number, report in sorted(old.claims.notes.reports.items(), key=lambda each: each[1].log_index):
-        origins[number] = Provenance(*astuple(report), first=report.sequence == 1 and report.source not in heard)
+        origins[number] = Provenance(**asdict(report), first=report.sequence == 1 and report.source not in heard)
         heard.add(report.source)
     return origins
 
