@@ -37,6 +37,7 @@ class Machine:
         self._lost_events = False
         self._due_at = 0.0
         self._migrating: list[str] = []
+        self._readings: dict[Source, Reading] = {}  # Of the last whole scan.
         self._is_first_scan = True
 
     @property
@@ -67,6 +68,7 @@ class Machine:
         finally:
             ended = time.monotonic()
             self._due_at = ended + max(self._described.poll_s, ended - began)  # A slow system gets its rest.
+        self._readings = dict(zip(self._sources, readings, strict=True))
         self._migrating = [vm for reading in readings for vm in _managed_migrations(reading.tables)]
         legacy = sorted({*active, *(name for reading in readings for name in reading.legacy)})
         scan = Scan(whole=whole, changes=changes, lost_events=self._lost_events, legacy=legacy)
@@ -89,9 +91,13 @@ class Machine:
             if action in ("hold", "unhold"):
                 self._act_on_legacy(action, able)
             elif able:
-                able[0].act(action, rows)
+                next((source for source in able if self._reports(source, rows)), able[0]).act(action, rows)
             else:
                 raise ActionFailed(f"no source configured on {self._host} can {action} this")
+
+    def _reports(self, source: Source, rows: Tables) -> bool:
+        seen = self._readings[source].tables if source in self._readings else {}
+        return any(row in seen.get(table, ()) for table in rows for row in rows[table])
 
     def _act_on_legacy(self, action: Action, scripts: list[Source]) -> None:
         if action == "hold" and (migrating := self._migrating or self._leaving_unreported()):
@@ -100,12 +106,22 @@ class Machine:
                 f"VM {migrating[0]} is migrating, and holding the daemons now would cut it off the network; "
                 "hold them when it has arrived"
             )
+        if action == "hold" and not scripts and (named := self._named_by_sources()):
+            raise ActionFailed(
+                f"a source reports {named[0]}, and none can hold it; stop it, or give the source an `act` script with "
+                "`hold` and `unhold` among its `actions`"
+            )
         for script in scripts:
             script.act(action, {})
         if action == "hold":
             self._legacy.hold()
         else:
             self._legacy.unhold()
+
+    def _named_by_sources(self) -> list[str]:
+        """Old daemons that are not among the processes which the agent can hold."""
+        named = {name for reading in self._readings.values() for name in reading.legacy}
+        return sorted(named.difference(*self._legacy.survey()))
 
     def _leaving_unreported(self) -> list[str]:
         """A storage or network agent holds the hypervisor's daemons too, if the machine has both roles."""

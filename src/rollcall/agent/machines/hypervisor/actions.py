@@ -12,12 +12,14 @@ from rollcall.agent.machines.hypervisor import calls
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.template import Wiring, domain_xml
 from rollcall.agent.machines.hypervisor.watch import start_events
+from rollcall.agent.machines.legacy import Legacy
 from rollcall.model.ids import as_uuid
 from rollcall.model.machine import ActionFailed
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables
 
 ACTIONS: tuple[Action, ...] = ("create", "stop", "delete", "detach", "unplug")
+_NEUTRON = "neutron-openvswitch-agent"
 _CALL_WITHIN_S = 3600  # Long, since killing the caller would not recall the call.
 _PROGRAM = f"import sys; sys.path[:] = sys.argv[1:]; from {calls.__name__} import main; main()"
 
@@ -34,7 +36,10 @@ class Actions:
             call.xml = self._definition(rows)
             self.withdrawn.discard(as_uuid(rows["vms"][0][0]))
         command = [sys.executable, "-Ic", _PROGRAM, *sys.path]
-        answer = programs.run(command, _CALL_WITHIN_S + call.shutdown_s, msgspec.json.encode(call))
+        try:
+            answer = programs.run(command, _CALL_WITHIN_S + call.shutdown_s, msgspec.json.encode(call))
+        except programs.ProgramFailed as error:  # libvirt finishes a call whose caller has died.
+            raise (TimeoutError if error.started else ActionFailed)(str(error)) from error
         failure, why = msgspec.json.decode(answer, type=tuple[str, str])
         if failure == "failed" and action == "create":
             self.withdrawn.add(as_uuid(rows["vms"][0][0]))
@@ -53,6 +58,11 @@ class Actions:
         """Never an untagged port on neutron's bridge, which would see every tenant's traffic."""
         switch = self._surveyor.switch()
         if vlan := switch.vlan_of(network):
+            if any(Legacy([_NEUTRON]).survey()):
+                raise ActionFailed(
+                    f"{_NEUTRON} is on this host, and would cut off a port that neutron does not know as soon as it "
+                    "may act; create the VM through OpenStack, or end that daemon for good"
+                )
             return Wiring("openvswitch", *vlan)
         for name, carried in self._described.networks.items():
             if carried == network:

@@ -14,6 +14,7 @@ from xml.etree.ElementTree import fromstring, tostring
 import libvirt
 import msgspec
 
+from rollcall.agent.machines.hypervisor import dhcp
 from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.agent.machines.source import fields_of
 from rollcall.model.ids import as_uuid, mac_for
@@ -23,6 +24,7 @@ from rollcall.model.tables import Tables
 
 FAILURES: dict[str, type[Exception]] = {"failed": ActionFailed, "pending": TimeoutError, "broke off": RuntimeError}
 _UNPLUG_WITHIN_S = 5  # libvirt has by then waited as long itself.
+_RETURN_WITHIN_S = 20  # For a libvirtd that restarts in the middle of a create.
 _UNDEFINE = (
     libvirt.VIR_DOMAIN_UNDEFINE_MANAGED_SAVE
     | libvirt.VIR_DOMAIN_UNDEFINE_SNAPSHOTS_METADATA
@@ -63,32 +65,58 @@ def _carry_out(call: Call) -> None:
     action, rows = call.action, call.rows
     with preparing():
         connection = libvirt.open(call.uri)
-    with contextlib.closing(connection):
+    with contextlib.closing(connection), _outlasting(connection):
         if action == "create":
-            _create(connection, rows["vms"][0][0], call.xml)
+            _create(connection, call)
         elif action == "detach":
             for attachment in fields_of(rows, "attachments"):
                 volume = attachment["volume"]
                 _remove(_existing(connection, attachment["vm"]), f"volume {volume}", partial(_disk_xml, volume))
         elif action == "unplug":
             for port in fields_of(rows, "ports"):
-                interface_in = partial(_interface_xml, port["mac"] or mac_for(port["port"]))
-                _remove(_existing(connection, port["vm"]), f"port {port['port']}", interface_in)
+                handle, mac = _existing(connection, port["vm"]), port["mac"] or mac_for(port["port"])
+                domain = parse(handle.XMLDesc(), "")
+                _remove(handle, f"port {port['port']}", partial(_interface_xml, mac))
+                dhcp.release(connection, domain, mac)
         else:
             end = partial(_stop, call.shutdown_s) if action == "stop" else _delete
             for vm, *_ in rows.get("vms", ()):
                 end(_existing(connection, vm))
 
 
-def _create(connection: libvirt.virConnect, vm: str, xml: str) -> None:
+@contextlib.contextmanager
+def _outlasting(connection: libvirt.virConnect) -> Iterator[None]:
+    """What libvirt had asked of a guest may be granted after libvirt has gone."""
     try:
-        connection.defineXML(xml).create()
+        yield
     except libvirt.libvirtError as error:
-        if handle := find(connection, vm):
-            if handle.isActive():
-                raise
-            handle.undefine()
+        if connection.isAlive():
+            raise
+        raise TimeoutError(f"libvirt went away in the middle of the call: {error}") from error
+
+
+def _create(connection: libvirt.virConnect, call: Call) -> None:
+    vm, domain = call.rows["vms"][0][0], parse(call.xml, "")
+    try:
+        dhcp.reserve(connection, domain)
+        connection.defineXML(call.xml).create()
+    except libvirt.libvirtError as error:
+        with contextlib.closing(_reconnect(call.uri)) as again:
+            if handle := find(again, vm):
+                if handle.isActive():
+                    raise
+                handle.undefine()
+            dhcp.release(again, domain)
         raise ActionFailed(f"libvirt could not start VM {vm}: {error}") from error
+
+
+def _reconnect(uri: str) -> libvirt.virConnect:
+    deadline = time.monotonic() + _RETURN_WITHIN_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(libvirt.libvirtError):
+            return libvirt.open(uri)
+        time.sleep(0.2)
+    return libvirt.open(uri)
 
 
 def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
@@ -129,15 +157,18 @@ def _power_off(handle: libvirt.virDomain) -> None:
 
 
 def _delete(handle: libvirt.virDomain) -> None:
-    is_persistent = handle.isPersistent()
+    is_persistent, domain = handle.isPersistent(), parse(handle.XMLDesc(), "")
     _power_off(handle)
     if is_persistent:
         handle.undefineFlags(_UNDEFINE)
+    dhcp.release(handle.connect(), domain)
 
 
 def _remove(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str]) -> None:
     """Once the guest has been asked, the definition must lose it too. Or else a device that the guest released late
     would read as gone, and come back at the next start."""
+    if not handle.isActive() and handle.hasManagedSaveImage():
+        raise ActionFailed(f"the VM is suspended, and would have {what} again when it resumes; resume it first")
     if device := handle.isActive() and device_in(handle.XMLDesc()):
         handle.detachDeviceFlags(device, libvirt.VIR_DOMAIN_AFFECT_LIVE)
     if device := handle.isPersistent() and device_in(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)):

@@ -1,0 +1,96 @@
+"""What libvirt's actions say of themselves is true."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+from rollcall.model.machine import ActionFailed
+from tests.machines.samples import NETWORK, Guest, create_order, some_uuid
+from tests.real.lab.hypervisor import start_libvirt
+from tests.real.lab.nodes import wait_for
+from tests.real.machines.guests import boot, daemon, start_daemon, virsh, wait_until_ended
+from tests.real.machines.remote import RemoteMachine
+
+A = Guest(11)
+ORDER = create_order("hv1", "v", "10.1.0.50")
+
+
+def watch(node, **source):
+    return RemoteMachine(node, "hypervisor", {"type": "libvirt", "shutdown_s": 0.5} | source, poll_s=3600)
+
+
+def names(node):
+    return virsh(node, "list", "--all", "--name").split()
+
+
+def test_nothing_is_detached_from_a_suspended_vm(hv1):
+    volume = some_uuid("volume")
+    hv1.run("truncate", "-s", "1M", "/run/disk")
+    disk = f"<disk type='file'><source file='/run/disk'/><target dev='vdb'/><serial>{volume}</serial></disk>"
+    boot(hv1, A, disks=disk)
+    virsh(hv1, "managedsave", A.name)
+    with watch(hv1) as machine, pytest.raises(ActionFailed, match="suspended"):
+        machine.change("detach", attachments=[(volume, A.vm)])
+    virsh(hv1, "managedsave-remove", A.name)
+    assert volume in virsh(hv1, "dumpxml", "--inactive", A.name)
+
+
+def test_libvirts_dhcp_server_gives_a_new_vm_its_promised_address(hv1):
+    network = """<network><name>front</name><bridge name='virbr7'/><dns enable='no'/>
+        <ip address='10.1.0.1' prefix='24'><dhcp><range start='10.1.0.100' end='10.1.0.110'/></dhcp></ip></network>"""
+    virsh(hv1, "net-create", "/dev/stdin", input=network)
+    with watch(hv1, networks={"front": NETWORK}) as machine:
+        with pytest.raises(ActionFailed, match="DHCP"):
+            machine.act("create", create_order("hv1", "w", "10.1.1.50"))
+        machine.act("create", ORDER)
+        assert "10.1.0.50" in virsh(hv1, "net-dumpxml", "front")
+        machine.change("delete", vms=ORDER["vms"])
+    assert "10.1.0.50" not in virsh(hv1, "net-dumpxml", "front")
+    virsh(hv1, "net-destroy", "front")
+
+
+def test_a_create_leaves_no_domain_if_libvirtd_restarts_before_it_has_started(hv1):
+    boot(hv1, A)
+    hook = hv1.path("/etc/libvirt/hooks/qemu")
+    hook.parent.mkdir(exist_ok=True)
+    hook.write_text(
+        '#!/bin/sh\n[ "$2" != prepare ] || { touch /run/preparing; while [ -e /run/preparing ]; do sleep 0.1; done; }\n'
+    )
+    hook.chmod(0o755)
+    daemon(hv1, "libvirtd").send_signal(signal.SIGHUP)  # It looks for hooks again.
+    try:
+        with watch(hv1) as machine, ThreadPoolExecutor() as pool:
+            create = pool.submit(machine.act, "create", ORDER)
+            wait_for("the start to begin", hv1.path("/run/preparing").exists)
+            daemon(hv1, "libvirtd").kill()
+            hv1.path("/run/preparing").unlink()
+            wait_until_ended(hv1, "libvirtd")
+            start_libvirt(hv1)
+            with pytest.raises(ActionFailed, match="could not start"):
+                create.result()
+    finally:
+        hook.unlink()
+    assert names(hv1) == [A.name]
+
+
+def test_no_vm_is_created_where_a_held_neutron_agent_would_cut_it_off(hv1):
+    boot(hv1, A)
+    start_daemon(hv1, "neutron-openvswitch-agent", "neutron")
+    with watch(hv1) as machine:
+        machine.scan()
+        machine.act("hold", {})
+        with pytest.raises(ActionFailed, match="neutron"):
+            machine.act("create", ORDER)
+        machine.act("unhold", {})
+    hv1.stop("neutron")
+    assert names(hv1) == [A.name]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that a stopped neutron agent will return")
+def test_no_vm_is_created_where_a_neutron_agent_that_is_started_later_would_cut_it_off(hv1):
+    boot(hv1, A)
+    with watch(hv1) as machine, suppress(ActionFailed):
+        machine.act("create", ORDER)
+    assert names(hv1) == [A.name]
