@@ -2,6 +2,8 @@
 
 import pytest
 
+from rollcall.model import requests
+from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_addresses import WIDE, cloud, described
 
@@ -55,3 +57,14 @@ def test_a_silent_host_of_two_kinds_may_have_vms(order):
     desk.join("a")
     desk.settle()
     assert desk.read("vm", "anything") == "unknown unconfirmed"
+
+
+def test_an_address_that_is_held_for_such_a_vm_is_released_only_by_name():
+    held = [{"subnet": "s", "ip": "10.0.0.8"}, {"subnet": "s", "ip": "10.0.0.9", "held_for": "shelved"}]
+    desk = cloud(rows(subnets=[WIDE], ips=held))
+    assert [item.title for item in queue(desk.world)] == ["Reserved addresses that can be released: 1"]
+    desk.decide(requests.Release(subnet="s"))
+    desk.run(1)
+    assert is_given(desk, ip="10.0.0.8") and not is_given(desk, ip="10.0.0.9")
+    desk.decide(requests.Release(subnet="s", ips=["10.0.0.9"]))
+    assert is_given(desk, ip="10.0.0.9")

@@ -114,3 +114,9 @@ def test_the_volumes_of_vms_that_are_left_out_are_held_for_them(tmp_path):
     shelved = edited("'dozer','hv1'", "'dozer',NULL")
     dozer = next(row["vm"] for row in whole["vms"] if row["name"] == "dozer")
     assert list(holds(converted(tmp_path, shelved)).values()) == [dozer]
+
+
+def test_so_are_their_addresses(tmp_path):
+    vms = {row["vm"] for row in converted(tmp_path, dump_text())["vms"] if row["host"] == "hv2"}
+    holders = [row.get("held_for") for row in converted(tmp_path, dump_text(), skip=["hv2"])["ips"]]
+    assert sorted(filter(None, holders)) == sorted([*vms] * 2)

@@ -32,6 +32,7 @@ ATTRIBUTES = {
     "hosts": ("openstack_host", "roles"),
     "subnets": ("cidrs", "neutron_subnets", "gateways", "gateway_ip", "allocation_pools"),
     "vms": ("user",),
+    "ips": ("held_for",),
     "volumes": ("backend_id", "held_for"),
 }
 NETWORK_NODE_AGENTS = ("DHCP agent", "L3 agent")
@@ -151,7 +152,9 @@ def _needs_quotes(text: str) -> bool:
     return any(character in text for character in ',"\r\n')
 
 
-def _allocations(shared: set[Key], gateways: set[Key], batch: bytes) -> tuple[_Piece, set[Key]]:
+def _allocations(
+    shared: set[Key], gateways: set[Key], held_for: dict[str, str], batch: bytes
+) -> tuple[_Piece, set[Key]]:
     """One batch's rows of ips, and the gateways among them."""
     rows: list[Row] = []
     taken: set[Key] = set()
@@ -160,7 +163,8 @@ def _allocations(shared: set[Key], gateways: set[Key], batch: bytes) -> tuple[_P
         key = subnet_id(allocation.network_id, ip), ip
         if key in gateways:
             taken.add(key)
-        rows.append((key[0], ip, allocation.port_id, "", "true" if key in shared else "false"))
+        port = allocation.port_id
+        rows.append((key[0], ip, port, "", "true" if key in shared else "false", held_for.get(port, "")))
     return _piece(rows), taken
 
 
@@ -257,12 +261,15 @@ class _Cloud:
 
     def ips(self) -> Iterator[_Piece]:
         gateways: set[Key] = {(space, ip) for space, subnets in self._spaces().items() for ip in _gateways(subnets)}
-        convert = partial(_allocations, self._shared_addresses(), gateways.copy())
+        left_out = {vm.uuid for vm in self._instances()} - self.vm_hosts.keys()
+        ports = self.neutron.rows(schema.Port) if left_out else ()
+        held_for = {port.id: port.device_id for port in ports if port.device_id in left_out}
+        convert = partial(_allocations, self._shared_addresses(), gateways.copy(), held_for)
         for piece, taken in map_in_processes(convert, self.neutron.batches.get(schema.IpAllocation.table, ())):
             gateways -= taken
             yield piece
         # neutron keeps a gateway out of its pools even when no port has it, as on a provider network.
-        yield from _pieces((space, ip, "", "", "false") for space, ip in sorted(gateways))
+        yield from _pieces((space, ip, "", "", "false", "") for space, ip in sorted(gateways))
 
     def _shared_addresses(self) -> set[Key]:
         """Single addresses that a port may use beside its own. A wider range is a permission, and names no address."""

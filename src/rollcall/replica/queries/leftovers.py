@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.model.tables import Row
-from rollcall.replica.ledger import absences, traced, traces, unplaced, unsure, verdicts
+from rollcall.replica.ledger import absences, left_out, traced, traces, unplaced, unsure, verdicts
 from rollcall.replica.ledger.chains import within
 from rollcall.replica.ledger.column import Numbers, view
 from rollcall.replica.ledger.grounds import Promised
@@ -30,7 +30,7 @@ def _records(world: World, addresses: census.Census) -> tuple[Numbers, NDArray[n
 
 def releasable(world: World, addresses: census.Census) -> int:
     lasting = {*world.spaces.gateway_keys(), *unplaced.unplaced_keys(world), *traced.find(world).kept}
-    lasting |= unplaced.shadowed_keys(world)
+    lasting.update(unplaced.shadowed_keys(world), left_out.addresses(world))
     verdicts_of = (verdicts.judge(world, "ips", key) for key in lasting if not world.claims.current("ips", key))
     kept = sum(verdict.state == "reserved" and verdict.row is not None for verdict in verdicts_of)
     return int(np.count_nonzero(~_records(world, addresses)[1])) - kept

@@ -8,7 +8,7 @@ from rollcall.model.addresses import canonical_ip
 from rollcall.model.commands import command
 from rollcall.model.errors import Refused
 from rollcall.model.tables import ANY_SUBNET
-from rollcall.replica.ledger import absences, traced, traces, unplaced, unsure, verdicts
+from rollcall.replica.ledger import absences, left_out, traced, traces, unplaced, unsure, verdicts
 from rollcall.replica.ledger.decisions.common import Result, name_some, need_rebuild
 from rollcall.replica.ledger.state import Chore, Release
 from rollcall.replica.ledger.world import World
@@ -69,7 +69,7 @@ def _spare(world: World, subnets: Set[str]) -> None:
     state.unheard_at_release |= dict.fromkeys(unheard, state.index)
     moving = (key for key, trouble in world.troubles.found["ips"].items() if not trouble.sources)
     held = {*traced.addresses(world, subnets), *moving}
-    held.update(unsure.hidden_keys(world, "ips"), unplaced.unplaced_keys(world))
+    held.update(unsure.hidden_keys(world, "ips"), unplaced.unplaced_keys(world), left_out.addresses(world))
     for subnet in spared.keys() & subnets:
         del spared[subnet]
     for key in sorted(key for key in held if key[0] in subnets and not world.claims.current("ips", key)):

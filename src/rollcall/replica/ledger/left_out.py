@@ -1,0 +1,29 @@
+"""What the backup holds for VMs that no agent will see: shelved ones, and those of a host that was skipped.
+
+No roll call can show that such a VM has let go of anything. If it is reported after all, its own rows say what it has.
+"""
+
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from rollcall.model.tables import COLUMNS, Key, Row
+from rollcall.replica.ledger import ranges
+from rollcall.replica.ledger.columns import Columns
+from rollcall.replica.ledger.world import World
+
+_held_addresses = WeakKeyDictionary[Columns, list[Row]]()  # A backup's columns never change.
+
+
+def holder(world: World, listed: list[Row]) -> str:
+    """A VM for which one of these rows of the backup is held."""
+    vms = (vm for row in listed for vm in ranges.listed(row, "held_for"))
+    return next((vm for vm in vms if not world.claims.current("vms", (vm,))), "")
+
+
+def addresses(world: World) -> list[Key]:
+    if (backup := world.backup.columns) not in _held_addresses:
+        texts, places = backup.values("ips", len(COLUMNS["ips"]))
+        marked = np.array(["held_for" in text for text in texts], np.bool_)[places]
+        _held_addresses[backup] = backup.rows("ips", np.flatnonzero(marked))
+    return [row[:2] for row in _held_addresses[backup] if holder(world, [row])]
