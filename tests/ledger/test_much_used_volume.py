@@ -3,6 +3,7 @@
 import pytest
 
 from rollcall.model import blocks
+from rollcall.replica.ledger import verdicts
 from rollcall.replica.ledger.reported import Reported
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.sim.truth import merged
@@ -24,17 +25,24 @@ def used_by(count, why):
 
 
 def lookups(desk, monkeypatch):
-    found, find = [], Reported._find
+    """How many rows a provision reads, and how many verdicts it asks for."""
+    found, find, judged, judge = [], Reported._find, [], verdicts.judge
+    monkeypatch.setattr(verdicts, "judge", lambda *arguments: judged.append(1) or judge(*arguments))
     monkeypatch.setattr(Reported, "_find", lambda *a, **k: found.append(len(rows := find(*a, **k)) + 1) or rows)
     assert desk.provision("new", volume="scratch").outcome == "created"
     monkeypatch.undo()
-    return sum(found)
+    return sum(found), len(judged)
 
 
 @pytest.mark.parametrize("why", ["detached", "deleted", ""])
-def test_twice_the_former_holders_are_twice_the_work(why, monkeypatch):
+def test_former_holders_are_not_judged_one_by_one(why, monkeypatch):
     few, many = (lookups(used_by(count, why), monkeypatch) for count in (100, 200))
-    assert many < 2.2 * few
+    assert many[0] < 2.2 * few[0]
+    assert many[1] == few[1]
+
+
+def test_a_provisions_own_export_is_no_trace_of_a_former_holder():
+    assert used_by(1, "").provision("new", volume="scratch").outcome == "created"
 
 
 def test_one_holder_in_flight_among_many_keeps_the_volume():

@@ -8,7 +8,7 @@ from xxhash import xxh3_128_hexdigest
 from rollcall.model.commands import command
 from rollcall.model.tables import ANY_SUBNET
 from rollcall.model.views import Problem
-from rollcall.replica.ledger import foreign, ranges, terms, verdicts
+from rollcall.replica.ledger import foreign, former_holders, ranges, terms, verdicts
 from rollcall.replica.ledger.rows import SubnetRow
 from rollcall.replica.ledger.state import Job, Source
 from rollcall.replica.ledger.topology import Subnet
@@ -221,7 +221,7 @@ def _namer(world: World, subnet: Subnet, ip: str, job: Job) -> str:
         here = name == subnet.name or spaces.may_be_on(subnet.row.network, name, rows, listed)
         if here and (key in world.troubles_of("ips", key).found["ips"] or verdicts.is_held(world, key, rows, listed)):
             return name
-    return ANY_SUBNET if world.claims.current("ips", (ANY_SUBNET, ip)) else ""
+    return ""
 
 
 def is_unnamed(world: World, subnet: Subnet, ip: str, job: Job) -> bool:
@@ -297,17 +297,18 @@ def storage_node(world: World, job: Job) -> str | Obstacle:
             return Obstacle("volume-taken", message, mend)
     if world.reserved.volumes.get(volume, {vm}) != {vm}:
         return Obstacle("volume-taken", f"Volume {volume} is being given to another VM", next_step, passing=True)
+    granted = 0
     for export in world.claims.current("exports", (volume,)):
         if not (job.exported and export.row[2] == job.host):
             return Obstacle("volume-taken", f"Volume {volume} is exported to {export.row[2]}", next_step)
-    rows = [claim.row for claim in world.claims.find("attachments", (volume,))]
-    for holder in sorted({row[1] for row in rows + world.backup.find("attachments", (volume,))}):
+        granted = world.claims.provenance("exports", export).after
+    for holder in former_holders.to_judge(world, volume, granted):
         attachment = verdicts.judge(world, "attachments", (volume, holder))
         if attachment.state != "absent":
             message = f"The attachment of volume {volume} to VM {holder} is {attachment.state}: {attachment.because}"
             passing = attachment.reason == "unconfirmed" and not attachment.waiting_for
             return Obstacle("volume-taken", message, next_step, attachment.waiting_for, passing)
-    if verdicts.shows_open_clients_only(row):
+    if verdicts.may_hide_clients(row):
         message = f"{row[1]} sees only running clients, so a stopped VM on a silent host could have volume {volume}"
         if silent := _silent_hypervisors(world, "attachments"):
             return Obstacle("volume-unknown", message, next_step, silent)
