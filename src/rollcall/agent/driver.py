@@ -149,7 +149,7 @@ class Agent:
         if self._deferred is not None:
             self._defers(partial(self.on_message, connection, message), connection)
             if isinstance(message, Ping):
-                self._observer.sent(connection.link, pong := Pong(_now().steady))
+                self._observer.sent(connection.link, pong := Pong(_now().steady, message.sent))
                 connection.send(pong)
             return
         self._observer.received(connection.link, message)
@@ -173,7 +173,7 @@ class Agent:
         now = _now()
         if self._connections.get(connection.link) is not connection or not self._core.rest(connection.link, ping, now):
             return False
-        self._observer.sent(connection.link, pong := Pong(now.steady))
+        self._observer.sent(connection.link, pong := Pong(now.steady, ping.sent))
         connection.send(pong)
         if self._timer:
             self._timer.cancel()

@@ -214,7 +214,7 @@ class AgentCore:
 
     def _ping(self, line: Line, ping: wire.Ping, now: Now) -> None:
         line.pinged(ping, now.steady)
-        self._send(line, wire.Pong(now.steady))
+        self._send(line, wire.Pong(now.steady, ping.sent))
         session = line.session
         if not (session and session.obeys and session.number == ping.session):
             return

@@ -55,6 +55,7 @@ class GatewayCore:
         self._wheel: deque[dict[int, Peer]] = deque({} for _ in range(_SPOKES))  # Spreads pings over the second.
         self._spokes = list(self._wheel)
         self._ticked_at = self._turned_at = now
+        self._resumed_at = now  # After a long pause of its own, in which it sent no ping.
         self._clock = 0.0  # Time during which the gateway was listening.
 
     def take_effects(self) -> list[Effect]:
@@ -81,6 +82,8 @@ class GatewayCore:
     def tick(self, now: float) -> None:
         gap, self._ticked_at = now - self._ticked_at, now
         self._clock += min(gap, PAUSE_S)
+        if gap > wire.QUIET_AFTER_S / 2:
+            self._resumed_at = now
         self.uplink.excuse(max(gap - PAUSE_S, 0.0))
         self._check_lease(now)
         self.uplink.tick(now)
@@ -131,7 +134,9 @@ class GatewayCore:
             self._drop(known, _TOO_FAST)
             return
         known.heard_at = self._clock
-        if known.quiet and not self._is_behind(known):
+        if isinstance(message, wire.Pong) and message.echo is not None:
+            known.asked_at = message.echo
+        if known.quiet and not (self._is_behind(known) or self._is_late(known, now)):
             self._set_quiet(known, False)
             known.call(self._round)
         if isinstance(message, wire.Pong):
@@ -355,8 +360,9 @@ class GatewayCore:
         if silence_s > DROP_AFTER_S:
             self._drop(peer, f"it has been silent for {DROP_AFTER_S:g} s")
             return
-        if not peer.quiet and (silence_s > wire.QUIET_AFTER_S or self._is_behind(peer)):
-            self.troubles["silent" if silence_s > wire.QUIET_AFTER_S else "unsaved"] += 1
+        silent = silence_s > wire.QUIET_AFTER_S or self._is_late(peer, now)
+        if not peer.quiet and (silent or self._is_behind(peer)):
+            self.troubles["silent" if silent else "unsaved"] += 1
             self._set_quiet(peer, True)
         if peer.skips:
             peer.skip_ping(now)
@@ -364,6 +370,10 @@ class GatewayCore:
             peer.ping(now, skips=self.uplink.crowd > 0 and not (peer.visit and peer.visit.orders))
         if peer.visit and peer.visit.orders:
             peer.command(now, sent_before=now - REPEAT_AFTER_S)
+
+    def _is_late(self, peer: Peer, now: float) -> bool:
+        """Its messages keep coming, but so late that a change would take too long to show."""
+        return peer.asked_at is not None and now - max(peer.asked_at, self._resumed_at) > wire.LATE_AFTER_S
 
     def _owes_news(self, peer: Peer, visit: Visit) -> bool:
         return bool(visit.session and visit.has_news) and (visit.received > visit.saved or self._slots.expects(peer.id))

@@ -53,6 +53,7 @@ class Peer:
         "_effects",
         "_stamped_at",
         "_uplink",
+        "asked_at",
         "heard_at",
         "host",
         "id",
@@ -69,6 +70,7 @@ class Peer:
     def __init__(self, id: int, host: str, serial: str, uplink: Uplink, effects: list[Effect], clock: float) -> None:
         self.id, self.host, self.serial = id, host, serial
         self.heard_at = clock
+        self.asked_at: float | None = None  # When the ping that it last answered was sent. What it said before is in.
         self.quiet = False
         self.owes_pong = False
         self.skips = False
@@ -98,9 +100,11 @@ class Peer:
         lease_s = (uplink.lease_until - now) * LEASE_SHARE
         if visit and visit.session and self.stamp is not None and uplink.registered and lease_s > 0:
             self.leased_until = self._stamped_at + lease_s
-            ping = Ping(visit.session, self.stamp, lease_s, uplink.term, uplink.lease.position, skips, uplink.crowd)
+            ping = Ping(
+                visit.session, self.stamp, lease_s, uplink.term, uplink.lease.position, skips, uplink.crowd, now
+            )
         else:
-            ping = Ping(0, 0.0, 0.0, uplink.term, uplink.position, skips, uplink.crowd)
+            ping = Ping(0, 0.0, 0.0, uplink.term, uplink.position, skips, uplink.crowd, now)
         self._effects.append(Tell(self.id, ping))
 
     def skip_ping(self, now: float) -> None:

@@ -9,6 +9,7 @@ from rollcall.model.travellers import Travels
 
 PING_EVERY_S = 1.0
 QUIET_AFTER_S = 4.0  # A gateway that hears nothing for this long reports the agent unreachable.
+LATE_AFTER_S = 9.25  # So does one that has no answer to any ping of this last while, whatever else it hears.
 REDIAL_AFTER_S = 3.0  # An agent that hears nothing for this long looks for another gateway.
 SLOT_BYTES = 64 << 10  # A larger report needs a slot.
 MAX_REPORT_BYTES = 96 << 20
@@ -118,6 +119,7 @@ class Waiting(Message, frozen=True):
 
 class Pong(Message, frozen=True):
     stamp: float  # The agent's monotonic clock.
+    echo: float | None = None  # `sent` of the ping that it answers.
 
 
 class Blinded(Message, frozen=True):
@@ -172,6 +174,7 @@ class Ping(Message, frozen=True):
     position: Position
     skips_next: bool = False  # The next comes a second later than usual, which is no silence.
     crowd: int = 0  # Agents at this gateway. What they would all do at one moment, they spread over a time to match.
+    sent: float | None = None  # By the gateway's clock.
 
 
 class Saved(Message, frozen=True):

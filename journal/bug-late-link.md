@@ -1,0 +1,18 @@
+# A host behind a link that had grown 20 s slow stayed `live`
+
+**Found by** an independent tester (a model), part: history.
+
+**How it showed.** The delay from an agent to its gateway grew with no gap of 4 s. A VM deleted there read `live` 15 s later, in a complete cloud.
+
+**Cause.** The gateway timed silence from a message's arrival, and nothing measured its age.
+
+**Fix.** A ping carries the gateway's time, and the pong returns it. With no answer to any ping of the last 9.25 s the host is quiet, whatever else arrives.
+
+The agent's own stamp would need no new field. But it shows only a change of delay, and must forgive 5% for drift, so a lasting delay is soon forgotten.
+
+**Test.** `tests/agent/test_late_links.py`.
+
+**Cost.** A host whose round trip stays over 9.25 s is unreachable, and one just below that comes and goes.
+
+**Still open.** With a second each for the scan and for the gateway's round, a change can stay hidden for about 11 s, not 10. The first limit tried was 8 s,
+but an existing fault test requires that a host which is steadily 8 s late is reachable.
