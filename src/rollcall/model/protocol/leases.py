@@ -5,12 +5,18 @@ Format 1 is a prefix, then MessagePack of `Holders`.
 
 import msgspec
 
+from rollcall.model.protocol.gateway import LEASE_S
+
+RUN_OUT_S = LEASE_S + 0.25  # The margin is for clocks that run at different rates.
 _PREFIX = b"leases 1\n"
 
 
 class Holders(msgspec.Struct, frozen=True, array_like=True):
     at: float  # The Unix time of the latest renewal, or 0.
     names: list[str] | None  # None while a new leader waits to hear from everyone.
+    # With these the ledger adds up a silence across elections, each of which would otherwise begin it anew.
+    silent_s: dict[str, float] = {}  # Of those that this leader has heard from: at least how long ago.
+    elapsed_s: float = 0  # It has heard from no other for this long, since its last list or its election.
 
 
 def encode(holders: Holders) -> bytes:

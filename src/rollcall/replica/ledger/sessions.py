@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from rollcall.model.protocol.agent import Blinded, Declined, Position
 from rollcall.model.protocol.gateway import Opened, Renew, Standing
-from rollcall.model.protocol.leases import Holders
+from rollcall.model.protocol.leases import RUN_OUT_S, Holders
 from rollcall.model.signed import MAX_HEARD_GENERATION
 from rollcall.replica.ledger.state import Chore, Connection, Gateway, Lapse, Source, State, Window, remember
 from rollcall.replica.ledger.world import World
@@ -43,8 +43,9 @@ def renew(world: World, renewal: Renew) -> None:
 def keep_leases(world: World, holders: Holders) -> None:
     state = world.state
     state.at = holders.at or state.at
-    if holders.names is not None:
-        for name in sorted(state.gateways.keys() - set(holders.names)):
+    for name, gateway in sorted(state.gateways.items()):
+        gateway.silent_s = holders.silent_s.get(name, gateway.silent_s + holders.elapsed_s)
+        if gateway.silent_s > RUN_OUT_S or (holders.names is not None and name not in holders.names):
             expire(world, name)
 
 
@@ -140,6 +141,8 @@ def _seat(world: World, connection: Connection, source: Source) -> None:
     state, host = world.state, source.host
     _stop_waiting(world, connection)
     if old := connection_of(state, source):
+        if old.hello.boot != connection.hello.boot and not connection.hello.generation:
+            source.usurped = state.index
         _forget(world, old, Standing(old.number, ended="a newer connection has replaced it"))
     connection.source = source.id
     source.boot, source.attempt = connection.hello.boot, connection.hello.attempt

@@ -91,6 +91,7 @@ class Gateway(msgspec.Struct):
     probed: int = 0
     sequence: int = 0
     items: int = 0  # In all its batches.
+    silent_s: float = 0  # It has had no renewal for at least this long, over however many terms.
     connections: dict[int, Connection] = {}
 
 
@@ -153,6 +154,7 @@ class Source(msgspec.Struct):
     last_numbered: str = ""  # and the last with a serial number, which another process can tell again.
     heard: tuple[str, int | None] | None = None  # The boot and the version of `last_report`.
     windows: list[Window] = []  # Of its last few sessions. They outlast its silence.
+    usurped: int = 0  # When a process with no memory last took the place of one that was silent on an open connection.
 
     @property
     def heard_version(self) -> int | None:

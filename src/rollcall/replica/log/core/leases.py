@@ -8,20 +8,20 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from rollcall.model.protocol import leases
-from rollcall.model.protocol.gateway import LEASE_S
 from rollcall.model.protocol.log import Opaque, Renewal
 from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import Kind
 
-MARGIN_S = 0.25  # For clocks that run at different rates.
 # The log must go on growing, or an old copy of it would hold every position that agents remember.
 LIST_EVERY_S = 1.0
+OVERDUE_S = 2.0  # A shorter silence is listed as none, so that ending it takes no entry.
 
 
 @dataclass(slots=True)
 class _Lease:
     since: int  # No entry after this one has left it out.
     until: float | None = None  # Set at the next tick, since the last one may have been long ago.
+    doubted: bool = False  # The log may say that it is silent.
 
 
 class Leases:
@@ -32,11 +32,14 @@ class Leases:
         self._ended_at = first  # The last entry that may have ended a lease.
         self._inherited: _Lease | None = _Lease(first)  # Stands for all that earlier leaders granted.
         self._wall = self._listed_at = 0.0
+        self._counted_to: float | None = None  # The lists so far cover the time until then.
 
     def renew(self, renewal: Renewal) -> int:
         """Returns the index since which this name has held its lease."""
-        lease = self._held.setdefault(renewal.name, _Lease(self._ended_at))
+        lease = self._held.setdefault(renewal.name, _Lease(self._ended_at, doubted=bool(self._inherited)))
         lease.until, self._wall = None, renewal.at
+        if lease.doubted:  # The next leader would go on counting, so the log must hear of this first.
+            lease.doubted, lease.since = False, self._list(self._member.clock)
         if renewal.data:
             index = self._add("data", renewal.data)
             self.awaited = index if renewal.awaited else self.awaited
@@ -44,6 +47,7 @@ class Leases:
 
     def tick(self) -> None:
         now = self._member.clock
+        self._counted_to = now if self._counted_to is None else self._counted_to
         ended = [name for name, lease in self._held.items() if _has_run_out(lease, now)]
         for name in ended:
             del self._held[name]
@@ -57,10 +61,17 @@ class Leases:
     def _list(self, now: float) -> int:
         self._listed_at = now
         names = None if self._inherited else list(self._held)
-        return self._add("member", leases.encode(leases.Holders(self._wall, names)))
+        silent = dict.fromkeys(self._held, 0.0)
+        for name, lease in self._held.items():
+            if lease.until is not None and (age := now + leases.RUN_OUT_S - lease.until) > OVERDUE_S:
+                silent[name], lease.doubted = age, True
+        elapsed = 0.0
+        if self._counted_to is not None:
+            elapsed, self._counted_to = now - self._counted_to, now
+        return self._add("member", leases.encode(leases.Holders(self._wall, names, silent, elapsed)))
 
 
 def _has_run_out(lease: _Lease, now: float) -> bool:
     if lease.until is None:
-        lease.until = now + LEASE_S + MARGIN_S
+        lease.until = now + leases.RUN_OUT_S
     return now > lease.until

@@ -1,0 +1,20 @@
+# Elections kept a dead host `live`
+
+**Found by** an independent tester (a model), part: log.
+
+**How it showed.** A gateway died with its agent. The leader was then restarted every 4 s, and the host's VM read `live` for as long as that went on.
+
+**Cause.** A new leader cannot know when a gateway last renewed, so it gave each a whole lease again.
+
+**Fix.** The leader's list of leases, which is logged each second, now says for how long it has heard nothing. The ledger adds that up across terms, and ends the lease
+when the sum passes it.
+
+A renewal takes no entry, so the log might go on counting a silence that has ended, and end a lease that its gateway still holds. So a silence is listed only once it is over 2 s,
+and a renewal that ends a listed one, or is the first of its term, adds a list. Its lease counts only once the gateway has seen that applied. Counting whole lists in place of seconds
+was simpler, but forgets all of the term in which the gateway died.
+
+**Test.** `tests/sim/test_elections.py`.
+
+**Cost.** One more entry for each gateway after an election. Each election still loses up to 1 s of the count, and the first up to 3 s.
+
+**Still open.** A leader lists nothing while no gateway at all renews with it. If every gateway is dead, leaders that each last under 6 s end no lease.
