@@ -15,7 +15,7 @@ from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.signed import Generation, Revocation, sign
-from rollcall.model.views import Losses
+from rollcall.model.views import MAX_FOUND, Losses
 
 if TYPE_CHECKING:
     from rollcall.client import Client
@@ -138,7 +138,12 @@ def seal(
 
 def _only_subnet(client: "Client", ips: list[str]) -> str:
     """One address can be in many subnets, and releasing it in one must leave the others alone."""
-    found = {each.within for ip in ips for each in client.search(ip) if each.kind == "ip" and each.state == "reserved"}
+    matches = [client.search(ip) for ip in ips]
+    if any(len(readings) >= MAX_FOUND for readings in matches):
+        raise BadInput(
+            "too many subnets have these addresses. Nothing was changed.", next_step="Name one with --subnet."
+        )
+    found = {each.within for readings in matches for each in readings if each.kind == "ip" and each.state == "reserved"}
     if len(found) != 1:
         message = f"these addresses are reserved in {len(found)} subnets. Nothing was changed."
         raise BadInput(message, evidence=sorted(found), next_step="Name one with --subnet.")

@@ -13,6 +13,7 @@ State = Literal["live", "unknown", "absent", "reserved"]
 ScopeState = Literal["blocked", "open", "complete"]
 HostStatus = Literal["silent", "blind", "declined", "clone", "connected", "reported", "covered", "retired"]
 Phase = Literal["empty", "observing", "rebuilding", "settled", "rolled-back"]
+MAX_FOUND = 100  # By one search.
 
 
 class View(msgspec.Struct, kw_only=True):

@@ -9,11 +9,10 @@ from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.requests import Ref
 from rollcall.model.tables import COLUMNS, Key
-from rollcall.model.views import Reading
+from rollcall.model.views import MAX_FOUND, Reading
 from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import readings, related
 
-MAX_FOUND = 100
 _UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}", re.IGNORECASE)
 _MAC = re.compile(r"([0-9a-f]{2}[:.-]?){5}[0-9a-f]{2}", re.IGNORECASE)
 
