@@ -19,13 +19,14 @@ from rollcall.agent.core.effects import Act, Dial, Effect, HangUp, Judged, Look,
 from rollcall.agent.core.fence import rehearse
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.rows import count
+from rollcall.agent.departures import Departures
 from rollcall.agent.memory import StateFile
 from rollcall.agent.threads import Savers, Threads, attempt
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import tls
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import UNCERTAIN, ActionFailed, Actuator, Blind, Collector, Scan
+from rollcall.model.machine import UNCERTAIN, ActionFailed, Actuator, Blind, Change, Collector, Scan
 from rollcall.model.protocol.agent import Declined, FromAgent, Order, Ping, Pong, Reset, ToAgent
 
 __all__ = ["Agent", "Observer", "Route", "Savers"]
@@ -92,6 +93,8 @@ class Agent:
         self._timer_at = inf
         self._polled_at = -inf
         self._state = StateFile(config.state)
+        self._departures = Departures(config.state)
+        self._unsaved: tuple[Change, ...] = ()
         self._disk = threading.Lock()
         self._killed = asyncio.Event()
 
@@ -99,6 +102,7 @@ class Agent:
         config = self._config
         self._loop = asyncio.get_running_loop()
         memory = self._state.read()
+        self._departures.read()
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
         self._set_deadline()
         if self._threads in (self._savers, self._probes):
@@ -237,6 +241,9 @@ class Agent:
         if self._deferred is not None:
             return
         self._effects += self._core.take_effects()
+        if self._core.inventory.unsaved_departures is not self._unsaved:
+            self._unsaved = self._core.inventory.unsaved_departures
+            self._savers.run(self._loop, self._write_departures, self._departures_written)
         if self._performing:
             return
         self._performing = True
@@ -315,6 +322,7 @@ class Agent:
 
     def _scanned(self, result: Scan | Exception) -> None:
         self._set_deadline()
+        result = result if isinstance(result, Exception) else self._departures.complete(result)
         if isinstance(result, Exception):
             self._scan_failed(result)
         elif self._probes and count(result.whole or {}) >= HEAVY_ROWS:
@@ -356,6 +364,15 @@ class Agent:
         with self._disk:
             if not self._killed.is_set():
                 self._state.write(memory)
+
+    def _write_departures(self) -> None:
+        with self._disk:
+            if not self._killed.is_set():
+                self._departures.write(self._unsaved)
+
+    def _departures_written(self, error: Exception | None) -> None:
+        if error:
+            log.error("cannot save the unsaved departures", host=self._config.host, error=str(error))
 
     def _saved(self, result: Exception | None) -> None:
         if result is not None:

@@ -52,6 +52,8 @@ class Inventory:
         self.rows = Rows()
         self.version = 0
         self.legacy: list[str] = []
+        self.unsaved_departures: tuple[Change, ...] = ()  # The migrations away that no store has acknowledged,
+        self._departed_at: deque[int] = deque()  # and the version that each led to.
         self._loaded = False
         self._doorway = Doorway()
         self._steps: deque[_Step] = deque()
@@ -96,6 +98,10 @@ class Inventory:
             or (self.oldest < acknowledged and self._steps[0].at + KEEP_ACKNOWLEDGED_S < now)
         ):
             self._journal_rows -= self._steps.popleft().size
+        while self._departed_at and self._departed_at[0] <= max(acknowledged, self.oldest):
+            self._departed_at.popleft()
+        if len(self._departed_at) < len(self.unsaved_departures):
+            self.unsaved_departures = self.unsaved_departures[len(self.unsaved_departures) - len(self._departed_at) :]
         if self._prepared_version < self.oldest:
             self.drop_prepared()
 
@@ -171,6 +177,9 @@ class Inventory:
         self._steps.append(step)
         self._journal_rows += step.size
         self.version += 1
+        if step.told.why == "migrated":
+            self.unsaved_departures += (step.told,)
+            self._departed_at.append(self.version)
 
     def _since(self, version: int) -> list[_Step]:
         return list(islice(reversed(self._steps), self.version - version))[::-1]

@@ -1,0 +1,56 @@
+"""A migration away is on the agent's disk until a store has saved it."""
+
+from msgspec.structs import replace
+
+from rollcall.agent.departures import DEPARTURES_FILE, Departures
+from rollcall.model.machine import Change, Scan
+from rollcall.model.protocol.agent import Report
+from tests.agent.fakes import Machine, guest, unflat
+from tests.agent.test_drivers import Cut, play, until
+
+__all__ = ["play"]
+
+WEB = guest("web")
+LEFT = Change(WEB, why="migrated")
+EMPTY = unflat(Machine().rows)
+
+
+def inherited(folder, history=()):
+    departures = Departures(folder)
+    departures.read()
+    return departures.complete(Scan(EMPTY, list(history))).changes
+
+
+def test_a_restarted_agent_tells_of_a_departure_that_its_machine_has_forgotten(play):
+    async def script(site):
+        machine, cut, folder = Machine("hv", WEB), Cut(), site.folder / "state-hv"
+        agent = site.start_agent(machine, route=cut)
+        await site.has(machine)
+        cut.whole.clear()
+        machine.change(removed=WEB, why="migrated")
+        await until(lambda: inherited(folder))
+        agent.kill()
+        machine.history.clear()
+        site.start_agent(machine)
+        await site.has(machine)
+        told = [(each.id, each.why) for report in site.store.logged(Report) for each in report.passages]
+        assert told == [("web", "migrated")]
+        await until(lambda: not inherited(folder))
+
+    play(script)
+
+
+def test_what_the_machine_repeats_is_told_once_and_under_its_first_number(tmp_path):
+    first = Departures(tmp_path)
+    (numbered,) = first.complete(Scan(None, [LEFT])).changes
+    first.write([numbered])
+    assert numbered.serial and replace(numbered, serial=0) == LEFT
+    assert inherited(tmp_path) == inherited(tmp_path, [LEFT]) == [numbered]
+    assert len(inherited(tmp_path, [LEFT, Change(added=WEB), LEFT])) == 3
+
+
+def test_a_damaged_file_stops_no_agent(tmp_path):
+    Departures(tmp_path).write([LEFT])
+    path = tmp_path / DEPARTURES_FILE
+    path.write_bytes(path.read_bytes()[:-5])
+    assert inherited(tmp_path) == []
