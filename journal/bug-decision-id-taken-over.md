@@ -10,4 +10,8 @@ roster of over 1,000, `seal` or `release` of over 500 subnets.
 **Cause.** `apply._apply` calls `terms.keep` whenever the id is not in `state.decided`. A chore gets there only when it
 ends, so the later terms overwrite the first. `StoreService.decide` does not check the terms before it writes.
 
-Shown by `tests/outsider/test_decision_id_taken_over.py`. Not fixed.
+Shown by `tests/outsider/test_decision_id_taken_over.py`.
+
+**Fix.** The first terms are never overwritten.
+
+**Cost.** The second caller gets its 400 only when the first decision has ended.

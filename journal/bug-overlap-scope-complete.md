@@ -13,4 +13,6 @@ See tests/outsider/test_overlap_scope_complete.py, which passes without the trig
 **Cause.** `identity.locate` sends a read to the overlapping subnet, but `Scopes._subnet` looks only at the subnet's own
 reach, and `troubles.places` taints only the subnet that a row names.
 
-Not fixed.
+**Fix.** A subnet is complete only if the reach of each subnet that overlaps it is covered too, and nothing in those is in doubt.
+
+**Cost.** A conflict in one of two overlapping subnets keeps both from being `complete`, even outside the overlap.

@@ -9,4 +9,8 @@ docs/evidence.md says that it reads `unknown` (`moving`) until the old node answ
 **Cause.** `Troubles._judge_volume` never asks `_is_overtaken`, so the claim of the old node makes it `live`, while
 `latest.latest` picks the ended row to show. `proofs.storage_node` takes the node for a provision from that same row.
 
-Shown by `tests/outsider/test_overtaken_volume_reads_live.py`. Not fixed.
+Shown by `tests/outsider/test_overtaken_volume_reads_live.py`.
+
+**Fix.** `_judge_volume` asks `_is_overtaken`, as for the other tables.
+
+**Cost.** One more lookup for each volume that is judged.

@@ -12,4 +12,6 @@ See tests/outsider/test_pools_forgotten.py, which passes without the trigger (`R
 **Cause.** `Topology._unreport_subnet` keeps only the last row in `former_subnets`. Gateways are gathered apart, and
 pools are not.
 
-Not fixed.
+**Fix.** The last row that ended keeps the earlier row's pools if it names none and has the same range.
+
+**Cost.** Pools that were removed on purpose stay until an agent states others.

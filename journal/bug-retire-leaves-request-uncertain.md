@@ -10,4 +10,9 @@ that it may try elsewhere. Two earlier testers had this as a lead.
 **Cause.** `jobs.abandon_tasks` fails every task with `host-retired`, whatever its action, and `jobs.outcome` shows
 that code as `uncertain`. Only a `create` can leave a doubt.
 
-Shown by `tests/outsider/test_retire_leaves_request_uncertain.py`. Not fixed.
+Shown by `tests/outsider/test_retire_leaves_request_uncertain.py`.
+
+**Fix.** Only a `create` in hand leaves the request uncertain. After any other order the job is tried afresh, and so is granted or refused.
+That came with the change that stopped outcomes from being guessed.
+
+**Cost.** None.

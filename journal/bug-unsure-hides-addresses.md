@@ -16,4 +16,8 @@ See tests/outsider/test_unsure_hides_addresses.py, which passes without the trig
 hidden VM has ports, and a hidden port has addresses. `Scopes._hides_addresses` knows this of unsure VMs, but
 `proofs.cover_proof` does not ask.
 
-Not fixed.
+**Fix.** `unsure_of` adds the parts of what is named: ports, addresses and attachments for VMs, and addresses for ports. For ports and
+addresses, cover also counts a host as missing if one of its VMs is unsure of its ports.
+
+**Cost.** Such a host closes the subnets in its reach that have neither a registrar nor a seal, and no port reads `absent` meanwhile. Under OVN
+that includes a hypervisor that has yet to read the southbound database.

@@ -12,10 +12,9 @@ from tests.outsider.estate import row
 SCRAPPED = 30_000  # Eight are retired in each entry, in the order of their names. That takes thousands of commits.
 RETIRE = {"id": "ticket-7", "what": {"act": "retire", "racks": ["r2"]}}
 ADD = {"id": "ticket-7", "what": {"act": "addsubnet", "subnet": "s", "network": "n", "cidr": "10.1.0.0/24"}}
-bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-decision-id-taken-over.md")
 
 
-@pytest.mark.parametrize("moment", [pytest.param("meanwhile", marks=bug), "afterwards"])
+@pytest.mark.parametrize("moment", ["meanwhile", "afterwards"])
 def test_a_decision_id_keeps_its_first_terms(tmp_path, moment):
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas)

@@ -1,11 +1,8 @@
 """A subnet is `complete` while addresses in it read `unknown`, if their holders name a subnet that overlaps it."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, rebuilt, setting_up, state
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-overlap-scope-complete.md")
 NAME = "s" if CONTROL else "new"
 
 

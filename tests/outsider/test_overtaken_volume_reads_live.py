@@ -7,11 +7,10 @@ import pytest
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row
 
-bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-overtaken-volume-reads-live.md")
 KINDS = {"volume": ("storage", (1, "p", "false")), "vm": ("hypervisor", ("x", "p", 1, 1, "running"))}
 
 
-@pytest.mark.parametrize("kind", [pytest.param("volume", marks=bug), "vm"])
+@pytest.mark.parametrize("kind", ["volume", "vm"])
 def test_nothing_reads_live_on_a_host_that_has_reported_it_gone(tmp_path, kind):
     with Cloud(tmp_path, scan_s=300) as cloud:
         (role, cells), table, (old, new) = KINDS[kind], f"{kind}s", (f"{name}{cloud.port}" for name in ("old", "new"))

@@ -1,11 +1,8 @@
 """A subnet's allocation pools are forgotten if the last agent to stop reporting it is one that cannot see them."""
 
-import pytest
-
 from tests.outsider.small_cloud import CONTROL, SUBNET, provision, rebuilt, roll_call, setting_up
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-pools-forgotten.md")
 def test_pools_outlast_the_reports_of_a_subnet_in_either_order(tmp_path):
     pooled = SUBNET | {"allocation_pools": "10.1.0.100-10.1.0.110"}
     machines = {"a": ("hypervisor", {"subnets": [pooled]}), "b": ("hypervisor", {"subnets": [SUBNET]})}

@@ -5,10 +5,8 @@ import pytest
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import random_id, row
 
-bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retire-leaves-request-uncertain.md")
 
-
-@pytest.mark.parametrize("fate", [pytest.param("retired", marks=bug), "restarted"])
+@pytest.mark.parametrize("fate", ["retired", "restarted"])
 def test_a_request_that_reached_no_hypervisor_gets_an_outcome(tmp_path, fate):
     with Cloud(tmp_path) as cloud:
         host, node = f"hv{cloud.port}", f"st{cloud.port}"

@@ -1,7 +1,5 @@
 """A host says that it cannot see all its ports or VMs, and what those hold is given out all the same."""
 
-import pytest
-
 from tests.outsider.small_cloud import (
     CONTROL,
     SUBNET,
@@ -14,7 +12,6 @@ from tests.outsider.small_cloud import (
     state,
 )
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unsure-hides-addresses.md")
 WEB = guest("web", "hv", "10.1.0.5")
 BACKUP = in_backup(WEB) | {"subnets": [SUBNET]}
 

@@ -99,7 +99,7 @@ def _apply(world: World, entry: entries.Entry) -> None:
             world.effects.finished.append(decision.id)
         case entries.Decide(who, decision):
             act = partial(decisions.act, world, decision.what)
-            if decision.id not in state.decided:
+            if decision.id not in state.decided and decision.id not in state.decided_terms:
                 terms.keep(state, state.decided_terms, decision.id, terms.digest(decision), decisions.MAX_DECIDED)
             decisions.decide(world, decision.id, who, decision.why, act)
         case entries.Continue():

@@ -136,8 +136,10 @@ class Cover:
         return windows._replace(missing=(name,)) if self._is_unsure(name, table) else windows
 
     def _is_unsure(self, name: str, table: str) -> bool:
+        """A port that one of its VMs hides may be any port, with any address."""
         tables = self._topology.unsure.get(name)
-        return bool(tables and (not table or table in tables)) and self._topology.answers(name)
+        is_hidden = table in ("ports", "ips") and table in self._topology.unsure_guests[name]
+        return bool(is_hidden or (tables and (not table or table in tables))) and self._topology.answers(name)
 
     def _own(self, name: str) -> Windows:
         sources, named = self._topology.sources.get(name, []), (name,)
@@ -170,7 +172,8 @@ class Cover:
             hosts = list(self._topology.racks.get(rack, ()))
             if not rack:
                 hosts = [h for h in hosts if self._topology.answers(h) or not self._cables.is_beside_hypervisors(h)]
-            unsure = [host for host in hosts if self._is_unsure(host, table)] if self._topology.unsure else []
+            doubts = self._topology.unsure or self._topology.unsure_guests.by_owner
+            unsure = [host for host in hosts if self._is_unsure(host, table)] if doubts else []
             found = self._racks[rack][table] = _of(self._roll.part(hosts)).lacking(unsure)
         return found
 
@@ -299,7 +302,8 @@ class Cover:
         found, (switches, parts) = self._group(Cover._of_kinds, "", *kinds), self._group(Cover._of_kinds, "switch")
         if "switch" not in kinds and not self._state.roster:  # The list of hosts rests on their cables.
             found = _together(found, _Group(Windows(attested=switches.attested, baseline=switches.baseline), parts))
-        unsure = [host for host in self._topology.unsure if self._is_unsure(host, table)]
+        doubters = sorted({*self._topology.unsure, *self._topology.unsure_guests.by_owner})
+        unsure = [host for host in doubters if self._is_unsure(host, table)]
         return self._finished(found, unsure + self._fleet_gaps())
 
     def reach(self, subnet: Subnet | None) -> Windows:

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import chain, filterfalse
 
-from rollcall.model.tables import KINDS, Row, unpack_attributes
+from rollcall.model.tables import KINDS, Row, make_row, row_fields, unpack_attributes
 from rollcall.replica.ledger import ranges
 from rollcall.replica.ledger.catalogue import Catalogue, describe
 from rollcall.replica.ledger.catalogue import Subnet as Subnet
@@ -24,11 +24,21 @@ from rollcall.replica.ledger.summary import Summary, decode_subnets
 KIND_CODES = {kind: number for number, kind in enumerate(("", *KINDS), 1)}  # 0: not expected.
 _MOST_ALIKE, _MOST_ALIKE_BYTES = 10_000, 4096
 LOCATED_AT_ONCE = 2500  # Hosts of the backup: about 15 ms.
+_PARTS = {"vms": ("ports", "ips", "attachments"), "ports": ("ips",)}
 
 
 def unsure_of(row: Row) -> list[str]:
-    """The tables of which a host or a VM may have more than is reported."""
-    return unpack_attributes(row[-1]).get("unsure", "").split() if "unsure" in row[-1] else []
+    """The tables of which a host or a VM may have more than is reported. What is hidden hides its parts too."""
+    named = unpack_attributes(row[-1]).get("unsure", "").split() if "unsure" in row[-1] else []
+    return list(dict.fromkeys(chain(named, *(_PARTS.get(table, ()) for table in named))))
+
+
+def _with_pools(row: SubnetRow, earlier: SubnetRow | None) -> SubnetRow:
+    """Most agents cannot see a subnet's allocation pools, so a row that names none does not end them."""
+    if not earlier or earlier.cidr != row.cidr or ranges.pools(row) is not None or ranges.pools(earlier) is None:
+        return row
+    pools = {"allocation_pools": " ".join(ranges.listed(earlier, "allocation_pools"))}
+    return SubnetRow._make(make_row("subnets", row_fields("subnets", row) | pools))
 
 
 def _is_cable(link: LinkRow) -> bool:
@@ -390,6 +400,7 @@ class Topology:
         if not rows:
             del self.map.unsure_vms[row[0]]
         self._count_guest(row, change)
+        self.touch(row[1])
 
     def _count_guest(self, row: Row, change: int) -> None:
         for table in unsure_of(row):
@@ -436,7 +447,7 @@ class Topology:
             self._alike.clear()
             if not rows:
                 del self.map.reported_subnets[row.subnet]
-        self.map.former_subnets[row.subnet] = row
+        self.map.former_subnets[row.subnet] = _with_pools(row, self.map.former_subnets.get(row.subnet))
         if gateways := set(ranges.gateways(row)):
             self.map.former_gateways.setdefault(row.subnet, set()).update(gateways)
         if not any(other.registrar == source.host and source.id in by for other, by in rows.items()):

@@ -243,6 +243,8 @@ class Troubles:
         reason, root = doubled or ("", ("volumes", key))
         if len(claims) > 1 and reason != "conflict":
             reason, root = "conflict", ("volumes", key)
+        elif not reason and claims and self._is_overtaken("volumes", [key], self._find("volumes", key)):
+            reason = "overtaken"
         self._record("volumes", [key], claims, (reason, root))
         by_vm: dict[str, list[Claim]] = {}
         for claim in rows:

@@ -177,10 +177,19 @@ class Scopes:
         doubt = "agents describe it differently" if subnet.contradicted else ""
         if not doubt and self._world.state.map.unsure_vms and self._hides_addresses(subnet):
             doubt = UNSURE_GUEST
-        windows = self._world.cover.reach(subnet)
-        if (vanished := self._world.state.vanished.get(subnet.name, 0)) > windows.baseline:
-            windows = windows._replace(baseline=vanished)
+        # Its addresses may also be held under the id of a subnet that overlaps it.
+        others = [each.name for each in self._world.spaces.neighbours(subnet)]
+        if not doubt and any(self._is_tainted(f"subnet:{n}") or self._is_traced(f"subnet:{n}") for n in others):
+            doubt = "something in a subnet that overlaps it is in conflict or moving"
+        windows = self._reach(subnet.name)
+        if windows.whole():
+            windows = next((each for each in map(self._reach, others) if not each.whole()), windows)
         return self._view(scope, windows, lambda: self._blocked(subnet), doubt)
+
+    def _reach(self, name: str) -> Windows:
+        world = self._world
+        windows, vanished = world.cover.reach(world.topology.subnet(name)), world.state.vanished.get(name, 0)
+        return windows._replace(baseline=vanished) if vanished > windows.baseline else windows
 
     def _has_open_rack(self, subnet: Subnet) -> bool:
         return any(map(self._rack_is_open, subnet.racks or self._world.topology.racks))
