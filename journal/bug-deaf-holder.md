@@ -9,7 +9,7 @@ minority that is cut off costs an election.
 - Five replicas. The three other followers cannot dial it, and the leader can. An agent reports 200 kB through it. For 60 s no
   read or provision at the leader is answered. The leader stays, and every replica's `waiting_for` is empty.
 - Three replicas. Nobody can dial it. It gets a roster of over 16 KiB before it misses its leader, and the client sends that again
-  to the leader. The two sound replicas then save nothing.
+  to the leader. The two sound replicas then do not get through that decision and one provision in 30 s.
 
 Cut both ways (`ROLLCALL_CONTROL=1`), both cases pass. The tests are in tests/outsider/test_deaf_holder.py.
 
