@@ -8,7 +8,7 @@ from xxhash import xxh3_128_hexdigest
 from rollcall.model.commands import command
 from rollcall.model.tables import ANY_SUBNET
 from rollcall.model.views import Problem
-from rollcall.replica.ledger import foreign, former_holders, ranges, terms, verdicts
+from rollcall.replica.ledger import foreign, former_holders, left_out, ranges, terms, verdicts
 from rollcall.replica.ledger.rows import SubnetRow
 from rollcall.replica.ledger.state import Job, Source
 from rollcall.replica.ledger.topology import Subnet
@@ -290,11 +290,10 @@ def storage_node(world: World, job: Job) -> str | Obstacle:
     row = verdict.shown[0].row
     if is_multiattach(row, verdict.backup):
         return row[1]
-    for holder in (holder for listed in verdict.backup for holder in ranges.listed(listed, "held_for")):
-        if not world.claims.current("vms", (holder,)):  # Or else its own reports say what it has.
-            message = f"The backup holds volume {volume} for {holder}, which is shelved or has no agent"
-            mend = "Choose another volume, or empty its `held_for` and load the backup with `--replace-backup`."
-            return Obstacle("volume-taken", message, mend)
+    if unseen := left_out.holder(world, verdict.backup):
+        message = f"The backup holds volume {volume} for {unseen}, which is shelved or has no agent"
+        mend = "Choose another volume, or empty its `held_for` and load the backup with `--replace-backup`."
+        return Obstacle("volume-taken", message, mend)
     if world.reserved.volumes.get(volume, {vm}) != {vm}:
         return Obstacle("volume-taken", f"Volume {volume} is being given to another VM", next_step, passing=True)
     granted = 0
