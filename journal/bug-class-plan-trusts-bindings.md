@@ -14,4 +14,10 @@ The test, with its control, is `tests/outsider/test_class_plan_trusts_bindings.p
 without a claim stale. In `conflicts.kept_by`, the rule that a binding alone is nothing to keep is not applied to
 `backup` and `other`.
 
-Not fixed.
+**Fix.** A binding with no claim is no side to keep. It is a side to remove only if no silent host could have its port, and in a
+class's plan only if that port is not `unknown` at all. Before the step, everyone who could have the port must answer again.
+Proving each step had at first asked only the hosts of the side that stays, which missed this.
+
+**More tests.** The three on stale bindings in `tests/ledger/test_grounds.py`.
+
+**Cost.** While a hypervisor is silent, no binding of an unreported port can be removed, so its conflict stays.

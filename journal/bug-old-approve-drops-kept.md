@@ -11,4 +11,13 @@ The test, with its control, is `tests/outsider/test_old_approve_drops_kept.py` (
 **Cause.** Steps gained `kept`, but the plan file's `format` is still 1 and approvals are still `approval/1`. 0.3.0
 skips the field and saves the plan without it, and `ledger/runs.py`, `_send`, checks nothing if `kept` is empty.
 
-Not fixed.
+**A first fix** had the store refuse every approval that does not sign its plan's length. The test passed, but the refusal said to
+approve again, and that would have signed the file from which 0.3.0 had removed `kept`. It also ended 0.3.0's `plan leftovers`,
+which needs nothing that it drops.
+
+**Fix.** Plan files have format 2, which 0.3.0 refuses. A file of format 1, or an older approval, is refused if it has a `delete`,
+`detach`, `unplug` or `unassign`: without `kept`, these cannot be told from the removal of a duplicate.
+
+**More tests.** The two on older releases in `tests/ledger/test_grounds.py`.
+
+**Cost.** Those plans need this release's `rollcall`, also on the machine that signs.

@@ -12,5 +12,5 @@ accepted, and used up the plan's id.
 
 **Test.** `test_part_of_a_plan_is_refused` in `tests/ledger/test_grounds.py`.
 
-**Cost.** A plan that an older `rollcall approve` signed is refused, and must be approved again. Such an approval also lacks the kept
-side, so nothing could be proven for it.
+**Cost.** None. An older release's approvals lack the number. They must begin with the first step, so at worst the plan stops
+early, and [only some actions](bug-old-approve-drops-kept.md) are taken from them.

@@ -1,11 +1,13 @@
 """A step is sent only if a roll call in its turn shows that it still removes a duplicate or a leftover."""
 
 import pytest
+from msgspec.structs import replace
 
 from rollcall.client.plans import PlanFile
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.protocol import agent, gateway
+from rollcall.model.signed import Approval, contents, sign
 from rollcall.replica.ledger import proofs
 from rollcall.replica.queries import plans
 from rollcall.replica.queries.queue import queue
@@ -274,3 +276,48 @@ def test_an_export_to_a_retired_host_can_be_removed():
 def test_the_binding_of_an_address_that_a_host_held_before_it_is_not_offered():
     desk = cloud(a=NEWS["a host holds the address"][3], sw=BINDING)
     assert refusal(desk, LEFTOVERS) == "nothing-to-do"
+
+
+STALE = requests.Goal(goal="conflicts", like="stale-bindings")
+
+
+@pytest.mark.parametrize(
+    ("goal", "code"), [(STALE, "nothing-to-do"), (resolving(ADDRESS, "v-port"), "host-unreachable")]
+)
+def test_a_binding_is_not_stale_while_a_dark_host_could_have_its_port(goal, code):
+    desk = cloud(vm("w", "b", ip="10.0.0.5"), dark=["b"], a=vm("v", "a", ip="10.0.0.5"), sw=binding("w-port"))
+    desk.now += 20
+    desk.roll_call()
+    assert refusal(desk, goal) == code
+
+
+def test_a_binding_is_not_stale_while_its_vm_may_be_between_hosts():
+    desk = cloud(vm("w", "b", ip="10.0.0.5"), a=vm("v", "a", ip="10.0.0.5"), sw=binding("w-port"))
+    desk.now += 20
+    desk.roll_call()
+    assert refusal(desk, STALE) == "nothing-to-do"
+
+
+@pytest.mark.parametrize("has_come", [False, True])
+def test_a_stale_binding_stays_if_its_port_has_turned_up(has_come):
+    desk = cloud(a=vm("v", "a", ip="10.0.0.5"), sw=binding("w-port"))
+    start(desk, approved(desk, STALE))
+    call = desk.world.state.index
+    desk.send(gateway.Answered(call, [number for host, number in desk.connections.items() if host != "b"]))
+    desk.report("b", vm("w", "b", ip="10.0.0.5") if has_come else {}, round=call)
+    assert sent(desk) == [("sw", "unbind")] * (not has_come)
+
+
+@pytest.mark.parametrize(("goal", "code"), [(LEFTOVERS, ""), (resolving(VM, "a"), "bad-plan")])
+def test_an_older_releases_approval_counts_only_if_it_can_have_dropped_nothing(goal, code):
+    desk = cloud(a=vm("v", "a"), b=vm("v", "b"), sw=BINDING)
+    steps = (contents(signed, Approval) for signed in approved(desk, goal).approvals)
+    older = [sign(replace(step, kept={}, steps=0, drafted=0), KEY) for step in steps]
+    assert getattr(desk.decide(requests.Apply(approvals=older)), "code", "") == code
+
+
+def test_a_plan_that_an_older_release_has_written_is_not_signed():
+    file = approved(cloud(a=vm("v", "a"), b=vm("v", "b")), resolving(VM, "a"))
+    assert file.format != 1
+    with pytest.raises(Refused, match="older release"):
+        replace(file, format=1).approve(KEY, 3600)

@@ -9,7 +9,6 @@ from tests.outsider.estate import row
 from tests.outsider.test_upgrade_during_an_action import wait
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-class-plan-trusts-bindings.md")
 SUBNET = row("subnets", "reg", "n", "10.2.0.0/24", "", "sw")
 
 
@@ -28,7 +27,7 @@ def begin(cloud, holders, bound):
     cloud.add_agents({host: ("hypervisor", holding(host)) for host in holders} | {"sw": ("switch", registrar)})
     hosts = [*cloud.hosts, row("hosts", "dark", "hypervisor", "r2", 8, 8192)]
     cloud.rebuild(holding(bound) | {"subnets": [SUBNET], "hosts": hosts})
-    wait(lambda: "resolve" in json.dumps(cloud.get(0, "queue")[1]))
+    wait(lambda: "conflict:ip" in json.dumps(cloud.get(0, "queue")[1]))
 
 
 def carry_out(cloud, *arguments):
@@ -38,7 +37,7 @@ def carry_out(cloud, *arguments):
         cloud.cli("apply", "plan.json", codes=(0, 1))
 
 
-@pytest.mark.parametrize("reported", [pytest.param(False, marks=BUG), True])
+@pytest.mark.parametrize("reported", [False, True])
 def test_the_binding_of_a_vm_on_a_dark_host_is_not_stale(tmp_path, reported):
     with Cloud(tmp_path) as cloud:
         begin(cloud, "ab" if reported else "a", "b" if reported else "dark")

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from rollcall.model.actions import MAY_KEEP_A_SIDE
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.signed import Approval, Signed, contents, sign
 from rollcall.model.tables import COLUMNS
@@ -14,7 +15,7 @@ from rollcall.model.views import Plan
 
 
 class PlanFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 2  # Releases that would drop `kept` from its steps read and write only 1.
     plan: Plan
     approvals: list[Signed] = []
 
@@ -59,6 +60,9 @@ class PlanFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         ]
 
     def approve(self, key: Ed25519PrivateKey, expires_at: float) -> None:
+        if self.format == 1 and any(step.action in MAY_KEEP_A_SIDE for step in self.plan.steps):
+            message = "an older release wrote this plan, and left out what must stay. Nothing was signed."
+            raise Refused(message, code="bad-plan", next_step="Draft it again with this release's `rollcall`.")
         self.approvals = [sign(document, key) for document in self._documents(expires_at)]
 
     def check_approved(self) -> None:

@@ -8,9 +8,9 @@ from functools import cached_property
 from typing import NamedTuple
 
 from rollcall.model.signed import Approval, contents
-from rollcall.model.tables import COLUMNS, Key, Row, row_key
+from rollcall.model.tables import COLUMNS, Key, Row, row_key, unpack_attributes
 from rollcall.replica.ledger import absences, proofs, traces, unsure, verdicts
-from rollcall.replica.ledger.cover import Windows
+from rollcall.replica.ledger.cover import Windows, join
 from rollcall.replica.ledger.reported import JUDGED, Claim
 from rollcall.replica.ledger.world import World
 
@@ -52,6 +52,17 @@ def needs_proof(step: Approval) -> bool:
     return bool(step.kept) or is_leftover(step)
 
 
+def is_open_to_all(world: World, export: Row) -> bool:
+    """An iSCSI target that anyone may use, and nobody is logged in to, has its own node for a client."""
+    volumes = world.claims.current("volumes", export[:1]) if export[1] == export[2] else []
+    return any(unpack_attributes(claim.row[-1]).get("exports") == "volatile" for claim in volumes)
+
+
+def blind_to_guests(world: World) -> list[str]:
+    """The hosts that have a VM whose attachments they cannot all see."""
+    return sorted(host for host, tables in world.topology.unsure_guests.by_owner.items() if "attachments" in tables)
+
+
 def _rows(tables: dict[str, list[Row]], table: str) -> list[Row]:
     return [row for row in tables.get(table, ()) if len(row) > len(COLUMNS[table])]
 
@@ -73,19 +84,21 @@ class Grounds:
 
     def witnesses(self, step: Approval) -> Witnesses:
         world, cover = self._world, self._world.cover
-        if step.kept:
-            hosts = sorted({_host(table, row) for table, row in _kept(step)})
-        elif step.action == "unbind":
-            of_vms = all(traces.owners(world, row[2]) for row in _rows(step.rows, "ips"))
-            kinds = absences.HOLDERS["vms" if of_vms else "ports"]
-            return Witnesses(cover.anywhere(*kinds, table="ports"), None)
-        else:
-            exports = _rows(step.rows, "exports")
-            found = {host for row in exports for host in world.topology.hosts_named(row[2])}
+        hosts, anywhere = {_host(table, row) for table, row in _kept(step)}, []
+        for _, _, port, *_ in _rows(step.rows, "ips") if step.action == "unbind" else ():
+            if holders := world.claims.current("ports", (port,)):
+                hosts.update(claim.source.host for claim in holders)
+            else:
+                kinds = absences.HOLDERS["vms" if traces.owners(world, port) else "ports"]
+                anywhere.append(cover.anywhere(*kinds, table="ports"))
+        for row in _rows(step.rows, "exports"):
+            hosts.update(world.topology.hosts_named(row[2]))
             if self._tidies:  # A VM that has the volume may have set out for the client.
-                found.update(c.source.host for row in exports for c in self._attachments(row) if not c.ending)
-            hosts = sorted(found)
-        return Witnesses(cover.hosts(hosts, table="hosts"), hosts)  # `objection` knows what they may be unsure of.
+                hosts.update(claim.source.host for claim in self._attachments(row) if not claim.ending)
+            if is_open_to_all(world, row):
+                anywhere.append(absences.anywhere(world, "attachments"))
+        named = cover.hosts(sorted(hosts), table="hosts")  # `objection` knows what they may be unsure of.
+        return Witnesses(join([named, *anywhere]), None if anywhere else sorted(hosts))
 
     def busy_host(self, step: Approval) -> str:
         """One on which another step may be removing the side that stays. Its outcome will show."""
@@ -119,6 +132,10 @@ class Grounds:
                 return "a step of another plan may yet remove the side that was to stay"
             if not repeated and self._trouble(table, key) != "conflict":
                 return "the conflict is over"
+        for subnet, ip, port, *_ in _rows(step.rows, "ips") if step.action == "unbind" else ():
+            claims = world.claims.current("ips", (subnet, ip))
+            if any(c.role == "claim" and c.row[2] == port for c in claims) or self._trouble("ports", (port,)):
+                return f"port {port} has the address, or may be on its way to a host with it"
         return ""
 
     def _may_yet_go(self, table: str, row: Row) -> bool:
@@ -141,9 +158,11 @@ class Grounds:
     def _to_unexport(self, step: Approval, row: Row) -> str:
         world = self._world
         clients, (volume,) = world.topology.hosts_named(row[2]), world.claims.names.own("volumes", row[:1])
+        if (is_open := is_open_to_all(world, row)) and (blind := blind_to_guests(world)):
+            return f"{blind[0]} cannot see whether it uses"
         for claim in self._attachments(row):
             vm, host = claim.row[1], claim.source.host
-            if not claim.ending and host in clients:
+            if not claim.ending and (host in clients or is_open):
                 return f"VM {vm} on {host} uses"
             if self._trouble("attachments", (volume, vm)) in ("moving", "half-moving"):
                 return f"VM {vm} is on its way to a host, and may need"

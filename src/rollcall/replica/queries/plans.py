@@ -94,7 +94,15 @@ def _obstacle(world: World, steps: Steps, cause: conflicts.Cause, keep: str | No
         return "a host that is involved does not answer, or is a clone"
     if keep is None:
         return "the rule names no single side"
-    return "a host has no way to carry out its step" if steps.why_not(cause.table, cause.key, cause.sides, keep) else ""
+    if cause.table == "ips":
+        bare = (claims[0].row[2] for claims in cause.sides.values() if all(c.role != "claim" for c in claims))
+        if any(verdicts.judge(world, "ports", (port,)).state == "unknown" for port in bare):
+            return "the port that the registrar binds it to is unknown"
+    if refusal := steps.why_not(cause.table, cause.key, cause.sides, keep):
+        return (
+            "no host has the side to keep" if refusal.code == "no-holder" else "a host has no way to carry out its step"
+        )
+    return ""
 
 
 def _of_a_class(world: World, goal: Goal) -> Plan:

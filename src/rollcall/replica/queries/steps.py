@@ -8,6 +8,7 @@ from rollcall.model.errors import Refused
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.model.views import Step
+from rollcall.replica.ledger import verdicts
 from rollcall.replica.ledger.columns import PARENT_COLUMN
 from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.state import Source
@@ -104,6 +105,11 @@ class Steps:
             return [(_REMOVAL[table], claim) for claim in once.values()]
         ports = {claim.row[2] for claim in sides[keep]}
         losers = [claim for claim in losers if claim.role == "claim" or claim.row[2] not in ports]
+        holders = {claim.row[2] for claim in losers if claim.role == "claim"}
+        for port in sorted({claim.row[2] for claim in losers} - holders):
+            if hosts := verdicts.judge(self._world, "ports", (port,)).waiting_for:
+                message = f"The registrar binds it to port {port}, which may have it on {hosts[0]}."
+                raise Refused(message, code="host-unreachable", next_step="See what `rollcall queue` says of that.")
         return [("unassign" if claim.role == "claim" else "unbind", claim) for claim in losers]
 
     def _check_kept(self, sides: conflicts.Sides, keep: str) -> None:
