@@ -75,7 +75,7 @@ class Agent(Process):
             del self.ends[end.tag]
             self.core.disconnected(end.tag, self.now)
         elif isinstance(message, wire.Ping) and self.core.rest(end.tag, message, self.now):
-            if pong := self.intercept(wire.Pong(self.steady)):
+            if pong := self.intercept(wire.Pong(self.steady, message.sent)):
                 end.send(pong)
             self._wake_at = inf  # As in the driver, the ping stands for a tick.
             self._poll()
