@@ -15,4 +15,9 @@ See tests/outsider/test_own_export_is_a_trace.py, which passes without the trigg
 made after the proof of absence. `jobs._lost_address` then finds the address held by that trace, between the export and
 the create.
 
-Not fixed.
+**Fix, in part.** Once a provision has exported its volume, only rows that are newer than the request count against its volume and its
+address. So it is carried out. Checking a grant again at each step had first made this worse, and refused the volume alone too.
+
+**Still open.** `old` reads `unknown` while such an export has no user, until `plan leftovers` removes it. That errs on the safe side.
+Leaving the store's own exports out of `traces` was considered and not built: lists work traces out in bulk and keep them between entries,
+so the ledger would need a lasting record of who ordered each export.

@@ -11,4 +11,8 @@ host. With the registrar answering it reads `moving`.
 `judge` to say `unreachable` instead. For an address, `Troubles._judge_addresses` puts the registrar among the sources,
 but `judge` looks for silent hosts only among the claims. So it falls through to `live`.
 
-Shown by `tests/outsider/test_silent_registrar_revives_address.py`. Not fixed.
+Shown by `tests/outsider/test_silent_registrar_revives_address.py`.
+
+**Fix.** `verdicts.trouble` looks at the hosts of the claims only, as `judge` does.
+
+**Cost.** One more lookup for each overtaken resource that is read.

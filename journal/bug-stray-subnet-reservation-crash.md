@@ -12,4 +12,9 @@ fault, and no chosen address either: in a /26 both provisions pick the same one 
 among those. But `jobs.reserve` puts that neighbour in `bound_in`, so `Reserved.add` overwrites the entry of the other
 job for the same subnet and address. Both jobs then delete it.
 
-Shown by `tests/outsider/test_stray_subnet_reservation_crash.py`. Not fixed.
+Shown by `tests/outsider/test_stray_subnet_reservation_crash.py`.
+
+**Fix.** `_namer` also looks for reservations in the subnet's neighbours, which are the subnets that `reserve` adds to. So no two jobs hold one
+key, and the later provision waits or takes another address. Released versions reserved in one subnet only, so no stored log has such a pair.
+
+**Cost.** None.

@@ -12,4 +12,6 @@ See tests/outsider/test_unsure_storage_gives_volume.py, which passes without the
 **Cause.** `proofs.storage_node` takes the lack of an export as proof without looking at `topology.unsure`, although
 `traces._unsure` and `verdicts._clients` treat such a node as silent.
 
-Not fixed.
+**Fix.** A node that is unsure of attachments counts like one whose exports miss clients: every hypervisor must answer first.
+
+**Cost.** Its volumes are refused while a hypervisor is silent.

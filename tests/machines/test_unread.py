@@ -141,7 +141,7 @@ def test_a_segments_folder_is_read(machine, tmp_path):
     assert addresses(whole) == {A.ip: (SUBNET, True), B.ip: (SUBNET, True)}
 
 
-@pytest.mark.parametrize("is_listed", [True])
+@pytest.mark.parametrize("is_listed", [True, False])
 def test_a_volume_that_tgtd_has_forgotten_is_not_free_while_a_hypervisor_is_silent(machine, monkeypatch, is_listed):
     monkeypatch.setattr(Targets, "_sizes", lambda _: {VOLUME: 1})
     monkeypatch.setattr(Targets, "_targets", lambda _: [])

@@ -16,7 +16,6 @@ from tests.outsider.small_cloud import (
     state,
 )
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-own-export-is-a-trace.md")
 MACHINES = {"hv": ("hypervisor", {"subnets": [SUBNET]}), "st": ("storage", {"volumes": [VOLUME]})}
 BACKUP = in_backup(guest("old", "hv", "10.1.0.5", volume="" if CONTROL else "v")) | {"subnets": [SUBNET]}
 
@@ -31,6 +30,7 @@ def test_a_vm_that_is_gone_can_be_made_again_with_its_volume_and_its_released_ad
         assert (answer["outcome"], state(cloud, "vm", "old")) == ("created", "absent"), answer
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-own-export-is-a-trace.md")
 def test_a_vm_stays_absent_when_a_later_user_of_its_volume_is_deleted(tmp_path):
     with rebuilt(tmp_path, MACHINES, BACKUP) as cloud:
         with setting_up():

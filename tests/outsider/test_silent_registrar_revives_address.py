@@ -8,7 +8,6 @@ from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row
 
 IP = "10.1.0.5"
-bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-silent-registrar-revives-address.md")
 
 
 def guest(host):
@@ -19,7 +18,7 @@ def guest(host):
     }
 
 
-@pytest.mark.parametrize("registrar", [pytest.param("silent", marks=bug), "answers"])
+@pytest.mark.parametrize("registrar", ["silent", "answers"])
 def test_an_address_does_not_read_live_on_a_host_that_has_reported_it_gone(tmp_path, registrar):
     with Cloud(tmp_path, scan_s=300) as cloud:
         old, new, switch = (f"{name}{cloud.port}" for name in ("old", "new", "sw"))

@@ -12,10 +12,9 @@ from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import random_id, row
 
 IP = "10.0.0.9"
-bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stray-subnet-reservation-crash.md")
 
 
-@pytest.mark.parametrize("network", [pytest.param("red", marks=bug), "blue"])
+@pytest.mark.parametrize("network", ["red", "blue"])
 def test_two_provisions_of_one_address_leave_the_store_running(tmp_path, network):
     with Cloud(tmp_path, scan_s=60) as cloud, ThreadPoolExecutor(1) as pool:
         slow, other, switch = (f"{name}{cloud.port}" for name in ("slow", "other", "sw"))

@@ -1,11 +1,8 @@
 """A storage node says that it may not see all who use its volumes, and one that a silent host has is given out."""
 
-import pytest
-
 from tests.outsider.small_cloud import CONTROL, SUBNET, VOLUME, guest, provision, rebuilt, setting_up, state
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unsure-storage-gives-volume.md")
 def test_a_volume_is_not_free_on_the_word_of_a_node_that_is_unsure_of_attachments(tmp_path):
     subnet = SUBNET | {"registrar": "sw"}
     storage = {"hosts": [{"unsure": "volumes attachments", "unsure_why": "it cannot list its clients"}]}

@@ -6,9 +6,10 @@ from typing import NamedTuple
 from xxhash import xxh3_128_hexdigest
 
 from rollcall.model.commands import command
-from rollcall.model.tables import ANY_SUBNET
+from rollcall.model.tables import ANY_SUBNET, Key, Row
 from rollcall.model.views import Problem
 from rollcall.replica.ledger import foreign, former_holders, left_out, ranges, terms, verdicts
+from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.rows import SubnetRow
 from rollcall.replica.ledger.state import Job, Source
 from rollcall.replica.ledger.topology import Subnet
@@ -208,18 +209,32 @@ def cover_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
     return "attested" if reach.attested else "roll-call"
 
 
+def _kin(world: World, subnet: Subnet) -> set[str]:
+    """Every subnet on its network, and every one in which a job of its own would reserve the address as well."""
+    return {subnet.name, *world.spaces.mates(subnet), *(each.name for each in world.spaces.neighbours(subnet))}
+
+
+def _is_held(world: World, key: Key, rows: list[Claim], listed: list[Row], job: Job) -> bool:
+    """The job's own export looks like a trace of a VM that the grant found gone, so from then on only news counts."""
+    if not (job.exported and job.orders and key[1] == job.ip):
+        return verdicts.is_held(world, key, rows, listed)
+    is_relisted = bool(listed) and world.state.backup_index >= job.asked
+    news = is_relisted or any(not row.ending or row.ending.log_index >= job.asked for row in rows)
+    return news and verdicts.is_held(world, key, rows, listed)
+
+
 def _namer(world: World, subnet: Subnet, ip: str, job: Job) -> str:
     """The subnet under whose id a claim, reservation or backup row names the address on this network, if any does."""
     spaces, vm, port = world.spaces, job.request.vm, port_id(job.request.vm)
     for name in sorted(world.reserved.subnets.get(ip, ())):
-        if world.reserved.addresses[name, ip] != vm and name in (subnet.name, *spaces.mates(subnet)):
+        if world.reserved.addresses[name, ip] != vm and name in _kin(world, subnet):
             return name
     for name in (subnet.name, *spaces.namers(subnet, ip)):
         key = name, ip
         rows = [row for row in world.claims.find("ips", key) if row.role != "binding" or row.row[2] != port]
         listed = world.backup.find("ips", key)
         here = name == subnet.name or spaces.may_be_on(subnet.row.network, name, rows, listed)
-        if here and (key in world.troubles_of("ips", key).found["ips"] or verdicts.is_held(world, key, rows, listed)):
+        if here and (key in world.troubles_of("ips", key).found["ips"] or _is_held(world, key, rows, listed, job)):
             return name
     return ""
 
@@ -307,8 +322,8 @@ def storage_node(world: World, job: Job) -> str | Obstacle:
             message = f"The attachment of volume {volume} to VM {holder} is {attachment.state}: {attachment.because}"
             passing = attachment.reason == "unconfirmed" and not attachment.waiting_for
             return Obstacle("volume-taken", message, next_step, attachment.waiting_for, passing)
-    if verdicts.may_hide_clients(row):
-        message = f"{row[1]} sees only running clients, so a stopped VM on a silent host could have volume {volume}"
+    if verdicts.may_hide_clients(row) or "attachments" in world.topology.unsure.get(row[1], ()):
+        message = f"{row[1]} does not see every client, so a VM on a silent host could have volume {volume}"
         if silent := _silent_hypervisors(world, "attachments"):
             return Obstacle("volume-unknown", message, next_step, silent)
         if not (windows := world.cover.anywhere("hypervisor", table="attachments")).answered(job.asked):

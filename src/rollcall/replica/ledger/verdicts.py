@@ -38,7 +38,7 @@ def trouble(world: World, table: str, key: Key) -> Trouble | None:
     if found and found.reason == "half-moving":
         return found._replace(reason="moving") if halves_count(world) else None
     if found and found.reason == "overtaken":  # Behind a silent host, that is the reason.
-        heard = all(world.state.sources[source].reachable for source in found.sources)
+        heard = all(claim.source.reachable for claim in world.claims.current(table, key) if claim.role == "claim")
         return found._replace(reason="moving") if heard else None
     return found
 
