@@ -321,3 +321,18 @@ def test_a_plan_that_an_older_release_has_written_is_not_signed():
     assert file.format != 1
     with pytest.raises(Refused, match="older release"):
         replace(file, format=1).approve(KEY, 3600)
+
+
+@pytest.mark.parametrize("user", ["none", "late", "silent"])
+def test_a_target_that_is_open_to_all_is_left_over_if_no_hypervisor_has_its_volume(user):
+    volume = {"volume": "d", "host": "st"}
+    desk = cloud(st=rows(exports=[volume | {"client": "st"}]))
+    desk.report("st", rows(volumes=[volume | {"exports": "volatile"}]), rows(volumes=[volume]))
+    start(desk, approved(desk, LEFTOVERS))
+    if user == "late":
+        desk.report("b", vm("v", "b", "stopped", volume="d"))
+    elif user == "silent":
+        desk.cut("b")
+    answer(desk)
+    assert sent(desk) == [("st", "unexport")] * (user == "none")
+    assert user == "none" or refusal(desk, LEFTOVERS) == "nothing-to-do"

@@ -10,7 +10,7 @@ from rollcall.model.tables import Row
 from rollcall.replica.ledger import absences, left_out, traced, traces, unplaced, unsure, verdicts
 from rollcall.replica.ledger.chains import within
 from rollcall.replica.ledger.column import Numbers, view
-from rollcall.replica.ledger.grounds import Promised
+from rollcall.replica.ledger.grounds import Promised, blind_to_guests, is_open_to_all
 from rollcall.replica.ledger.hashing import BLANK, hash_keys, hash_texts
 from rollcall.replica.ledger.reported import BINDING, CURRENT, Claim
 from rollcall.replica.ledger.world import World
@@ -70,11 +70,15 @@ def _to_absent_ports(world: World, bindings: Numbers) -> Numbers:
 def exports(rows: Lookups) -> list[Claim]:
     """Those to a client that has answered a roll call since, without the volume attached."""
     world, by_volume = rows.world, dict[str, list[Claim]]()
-    answered = cache(partial(_answered, world))
+    by_client, by_all = cache(partial(_answered, world)), cache(partial(_all_answered, world))
+
+    def answered(export: Claim, after: int = 0) -> bool:
+        return by_all(after) if is_open_to_all(world, export.row) else by_client(export.row[2], after)
+
     absent = cache(lambda: set(census.take(world, "attachments", census.ABSENT).hashes(world, (0, 1)).tolist()))
     promised = Promised(world)
     for export in world.claims.unused_exports():
-        if export.source.reachable and answered(export.row[2]) and not promised.volume(export.row[0]):
+        if export.source.reachable and answered(export) and not promised.volume(export.row[0]):
             by_volume.setdefault(export.row[0], []).append(export)
     for table in ("attachments", "volumes"):
         rows.fetch(table, ((volume,) for volume in by_volume))
@@ -85,7 +89,8 @@ def exports(rows: Lookups) -> list[Claim]:
             users = {claim.source.host for claim in attachments if not claim.ending}
             since = verdicts.last_mention(attachments)
             for export in unused:
-                if users.isdisjoint(world.topology.hosts_named(export.row[2])) and answered(export.row[2], since):
+                clients = users if is_open_to_all(world, export.row) else world.topology.hosts_named(export.row[2])
+                if users.isdisjoint(clients) and answered(export, since):
                     found.append(export)
     return found
 
@@ -101,6 +106,11 @@ def _answered(world: World, client: str, after: int = 0) -> bool:
     sure = not any("attachments" in topology.unsure_guests[host] for host in hosts)
     windows = world.cover.hosts(hosts, table="attachments")
     return sure and windows.whole(after) and not windows.unfenced
+
+
+def _all_answered(world: World, after: int) -> bool:
+    windows = absences.anywhere(world, "attachments")
+    return windows.whole(after) and not (windows.unfenced or blind_to_guests(world))
 
 
 def _is_at_rest(rows: Lookups, volume: str, travelling: set[str], absent: Callable[[], set[int]]) -> bool:
