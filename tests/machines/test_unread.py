@@ -1,5 +1,7 @@
 """What a definition or a file says in a less usual place is held too."""
 
+from dataclasses import replace
+
 import pytest
 
 from rollcall.agent.machines.hypervisor import qemu
@@ -160,3 +162,17 @@ def test_a_volume_that_tgtd_has_forgotten_is_not_free_while_a_hypervisor_is_sile
     desk.join("hv2", rack="r2")
     desk.roll_call()
     assert desk.provision("later", subnet=SUBNET, volume=VOLUME).outcome == "created"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-router-pair.md")
+def test_two_routers_may_both_permit_an_address_that_the_backup_calls_shared():
+    floating = {"subnet": SUBNET, "ip": "10.1.0.254", "shared": "true"}
+    seen = {}
+    for guest in (A, B):
+        xml = guest.xml(version=None, interface=card(filtered(guest.ip, floating["ip"]), guest))
+        for table, more in read(xml, switch(replace(plug(guest.tap, guest), allowed=set()))).tables.items():
+            seen.setdefault(table, []).extend(more)
+    desk = Desk(rows(hosts=[host_row("hv1")], ips=[floating | {"port": guest.port} for guest in (A, B)]))
+    desk.join("hv1", seen)
+    desk.settle()
+    assert desk.read("ip", floating["ip"], SUBNET) != "unknown conflict"

@@ -144,6 +144,8 @@ class Likeness:
             traits += [np.maximum(role, BINDING - 1), ports == np.uint64(BLANK), shared]
             ids.append(ports)
             claimed &= role < BINDING
+            if len(bare := np.flatnonzero((role >= BINDING) & (ports == np.uint64(BLANK)))):
+                self._traits.add(at[bare], _by_text(claims.columns, table, 5, rows[bare], verdicts.names_a_card))
         unclaimed[at[claimed]] = False
         self._traits.add(at, *traits, *(np.sign(a - b) for a, b in combinations((began, seen, end), 2)))
         return _Row(at, ids, [began, seen, end])

@@ -1,0 +1,44 @@
+"""0.2.0 changed what `retire` does to a migration, and nothing in a log says which of the two wrote it."""
+
+import pytest
+
+from tests.outsider.cloud import slow, until
+from tests.outsider.estate import random_id, row
+from tests.outsider.small_cloud import setting_up
+from tests.outsider.test_upgrade import SUBNETS, old, stop, vm_on  # noqa: F401
+from tests.outsider.test_upgrade_splits_a_stay import Telling
+
+pytestmark = slow
+BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-first-release-replayed.md")
+
+
+def migrating(host, way):
+    return vm_on(host, 5) | {"vms": [row("vms", "v5", host, "", "p", 1, 1, f"migrating-{way}")]}
+
+
+@pytest.mark.parametrize("old", [pytest.param("0.1.0", marks=BUG), "0.2.0"], indirect=True)
+def test_a_release_after_the_loss_of_a_migrations_destination_stands(tmp_path, old):  # noqa: F811
+    wish = {"request": "r", "vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "wide", "ip": "10.1.0.5"}
+    with Telling(tmp_path, source=old) as cloud:
+        with setting_up():
+            cloud.begin({"a": migrating("a", "out"), "b": migrating("b", "in")}, old)
+            cloud.settle(old)
+            cloud.kill("b")
+            until(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+            with cloud.editing("a") as tables:
+                tables.clear()
+                tables["changes"] = [{"remove": migrating("a", "out"), "why": "migrated"}]
+            cloud.settle(old)
+            cloud.cli("retire", "--host", "b", source=old)
+            cloud.settle(old)
+            if cloud.get(0, "read", kind="vm", id="v5")[1]["reason"] == "moving":
+                cloud.cli("abandon", "v5", source=old)
+            cloud.cli("release", "--subnet", "wide", "10.1.0.5", source=old)
+            granted = cloud.post(0, "provision", **wish)[1]
+            assert granted["outcome"] == "created"
+            stop(cloud)
+            cloud.start(*cloud.replicas)
+            cloud.start_agent("a")
+            cloud.ready()
+            until(lambda: cloud.get(0, "status")[1]["hosts"].get("covered"))
+        assert cloud.post(0, "provision", **wish)[1] == granted
