@@ -12,6 +12,11 @@
 
 An override's minute also stood still while its process was paused. It now runs on the real clock.
 
+**Wrong clocks.** No count can order two overrides that know nothing of each other, and a clock can be wrong. So each log also
+remembers its overrides. A replica votes for a longer log that lacks its own last override only if a majority holds that log's
+overrides. Where clock and majority disagree, a running majority goes on, and a cold start waits for the operator. What is left
+takes a wrong clock *and* the return of a disk that was given up as lost, or a third override that names both histories.
+
 **Tests.** `tests/log/test_given_up.py`. Each fails without its fix.
 
 **Cost.** After an override, terms are near 250,000,000. An override is refused if the machine's clock is before 2025 or after 2056.
@@ -21,4 +26,6 @@ After an election a follower's first read waits for one append.
 
 - The first `Hello` flag was "knows a leader". Two seeds of `tests/log/overrides.py` then refused a rightful override on a dead
   process's late word. It now counts only if it is addressed to this boot, and only once that leader has committed.
+- Any two overrides share a replica, so the latest of their clocks seemed to order them whatever the skew. The test with one fast
+  clock, on a replica of the first override alone, lost the write at once. That led to the rule for votes.
 - The first tests of the two critical cases passed on the old code. A message still on its way had told the emptied disk the term.

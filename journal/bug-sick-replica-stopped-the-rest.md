@@ -8,6 +8,7 @@ newer", which needs only memory, and "it is on my disk".
 | How it showed | Fix |
 | --- | --- |
 | One full disk and two restarts of five: no rejoin could commit | The two jobs are apart. A vote or an entry counts once a *quorum* has it in memory, and *any majority* has it on disk |
+| After a power cut the longest log was on a full disk. It could not stand, and nobody else might | It leads just until the others have its entries. Reads overtake the writes that wait for room |
 | A leader's disk hung while a follower needed an old entry. Nothing committed, so the leader never saw itself fall behind | It also hands over if the others' disks have been idle for 5 s |
 | A leader's large packets were lost. Heartbeats kept it in office | It hands over if no majority gets any entry for 5 s, plus 1 s for each MiB on its way |
 | Followers' disks hung, and `status` named nobody | Every replica watches its own disk, and says so in its `Hello` |
@@ -28,5 +29,5 @@ resigns for this reason only if a majority of others is not slow.
 
 **Cost.** One more small message for each vote.
 
-**Where waiting is right.** A replica that hears nobody holds up a cold start, since it [may have the only
+**Where waiting is right.** A replica that hears nobody, or whose hung disk has the longest log, holds up a cold start, since it [may have the only
 copy](bug-cold-start-left-one-out.md) of a write. `status` now says who does not hear whom.

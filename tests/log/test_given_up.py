@@ -8,15 +8,17 @@ import pytest
 from rollcall.model.errors import BadInput, RollcallError
 from rollcall.replica.log import admin
 from rollcall.replica.log.core.messages import Append, AskVote
-from rollcall.replica.log.core.overrides import NoOverride, term_at
+from rollcall.replica.log.core.overrides import NoOverride, check_clock
 from tests.log.fakes import FakeFolder
 from tests.log.test_scenarios import recovers, restart, started
 
 NOON = 1_800_000_000
 
 
-def override(cluster, machine):
-    machine.node.override(term_at(NOON + cluster.clock.now))
+def set_clocks(cluster, off_s):
+    for machine in cluster.up():
+        machine.node.member.unix_time = NOON + cluster.clock.now + off_s.get(machine, 0)
+    cluster.clock.run(0.2)
 
 
 def elect_again(cluster, machines):
@@ -54,7 +56,7 @@ def test_a_campaign_that_began_before_the_override_does_not_win_by_it():
     asked = []
     deliver, b.from_peer = b.from_peer, lambda sent: (asked.append if type(sent.body) is AskVote else deliver)(sent)
     assert cluster.clock.run(2, lambda: asked)
-    override(cluster, c)
+    c.node.override()
     b.from_peer = deliver
     deliver(asked[-1])
     assert cluster.clock.run(5, lambda: b.store.status.serving)
@@ -64,28 +66,58 @@ def test_a_campaign_that_began_before_the_override_does_not_win_by_it():
     assert recovers(cluster)
 
 
-def test_a_second_override_outranks_a_first_that_none_of_its_replicas_saw():
-    cluster, (a, b, c), kept = leave_behind()
+def two_overrides(off_s):
+    """By `a` and `b`, and then by `b` and `c`. `off_s` says how far off the clocks of `a`, `b` and `c` are."""
+    cluster, machines, kept = leave_behind()
+    a, b, c = machines
     for machine in (a, b):
         restart(machine)
     cluster.clock.run(3)
-    override(cluster, a)
+    set_clocks(cluster, dict(zip(machines, off_s, strict=True)))
+    a.node.override()
     assert cluster.clock.run(5, lambda: a.store.status.serving and b.store.status.serving)
     for _ in range(2):
         elect_again(cluster, [a, b])
     give_up(cluster, a, b, kept)
-    override(cluster, c)
+    set_clocks(cluster, dict(zip(machines, off_s, strict=True)))
+    c.node.override()
     assert cluster.clock.run(5, lambda: b.store.status.serving)
     assert cluster.commit(c)
     cluster.network.heal()
+    return cluster, machines
+
+
+@pytest.mark.parametrize("off_s", [(0, 0, 0), (0, 0, -3600), (-3600, 3600, 0)])
+def test_a_second_override_outranks_a_first_that_none_of_its_replicas_saw(off_s):
+    cluster, machines = two_overrides(off_s)
+    for machine in machines:
+        restart(machine)
+    assert recovers(cluster)
+
+
+def test_a_first_override_by_a_fast_clock_does_not_outvote_replicas_that_run():
+    cluster, machines = two_overrides((3600, 0, 0))
+    cluster.network.isolate(machines[1].number, [machines[2].number])
+    assert not cluster.clock.run(5, lambda: machines[0].node.raft.leading)
+    cluster.network.heal()
+    assert recovers(cluster)
+
+
+def test_a_cold_start_waits_for_an_operator_if_clock_and_majority_disagree_on_the_later_override():
+    cluster, (a, b, c) = two_overrides((3600, 0, 0))
     for machine in (a, b, c):
         restart(machine)
+    assert not cluster.clock.run(10, cluster.leader)
+    assert b.store.status.waiting_for.startswith(f"an operator: the log of replica {a.number} is longer")
+    restart(a, FakeFolder())
+    cluster.clock.run(1)
+    b.node.override()
     assert recovers(cluster)
 
 
 def test_an_override_is_refused_by_a_clock_that_was_never_set():
     with pytest.raises(NoOverride, match="clock"):
-        term_at(86_400)
+        check_clock(86_400)
 
 
 def test_a_returner_whose_snapshot_holds_what_was_given_up_adopts_the_new_history():
@@ -96,7 +128,7 @@ def test_a_returner_whose_snapshot_holds_what_was_given_up_adopts_the_new_histor
     cluster.clock.run(1)
     assert a.node.member.log.base > kept
     give_up(cluster, a, b, kept)
-    override(cluster, c)
+    c.node.override()
     assert cluster.clock.run(5, lambda: b.store.status.serving)
     for _ in range(60):
         assert cluster.commit(c)
@@ -110,7 +142,7 @@ def test_a_returner_gets_no_read_index_until_its_log_has_been_compared():
     for _ in range(20):
         assert cluster.commit(a)
     give_up(cluster, a, b, kept)
-    override(cluster, c)
+    c.node.override()
     assert cluster.clock.run(5, lambda: b.store.status.serving)
     cluster.network.heal()
     cluster.network.withheld = {(a.number, Append)}
@@ -132,7 +164,7 @@ def test_an_override_is_refused_where_only_another_replica_hears_the_leader():
     cluster, (_, _, c) = cut_from_the_leader()
     cluster.clock.run(2)
     with pytest.raises(NoOverride, match="has a quorum"):
-        override(cluster, c)
+        c.node.override()
 
 
 def test_an_override_lapses_when_the_others_find_a_quorum_without_it():
@@ -140,7 +172,7 @@ def test_an_override_lapses_when_the_others_find_a_quorum_without_it():
     cluster.network.isolate(a.number, range(3))
     cluster.clock.run(3)
     c.folder.full = True  # So that it cannot take effect.
-    override(cluster, c)
+    c.node.override()
     cluster.clock.run(0.01)
     cluster.network.cut = {(a.number, c.number), (c.number, a.number)}
     assert cluster.clock.run(10, lambda: b.store.status.serving and not c.node.member.overridden())
@@ -149,7 +181,7 @@ def test_an_override_lapses_when_the_others_find_a_quorum_without_it():
 def test_an_override_lapses_while_its_process_is_paused():
     cluster, (a, b, c), kept = leave_behind()
     give_up(cluster, a, b, kept)
-    override(cluster, b)
+    b.node.override()
     b.paused_until = cluster.clock.now + 61
     assert not cluster.clock.run(70, lambda: c.node.raft.leading)
 

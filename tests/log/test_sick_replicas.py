@@ -42,6 +42,22 @@ def test_a_replica_that_cannot_write_still_helps_to_end_a_cold_start(size, sicke
     assert commits(cluster, first, 15)
 
 
+@pytest.mark.parametrize("compact_every", [10, 10**9])
+@pytest.mark.parametrize("size", [3, 5])
+def test_the_longest_log_ends_a_cold_start_although_its_disk_is_full(size, compact_every):
+    cluster, (longest, behind, *others) = started(size, compact_every=compact_every)
+    behind.kill()
+    for _ in range(40):
+        assert cluster.commit(longest)
+    for machine in others:
+        machine.kill()
+    assert not cluster.commit(longest, 0.5)
+    for machine in cluster.machines:
+        restart(machine)
+    fill(longest)
+    assert commits(cluster, behind, 20)
+
+
 def test_a_leader_whose_hung_disk_keeps_a_follower_from_catching_up_hands_over():
     cluster, (leader, sound, behind) = started(3)
     cluster.network.isolate(behind.number, range(3))

@@ -26,7 +26,7 @@ from rollcall.replica.log import admin
 from rollcall.replica.log.core.disk import Adopt
 from rollcall.replica.log.core.member import Diverged
 from rollcall.replica.log.core.node import Node
-from rollcall.replica.log.core.overrides import NoOverride, term_at
+from rollcall.replica.log.core.overrides import NoOverride, check_clock
 from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.folder import RealFolder
 from rollcall.replica.log.frames import Damaged
@@ -162,6 +162,7 @@ class _Driver:
     async def _keep_ticking(self) -> None:
         ticks = itertools.count()
         while True:
+            self._node.member.unix_time = time.time()
             self._handle(self._node.tick, self._loop.time())
             if next(ticks) % _TICKS_PER_MEASURE == 0:
                 self._node.raft.spread.round_trips |= self._peers.round_trips()
@@ -186,7 +187,8 @@ class _Driver:
 
     async def _override(self) -> str:
         try:
-            plan = self._node.override(term_at(time.time()))
+            check_clock(time.time())
+            plan = self._node.override()
         except NoOverride as refusal:
             return f"{admin.OVERRIDE_REFUSED}{refusal}."
         logger.warning("an operator overrode the quorum rule; acknowledged writes may be lost", plan=plan)

@@ -15,8 +15,10 @@ from rollcall.replica.log import frames
 from rollcall.replica.log.core.disk import (
     Install,
     Job,
+    Overtook,
     Read,
     ReadChunk,
+    Reading,
     Save,
     State,
     Stored,
@@ -99,6 +101,11 @@ class Storage:
 
         After an `OSError` the jobs are still there, and the call can be repeated. After `Damaged`, set the log aside.
         """
+        if self._blocked and (place := next((n for n, job in enumerate(jobs) if isinstance(job, Reading)), 0)):
+            result = self._do(jobs[place])
+            del jobs[place]
+            return [Overtook(place, result)]
+        self._blocked = True
         writes: list[Save | Write] = []
         size = 0
         for job in jobs:
@@ -111,6 +118,7 @@ class Storage:
         results = [None] * len(writes) or [self._do(jobs[0])]
         for _ in results:
             jobs.popleft()
+        self._blocked = False
         return results
 
     def _do(self, job: Job) -> Any:
@@ -135,6 +143,7 @@ class Storage:
         self._header = _Header(state, None)
         self._places = _Places()
         self._marks = Marks(self._folder)
+        self._blocked = False  # The first job in line has just failed.
         self._segment = 1
         self._end = 0  # Everything in the newest segment up to here is synced.
         self._spoiled = False  # A failed write may have left bytes beyond that.

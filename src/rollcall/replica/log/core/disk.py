@@ -1,4 +1,7 @@
-"""Work for the disk. The driver does jobs in order, and reports each result only once its effect is synced."""
+"""Work for the disk. The driver does jobs in order, and reports each result only once its effect is synced.
+
+Only reading may overtake, while the disk is full. It asks for nothing that is not synced already.
+"""
 
 from collections import deque
 from collections.abc import Callable
@@ -18,6 +21,7 @@ class State(msgspec.Struct, frozen=True):
     term: int = 0
     vote: int | None = None
     empty: bool = False  # Stays set across restarts until a rejoin, since half a copy of the log vouches for nothing.
+    overrides: tuple[int, ...] = ()  # The stamps of those that this log went through, oldest first.
 
 
 @dataclass(slots=True)
@@ -98,6 +102,15 @@ class Adopt:
 
 
 Job = Save | Write | Read | ReadChunk | WriteChunk | Install | Verify | Trim
+Reading = Read | ReadChunk | Verify
+
+
+@dataclass(frozen=True, slots=True)
+class Overtook:
+    """The result of a job that was not the first in line."""
+
+    place: int
+    result: Any
 
 
 class Jobs:
@@ -119,5 +132,8 @@ class Jobs:
 
     def finish(self, results: list[Any]) -> None:
         for result in results:
-            if then := self._waiting.popleft():
-                then(result)
+            place, value = (result.place, result.result) if isinstance(result, Overtook) else (0, result)
+            then = self._waiting[place]
+            del self._waiting[place]
+            if then:
+                then(value)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rollcall.replica.log.core.disk import Install, WriteChunk
 from rollcall.replica.log.core.member import Chase, Diverged, Member
-from rollcall.replica.log.core.messages import Ack, Append, Beat, Chunk, ChunkAck, Record, Reject, Snapshot
+from rollcall.replica.log.core.messages import Ack, Append, Beat, Chunk, ChunkAck, Record, Reject, Snapshot, term_of
 from rollcall.replica.log.core.spread import Spread
 
 
@@ -22,6 +22,7 @@ class Follower:
         self._leader_commit = self._leader_released = 0
         self._rejoin_at = 0
         self._round = 0
+        self._overrides = member.state.overrides  # The leader's.
         self._acked = (0, member.standing)
         self._acked_received = 0
         self._answer = False
@@ -40,6 +41,7 @@ class Follower:
         self._round = max(self._round, beat.round)
         self._rejoin_at = self._rejoin_at or beat.rejoin_at
         self._answer |= beat.answer
+        self._overrides = beat.overrides
 
     def on_append(self, append: Append) -> None:
         member, parked = self.member, self._parked
@@ -76,6 +78,8 @@ class Follower:
     def flush(self) -> None:
         member = self.member
         self._unpark()
+        if self._overrides != member.state.overrides and term_of(member.log.position[0]) == member.term:
+            member.save(overrides=self._overrides)
         member.commit = max(member.commit, min(self._leader_commit, self._received))
         member.released = max(member.released, min(self._leader_released, member.commit))
         if self._rejoin_at <= self._received:

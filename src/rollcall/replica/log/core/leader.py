@@ -31,6 +31,8 @@ class Leader:
         self.intake = Intake(member, spread)
         self.own_reads: list[ReadAt] = []
         self._stamp = member.term << STAMP_BITS | member.random.getrandbits(STAMP_BITS)
+        if override:
+            member.save(overrides=(*member.state.overrides, self._stamp))
         self._first = member.log.last + 1
         self._batch: list[Record] = []
         self._round = 0
@@ -47,6 +49,11 @@ class Leader:
                 self.meet(number)
         # Only these opening entries may be committed by replicas that have not rejoined.
         self._cold_until = member.log.last + len(self._batch) if cold else 0
+
+    @property
+    def is_opening(self) -> bool:
+        """Whether it has yet to commit the entries that end a cold start."""
+        return self.member.commit < self._cold_until
 
     def meet(self, number: int) -> None:
         """Starts afresh with a boot of a follower that this leader has not dealt with."""
@@ -80,7 +87,7 @@ class Leader:
         since = member.now - member.tuning.silence
         heard = {number: p.rejoin_at for number, p in self.followers.items() if p.acked_at > since}
         heard[member.id] = self._rejoin_at
-        if member.commit < self._cold_until and member.cold_quorum(self._standings(list(heard)), self._override):
+        if self.is_opening and member.cold_quorum(self._standings(list(heard)), self._override):
             return True
         # One whose rejoin is committed counts here, as it will soon count everywhere.
         standings = self._standings(list(heard))
@@ -143,7 +150,8 @@ class Leader:
             progress.flush()
             if self._beat_due or progress.told != (member.commit, member.released):
                 progress.told = (member.commit, member.released)
-                beat = Beat(member.commit, self._round, progress.rejoin_at, self._beat_due, member.released)
+                due, overrides = self._beat_due, member.state.overrides
+                beat = Beat(member.commit, self._round, progress.rejoin_at, due, member.released, overrides)
                 member.send(number, beat)
         self._beat_due = False
 
@@ -166,7 +174,7 @@ class Leader:
             return
         received = {number: min(progress.received, saved) for number, progress in self.followers.items()}
         received[member.id] = saved
-        if member.commit < self._cold_until:
+        if self.is_opening:
             holders = self._standings([number for number, index in received.items() if index >= self._cold_until])
             if member.cold_quorum(holders, self._override):
                 member.commit = self._cold_until

@@ -77,11 +77,11 @@ class Member:
         self.outbox: list[Envelope] = []
         self.now = 0.0
         self.clock = 0.0  # Unlike `now`, it counts this process's own stalls.
+        self.unix_time = 0.0  # The driver sets it. Only an override goes by it.
         self.store = StoreProgress()
         self.last_boot_seen_at = 0.0
         self.has_quorum = False
         self.override_until = NEVER  # By `clock`.
-        self.override_term = 0
         self.override_named: list[int] = []  # Those present when the override was given.
         self.saving = 0  # Changes of `state` that are not yet synced.
         self.installing = False  # The disk is swapping the log for a snapshot, so the log must not change.
@@ -98,6 +98,10 @@ class Member:
     @property
     def current(self) -> bool:
         return self.standing is Standing.CURRENT
+
+    @property
+    def disk_full(self) -> bool:
+        return self.disk_trouble not in ("", HUNG)
 
     @property
     def was_slow(self) -> bool:
@@ -158,7 +162,8 @@ class Member:
             self.pull_rate,
             self.has_quorum,
             [number for number in self.peers if not self.hears(number)],
-            self.override_term if override else 0,
+            self.unix_time,
+            self.state.overrides,
         )
 
     def present(self) -> dict[int, Standing]:

@@ -74,13 +74,15 @@ class Hello(_Body, frozen=True):
     pull_rate: float = 0  # How fast payloads have lately come to it while it waited for some, in bytes a second.
     has_quorum: bool = False  # It has rejoined, and hears a leader that has committed in its term.
     unheard: list[int] = []  # The replicas that it does not hear.
-    override_term: int = 0  # The least term that the sender's override may lead.
+    unix_time: float = 0
+    overrides: tuple[int, ...] = ()  # As in `State`, here and below.
 
 
 class AskVote(_Body, frozen=True):
     term: int
     trial: bool  # A pre-vote, which changes nothing at the voter.
     last: tuple[int, int]
+    overrides: tuple[int, ...] = ()
 
 
 class Vote(_Body, frozen=True):
@@ -97,6 +99,7 @@ class Beat(_Body, frozen=True):
     rejoin_at: int  # Where this boot's rejoin entry is, or 0.
     answer: bool
     released: int = 0
+    overrides: tuple[int, ...] = ()
 
 
 class Append(_Body, frozen=True):

@@ -28,7 +28,7 @@ from rollcall.model.protocol.log import (
     ToStore,
 )
 from rollcall.replica.log.core import quorum
-from rollcall.replica.log.core.disk import Adopt, Job, Stored, Trim
+from rollcall.replica.log.core.disk import Adopt, Job, Overtook, Stored, Trim
 from rollcall.replica.log.core.feed import Feed
 from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import AskRead, Envelope, Forward, Ref, Snapshot, Standing, StoreProgress
@@ -138,7 +138,8 @@ class Node:
             reads[:] = [read for read in reads if read[0] != STORE]
 
     def disk_finished(self, results: list[Any]) -> None:
-        self.member.disk_trouble, self.member.disk_moved_at = "", self.member.now
+        if not any(isinstance(result, Overtook) for result in results):
+            self.member.disk_trouble, self.member.disk_moved_at = "", self.member.now
         self.member.jobs.finish(results)
 
     def disk_failed(self, reason: str) -> None:
@@ -159,7 +160,7 @@ class Node:
         log.trim(snapshot, base)
         member.jobs.submit(Trim(snapshot, base, in_use))
 
-    def override(self, least_term: int = 0) -> str:
+    def override(self) -> str:
         """Lets any majority of running replicas go on with the best log among them. Says what will happen."""
         member = self.member
         present = member.present()
@@ -173,7 +174,7 @@ class Node:
             )
         if not member.state.cluster and not any(p.cluster for n, p in member.peers.items() if n in present):
             raise NoOverride("every disk here is empty and belongs to no cluster; only `rollcall init` makes one")
-        member.override_until, member.override_term = member.clock + member.tuning.override_lasts, least_term
+        member.override_until = member.clock + member.tuning.override_lasts
         member.override_named = sorted(present)
         return f"Replicas {', '.join(map(str, member.override_named))} go on with the longest history among them."
 

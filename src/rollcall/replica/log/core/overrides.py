@@ -2,9 +2,11 @@
 
 It must be above every term of the history that is given up, or that could win an election again. The absent replicas
 may have been through an earlier override of which no disk here knows, so no count will do. The term comes from the
-clock, as a generation does, and runs faster than elections can use terms up.
+clock, and runs faster than elections can use terms up. It is the latest clock among the replicas, so one that
+is slow does no harm. Against one that was fast, a replica votes away its own override only if a majority agrees.
 """
 
+from rollcall.replica.log.core import quorum
 from rollcall.replica.log.core.member import Member
 
 _SKIPPED = 1000
@@ -17,11 +19,22 @@ class NoOverride(Exception):
     """Why an override was refused. Nothing was changed."""
 
 
-def term_at(unix_time: float) -> int:
-    if not 0 < (term := int((unix_time - _FIRST_DAY) * _TERMS_PER_S)) < _LAST_TERM:
+def _term_at(unix_time: float) -> int:
+    term = (unix_time - _FIRST_DAY) * _TERMS_PER_S
+    return int(term) if 0 < term < _LAST_TERM else 0
+
+
+def check_clock(unix_time: float) -> None:
+    if not _term_at(unix_time):
         raise NoOverride("this machine's clock is years off, and overrides are ordered by the clock; set it first")
-    return term
+
+
+def may_yield_to(member: Member, theirs: tuple[int, ...]) -> bool:
+    """Whether a longer log that went through these overrides may replace this one."""
+    if set(member.state.overrides[-1:]) <= set(theirs) or member.overridden():
+        return True
+    return sum(hello.overrides == theirs for hello in member.hellos()) >= quorum.majority(member.size)
 
 
 def next_term(member: Member) -> int:
-    return max(member.term + _SKIPPED, *(hello.override_term for hello in [member.hello(), *member.hellos()]))
+    return max(member.term + _SKIPPED, *(_term_at(hello.unix_time) for hello in [member.hello(), *member.hellos()]))

@@ -148,7 +148,9 @@ class Raft:
     def _should_resign(self, leading: Leader) -> bool:
         """Heartbeats show that a leader is there, not that it gets anything done."""
         member = self.member
-        if member.disk_trouble and member.size > 1 and (member.disk_trouble != HUNG or leading.disk_holds_others_up()):
+        if member.disk_trouble == HUNG and leading.disk_holds_others_up() and member.size > 1:
+            return True
+        if member.disk_full and not leading.is_opening and member.size > 1:
             return True
         if leading.unreached() and leading.can_be_spared():
             member.slow_at = member.now
@@ -263,20 +265,34 @@ class Raft:
 
     def _may_campaign(self) -> bool:
         member = self.member
-        if member.saving or member.installing or member.disk_trouble or not member.state.cluster:
+        if member.installing or not member.state.cluster:
             return False
+        if member.saving or member.disk_trouble:
+            return self._must_lend_its_log()
         if self._warm_possible():
             return member.current
         settled = member.size == 1 or member.now >= member.last_boot_seen_at + member.tuning.settle
         return settled and all(hello.last <= member.log.position for hello in member.hellos())
 
+    def _must_lend_its_log(self) -> bool:
+        """A cold start needs the longest log. If that is on a full disk, it leads just until the others have a copy."""
+        member = self.member
+        if not member.disk_full or member.size == 1 or self._warm_possible() or member.overridden():
+            return False
+        hellos = member.hellos()
+        able = [hello for hello in hellos if not hello.disk_trouble]
+        longest = all(h.last <= member.log.position for h in hellos) and all(h.last < member.log.position for h in able)
+        return longest and len(able) >= quorum.majority(member.size)
+
     def _start(self, campaign: Campaign) -> None:
         member = self.member
         own_vote = partial(self._count, member.id, member.standing, Vote(campaign.term, campaign.trial))
+        if member.disk_full and not campaign.trial:
+            campaign.votes[member.id] = member.standing
         if not campaign.trial:
             self._enter_term(campaign.term, member.id)
         self.campaign = campaign
-        member.broadcast(AskVote(campaign.term, campaign.trial, member.log.position))
+        member.broadcast(AskVote(campaign.term, campaign.trial, member.log.position, member.state.overrides))
         if campaign.trial:
             own_vote()
         else:
@@ -284,7 +300,10 @@ class Raft:
 
     def _deserves_vote(self, envelope: Envelope) -> bool:
         ask = envelope.body
-        return isinstance(ask, AskVote) and not ask.trial and ask.last >= self.member.log.position
+        return isinstance(ask, AskVote) and not ask.trial and self._is_fit(ask)
+
+    def _is_fit(self, ask: AskVote) -> bool:
+        return ask.last >= self.member.log.position and overrides.may_yield_to(self.member, ask.overrides)
 
     def _on_ask_vote(self, envelope: Envelope, ask: AskVote) -> None:
         member, candidate = self.member, envelope.sender
@@ -296,7 +315,7 @@ class Raft:
                 self._wait_for_election()
 
         if ask.trial:
-            if ask.term > member.term and self.leader is None and ask.last >= member.log.position:
+            if ask.term > member.term and self.leader is None and self._is_fit(ask):
                 member.send(candidate, Vote(ask.term, trial=True))
                 if self.campaign is None or not self.campaign.trial or candidate < member.id:
                     self._give_way()
@@ -326,7 +345,7 @@ class Raft:
 
     def _decide(self, campaign: Campaign) -> None:
         member = self.member
-        if member.id not in campaign.saved or len(campaign.saved) < quorum.majority(member.size):
+        if member.id not in campaign.votes or len(campaign.saved) < quorum.majority(member.size):
             return
         cold = not quorum.warm(member.size, campaign.votes.values())
         override = cold and campaign.override and member.overridden()

@@ -1,6 +1,6 @@
 """Says in plain words why a replica is not serving."""
 
-from rollcall.replica.log.core import quorum
+from rollcall.replica.log.core import overrides, quorum
 from rollcall.replica.log.core.member import HUNG, Member
 from rollcall.replica.log.core.messages import Standing
 from rollcall.replica.log.core.raft import Raft
@@ -24,6 +24,11 @@ def waiting_for(raft: Raft) -> str:
         return (
             "" if member.current else f"its copy of the log to catch up with leader {leader}, and its rejoin to commit"
         )
+    if rivals := _rivals(member):
+        return (
+            f"an operator: the log of {_names(rivals)} is longer, but did not go through the same override as this one."
+            f" Stop the replicas whose history was given up, empty their disks, and if need be run `{OVERRIDE}`"
+        )
     if quorum.warm(member.size, present.values()):
         return "an election among the replicas that are up"
     if silent := [number for number in member.override_among() if number not in present]:
@@ -42,6 +47,12 @@ def _disks(member: Member, stuck: list[int]) -> str:
     full = [number for number in stuck if number not in hung]
     groups = {"room on the disk of": full, "a sync to return on the disk of": hung}
     return ", and ".join(f"{what} {_names(numbers)}" for what, numbers in groups.items() if numbers)
+
+
+def _rivals(member: Member) -> list[int]:
+    hellos = {number: peer.hello for number, peer in member.peers.items() if peer.hello and member.hears(number)}
+    longer = {number: hello for number, hello in hellos.items() if hello.last > member.log.position}
+    return [number for number, hello in longer.items() if not overrides.may_yield_to(member, hello.overrides)]
 
 
 def _deaf(member: Member) -> str:
