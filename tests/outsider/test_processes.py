@@ -10,6 +10,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, Load, slow, until
 from tests.outsider.estate import row
+from tests.outsider.test_override import override
 
 pytestmark = slow
 
@@ -46,6 +47,9 @@ def test_agents_are_not_held_by_a_replica_whose_process_hangs_from_its_start(tmp
         cloud.add_agents({host: ("hypervisor", {}) for host in "ab"})
         time.sleep(3)
         cloud.start(1, 2, 3, 4)
+        if part == "rollcall-log":  # A cold start needs every log, so the operator must go on without this one.
+            until(lambda: "1, 2, 3, 4 restarted" in str(cloud.get(1, "replica")))
+            override(cloud, 1)
         cloud.ready(1, 2, 3, 4)
         until(lambda: cloud.get(1, "status")[1]["hosts"].get("connected") == 2, 10)
         assert not cloud.tracebacks()
