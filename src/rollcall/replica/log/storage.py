@@ -75,6 +75,7 @@ class Storage:
         self.snapshots = Snapshots(folder)
         self.notes: list[str] = []  # What `open` dropped or set aside, for the operator.
         self._blank = State("", replica, size, empty=True)
+        self._blocked = False  # The first job in line has just failed.
         self._forget(self._blank)
 
     def open(self) -> Stored:
@@ -143,7 +144,6 @@ class Storage:
         self._header = _Header(state, None)
         self._places = _Places()
         self._marks = Marks(self._folder)
-        self._blocked = False  # The first job in line has just failed.
         self._segment = 1
         self._end = 0  # Everything in the newest segment up to here is synced.
         self._spoiled = False  # A failed write may have left bytes beyond that.
