@@ -95,3 +95,9 @@ def test_init_keeps_secrets_private_and_off_the_replicas(cli):
     assert {address.split(":")[0] for address in listening} == {"127.0.0.1"}
     assert cli("init new").code == cli("init other --replicas 2").code == 2
     assert files == {path: path.read_bytes() for path in Path("new").rglob("*") if path.is_file()}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-keys-cannot-be-withdrawn.md")
+def test_a_token_that_names_no_host_enrols_no_stranger(cli, token):
+    Path("token").write_text(cli("enroll token").out)
+    assert cli("enroll join --token-file token --out agent --host stranger").code != 0
