@@ -192,14 +192,15 @@ def proven(world: World, proof: Proof, rows: list[Claim], backup: list[Row]) -> 
 
 
 def _loose_rows(world: World, rows: list[Claim], backup: list[Row]) -> tuple[list[Claim], bool]:
-    """The ended rows that gave an address to a port which was not then seen deleted; and whether the backup does."""
+    """The ended rows that gave an address to a port which was not then seen deleted; and whether the backup does.
+    What was deleted after a migration may have been a copy, while the port itself went to a host that is silent."""
     deleted = {claim.row[2]: _end(claim) for claim in rows if claim.role == "claim" and _why(claim) == "deleted"}
 
     def is_loose(claim: Claim) -> bool:
         port = claim.row[2]
         if claim.role != "claim":
             return bool(port) and world.claims.provenance("ips", claim).log_index > deleted.get(port, 0)
-        return port not in deleted or _why(claim) not in ("deleted", "changed", "migrated")
+        return port not in deleted or _why(claim) not in ("deleted", "changed")
 
     listed = any(row[2] and row[2] not in deleted for row in backup)
     return [claim for claim in rows if claim.ending and is_loose(claim)], listed

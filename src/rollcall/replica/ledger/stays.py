@@ -49,9 +49,12 @@ def take_untold(
     """Passages that only the rows show: they happened while no agent ran, or have dropped out of its journal."""
     before = {thing: (power, why) for why, tables in left for thing, power in travellers(tables).items()}
     after = travellers(came)
+    # The process that reported them may only be paused, and this one on another machine. Then they are still there.
+    usurped = source.last_report is not None and source.last_report.log_index <= source.usurped
     for thing in before | after:
         if thing not in told:
             power, why = before.get(thing, _NOT_THERE)
+            why = "migrated" if usurped and not why and thing not in after else why
             if after.get(thing) == "stopped" and power not in (None, "stopped", "migrating-in"):
                 # It may have moved away unseen, and left its definition behind.
                 _follow(world, source, saved, Passage(*thing, power, None), "")

@@ -1,0 +1,81 @@
+"""What looks like a deletion or a restart, and may not be one."""
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.model.protocol import agent, gateway
+from tests.ledger.desk import Desk, host_row, rows, vm
+from tests.ledger.racks import MOVING, Racks, on
+from tests.ledger.test_parts_in_flight import IP, cloud
+from tests.sim.truth import merged
+
+
+def undecidable(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def test_a_deleted_twin_does_not_speak_for_a_vm_that_may_be_on_a_silent_host():
+    served = rows(subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24", "registrar": "sw1"}])
+    binding = rows(ips=[{"subnet": "s", "ip": IP, "port": "web-port", "host": "sw1"}])
+    desk = Desk(merged(served, rows(hosts=[host_row(name) for name in ("hv1", "hv2", "hv3", "sw1")])))
+    desk.join("hv1", vm("web", "hv1", ip=IP))
+    desk.join("hv2")
+    desk.join("sw1", served, binding)
+    desk.settle()
+    desk.report("hv1", removed=vm("web", "hv1", ip=IP), why="migrated")  # To hv3.
+    desk.report("hv2", twin := vm("web", "hv2", ip=IP))
+    desk.report("hv2", removed=twin, why="deleted")
+    desk.report("sw1", removed=binding)
+    desk.roll_call()
+    assert desk.read("ip", IP, "s") == "unknown unconfirmed"
+    desk.join("hv3")
+    desk.roll_call()
+    assert desk.read("ip", IP, "s") == "reserved"
+
+
+@undecidable("a VM that leaves with no cause and no trace gives the reports of one that is deleted unseen")
+def test_a_vm_that_moves_with_no_cause_and_no_trace_is_not_absent():
+    assert "absent" not in Racks({"a": on("a")}).play("a? call").readings()
+
+
+@undecidable("with no migration id, a twin that starts and is deleted gives the reports of an arrival and a deletion")
+def test_a_deleted_twin_does_not_end_a_flight():
+    assert Racks({"a": on("a")}).play("a> +b b! call").readings() == MOVING
+
+
+def replaced(generation, paused=True):
+    """Another process says that it is hv1, and has no VM. It remembers this generation."""
+    desk = cloud(vm("web", "hv1", ip=IP))
+    desk.send(gateway.Quiet(desk.connections["hv1"], True) if paused else gateway.Closed(desk.connections["hv1"]))
+    desk.connections["hv1"] = 1000
+    desk.send(gateway.Opened(1000, agent.Hello("hv1", "another boot", 1, generation, 0), "serial"))
+    desk.restart()
+    desk.report("hv1", removed=vm("web", "hv1", ip=IP))
+    desk.roll_call()
+    return desk
+
+
+def test_a_process_with_no_memory_does_not_prove_a_paused_ones_vms_gone():
+    desk = replaced(0)
+    assert desk.read("vm", "web") == desk.read("ip", IP, "s") == "unknown moving"
+    desk.decide(requests.Release())
+    assert desk.provision("new", ip=IP).problem.code == "ip-taken"
+    desk.decide(requests.Abandon(vm="web"))
+    assert desk.read("vm", "web") == "absent"
+
+
+def test_only_its_first_report_is_doubted():
+    desk = replaced(0)
+    desk.report("hv1", vm("db", "hv1"))
+    desk.report("hv1", removed=vm("db", "hv1"))
+    desk.roll_call()
+    assert desk.read("vm", "db") == "absent"
+
+
+def test_an_agent_that_ended_and_lost_its_disk_needs_no_operator():
+    assert replaced(0, paused=False).read("vm", "web") == "absent"
+
+
+@undecidable("a second machine with a copy of the agent's disk says what a restart of the first would say")
+def test_a_copy_of_a_paused_agent_does_not_prove_its_vms_gone():
+    assert replaced(100).read("vm", "web") != "absent"
