@@ -9,6 +9,7 @@
 | A volume on a silent hypervisor read `absent` | Volumes waited for storage nodes | A thing also waits for the host that the backup puts it on, of whatever kind |
 | A roster named a retired host, succeeded, and changed nothing | Retirement outranked every list | A roster's row ends it |
 | An agent with no `rack` setting left its rack, which was `complete` while it was silent | Its empty rack outranked the backup's | The roster's or backup's rack fills in. It does not count as the host's own word, so it places no silent host |
+| A rack was `complete` while an address that it shares with a silent host read `unknown` | Only conflicts and moves counted against a rack | So does a shared address with a silent holder |
 | After one of two clones was retired, nothing ever proved the list of hosts whole | `retire` noted a hypervisor with no cable as lost, although it lived on and its switch had yet to report | Only a host that goes is noted |
 
 Refusing a roster that names a retired host was the other choice. It would leave an operator who retired the wrong host with no way back.

@@ -134,3 +134,20 @@ def test_retiring_one_of_two_clones_says_nothing_of_their_racks_cables():
     desk.join("sw1", rows(links=[{"host": "sw1", "peer": "hv1"}]))
     desk.settle()
     assert desk.read("scope", "cloud") == "complete"
+
+
+def test_a_rack_is_not_complete_while_it_shares_an_address_with_a_silent_host():
+    def sharing(host):
+        return rows(ips=[{"subnet": "s", "ip": IP, "port": f"{host}-port", "host": host, "shared": "true"}])
+
+    desk = Desk(merged(SUBNET, rows(hosts=[host_row("hv1"), host_row("hv2", "r2")])))
+    desk.join("hv1", sharing("hv1"))
+    desk.join("hv2", sharing("hv2"), rack="r2")
+    desk.settle()
+    assert desk.read("scope", "rack:r1") == "complete"
+    desk.cut("hv2")
+    desk.restart()
+    assert (desk.read("ip", IP, "s"), desk.read("scope", "rack:r1")) == ("unknown unreachable", "open")
+    desk.report("hv1", removed=sharing("hv1"), why="deleted")
+    desk.roll_call()
+    assert desk.read("scope", "rack:r1") == "complete"

@@ -90,7 +90,7 @@ class Judging:
     def _spell_calmed(self, rows: Numbers) -> None:
         """Only addresses that are noted matter, and those are mostly the fewer."""
         columns, troubles = self._claims.columns, self._troubles
-        noted = [*troubles.found["ips"], *troubles.carried["ips"]]
+        noted = [*troubles.found["ips"], *troubles.carried["ips"], *troubles.shared_addresses]
         if len(noted) + sum(map(len, troubles.unbound.values())) < len(rows):
             noted += [(subnet, ip) for subnet, addresses in troubles.unbound.items() for ip in addresses]
             rows = rows[among(view(columns.keys["ips"])[rows], set(hash_keys(noted).tolist()))]

@@ -68,6 +68,7 @@ class Troubles:
         self.spread: tuple[dict[Place, int], dict[Place, int]] = {}, {}
         self.unbound: dict[str, dict[str, int]] = {}  # subnet -> address that its registrar never held -> claimant
         self.shared_volumes: set[str] = set()  # With two attachments or more, so their kind matters.
+        self.shared_addresses: dict[Key, frozenset[int]] = {}  # With the sources that claim each, if several do.
         # Travellers with a flight open, and the ports that left with one, each with that traveller. They may be live.
         self.flying: dict[str, dict[Key, Name]] = {"vms": {}, "ports": {}}
         # What has a row under one of those. A copy's claim hides that it is moving, until that ends.
@@ -84,6 +85,7 @@ class Troubles:
         """Judging these again, after a restore, rebuilds all that is kept here."""
         keys = {table: [key[:1] if table == "attachments" else key for key in self.found[table]] for table in JUDGED}
         keys["ips"] += [(subnet, ip) for subnet, addresses in self.unbound.items() for ip in addresses]
+        keys["ips"] += self.shared_addresses
         keys["volumes"] += [(volume,) for volume in self.shared_volumes]
         for table, more in (*self.flying.items(), *self.carried.items()):
             keys[table] += [key[:1] if table == "attachments" else key for key in sorted(more)]
@@ -104,6 +106,8 @@ class Troubles:
         noted = self.found[table].keys() & keys | self.flying.get(table, {}).keys() & keys
         if table == "ips" and (unbound := self.unbound):
             noted.update(key for key in keys if key[0] in unbound and key[1] in unbound[key[0]])
+        if table == "ips":
+            noted |= self.shared_addresses.keys() & keys
         return noted | keys & self.carried.get(table, set())
 
     def _find(self, table: str, key: Key) -> list[Claim]:
@@ -195,6 +199,11 @@ class Troubles:
             verdict = "conflict", ("ips", root)
         self._record("ips", keys, [claim for claim in everything if not claim.ending], verdict)
         self._note_unbound(keys, claims, everything)
+        if len(sources := frozenset(claim.source.id for claim in claims)) > 1 and len(ports) > 1:
+            self.shared_addresses.update(dict.fromkeys(keys, sources))
+        elif self.shared_addresses:
+            for each in keys:
+                self.shared_addresses.pop(each, None)
 
     def check_registrar(self, key: Key) -> None:
         """The one part of judging an address that does not depend on its port."""

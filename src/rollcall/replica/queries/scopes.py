@@ -95,6 +95,9 @@ class Scopes:
             world, (always, halves) = self._world, self._world.troubles.spread
             found = chain(always, halves if verdicts.halves_count(world) else ())
             self._tainted = {scope_of(world, place) for place in found}
+            for sources in world.troubles.shared_addresses.values():  # One silent holder makes it unknown for all.
+                if not all(world.state.sources[source].reachable for source in sources):
+                    self._tainted.update(scope_of(world, ("rack", source)) for source in sources)
         return scope in self._tainted
 
     def _is_traced(self, scope: str) -> bool:
@@ -110,7 +113,7 @@ class Scopes:
         elif not windows.answered():
             doubt = "a roll call is under way"
         elif not doubt and self._is_tainted(scope):
-            doubt = "something in it is in conflict or moving"
+            doubt = "something in it is in conflict, moving, or shared with a silent host"
         elif not doubt and self._is_traced(scope):
             doubt = "a VM is on no host, but may still have a binding or an export"
         blocked = why_blocked() if doubt or not self._terse else ""
