@@ -71,6 +71,8 @@ size bounds what that adds.
 
 ## What stays bold, and why
 
+The last row has since gone to the safe side ([bug-passes-for-a-deletion.md](bug-passes-for-a-deletion.md)).
+
 In each pair the two worlds give the same reports, and the design demands the bold answer of the first.
 
 | It must be decided | It looks the same | The design |

@@ -4,6 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
+from rollcall.replica.queries import census
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.racks import MOVING, Racks, on
 from tests.ledger.test_parts_in_flight import IP, cloud
@@ -12,6 +13,21 @@ from tests.sim.truth import merged
 
 def undecidable(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def test_the_address_of_a_backups_vm_waits_for_its_storage_node():
+    hosts = rows(hosts=[host_row("hv1"), host_row("st1", "r2")])
+    volume = rows(volumes=[{"volume": "vol", "host": "st1"}])
+    desk = Desk(merged(hosts, volume, vm("web", "hv1", ip=IP, volume="vol")))
+    desk.join("hv1", rows(subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24", "racks": "r1"}]))
+    desk.decide(requests.Roster(hosts=[host_row("st1", "r2")]))
+    desk.settle()
+    assert (desk.read("ip", IP, "s"), desk.read("scope", "subnet:s")) == ("unknown unconfirmed", "open")
+    assert list(census.take(desk.world, "ips").label) == [census.UNCONFIRMED]
+    assert desk.provision("new").outcome == "created"
+    desk.join("st1", volume, rack="r2")
+    desk.roll_call()
+    assert (desk.read("ip", IP, "s"), desk.read("scope", "subnet:s")) == ("reserved", "complete")
 
 
 def test_a_deleted_twin_does_not_speak_for_a_vm_that_may_be_on_a_silent_host():

@@ -179,6 +179,10 @@ def _though_it_never_ran(stay, holders, original=flights._counts):
     return original(replace(stay, ran=True), holders)
 
 
+def _for_all_but_addresses(world, table, *rest, awaited=traces.awaited):
+    return () if table == "ips" else awaited(world, table, *rest)
+
+
 def _but_no_switch(world, vm, original=traces.witnesses_of):
     registrars = {subnet.registrar for subnet in map(world.topology.subnet, world.topology.subnet_names())}
     return tuple(host for host in original(world, vm) if host in registrars or not host.startswith("sw"))
@@ -226,7 +230,7 @@ FIXES = {
     "what never ran is no arrival": [(flights, "_counts", _though_it_never_ran)],
     "an export shows the destination": [(destinations, "exports", lambda *_: [])],
     "a retired host may have sent it": [(stays, "_add_losses", lambda *_: False)],
-    "an address waits for its VM's witnesses": [(traces, "has_vanished", lambda *_: False)],
+    "an address waits for its VM's witnesses": [(traces, "awaited", _for_all_but_addresses)],
     "a release spares what is held": [(release, "_spare", lambda *_: None)],
     "a plan calls the roll before it removes": [(last_calls, "awaited", lambda *_, **__: "")],
 }

@@ -168,9 +168,20 @@ class Scopes:
                     self._eventful[name].append((table, key))
         return self._eventful[scope]
 
+    def _unwitnessed(self) -> list[Resource]:
+        """The addresses of the backup's VMs that are gone, if a node that may have a trace of one starts out dark."""
+        backup, found = self.files.backup, list[Resource]()
+        gone = ~among(backup["attachments"].columns["vm"], self.files.live["vms"].keys)
+        for attachment in backup["attachments"].rows(np.flatnonzero(gone)):
+            nodes = (self.fleet.host(row["host"]) for row in backup["volumes"].find((attachment["volume"],)))
+            if any(not node.steady or node.steady[0][0] > 0 for node in nodes):
+                for port in backup["ports"].find((attachment["vm"],), ("vm",)):
+                    found += [("ips", key_of("ips", row)) for row in backup["ips"].find((port["port"],), ("port",))]
+        return found
+
     def _contested(self) -> list[Resource]:
         """Those that are unknown in the end, start out with several rows, or lose or gain a rival."""
-        found: list[Resource] = []
+        found = self._unwitnessed()
         for table in CONTENTS:
             live, export = self.files.live[table], self.files.export[table]
             claims = live.keys[~self.subnets.bindings(live)] if table == "ips" else live.keys

@@ -7,11 +7,11 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from rollcall.model.tables import Key
-from rollcall.replica.ledger import suspects, traces, tracker
+from rollcall.replica.ledger import suspects, traces, tracker, unwitnessed
 from rollcall.replica.ledger.chains import Flags, within
-from rollcall.replica.ledger.column import Hashes, Numbers, view
-from rollcall.replica.ledger.columns import PARENT_COLUMN, Columns
+from rollcall.replica.ledger.column import Hashes, view
 from rollcall.replica.ledger.hashing import hash_texts
+from rollcall.replica.ledger.unwitnessed import child_rows
 from rollcall.replica.ledger.world import World
 
 _TABLES = ("vms", "ports", "ips", "attachments")
@@ -55,7 +55,7 @@ def _search(world: World) -> Traced:
     held, awaited = _of_the_backup(world, suspects.hashed([*found.plain])), {}
     flying = (vm for (vm,) in world.troubles.flying["vms"])
     had = [traces.belongings(world, vm) for vm in (*found.vms - found.plain, *found.unwitnessed, *flying)]
-    unseen = _unwitnessed(world) | _left_lately(world)
+    unseen = unwitnessed.vms(world) | _left_lately(world)
     waiting = [traces.belongings(world, vm) for vm in unseen if traces.witnesses_of(world, vm)]
     for table in _TABLES:
         ours, awaited[table] = (
@@ -66,19 +66,11 @@ def _search(world: World) -> Traced:
     return Traced(sorted(found.vms), set(found.subnets), held, awaited, kept)
 
 
-def _children(world: World, side: Columns, table: str, parents: Hashes) -> Numbers:
-    return suspects.children(world, side, table, parents).rows
-
-
-def _ids(side: Columns, table: str, rows: Numbers) -> set[str]:
-    return set(side.values(table, PARENT_COLUMN[table], rows)[0])
-
-
 def _of_the_backup(world: World, vms: Hashes) -> dict[str, Hashes]:
     claims, listed = world.claims.columns, world.backup.columns
-    ports = view(listed.keys["ports"])[_children(world, listed, "ports", vms)]
-    attachments = listed.hashes("attachments", (0, 1), _children(world, listed, "attachments", vms))
-    addresses = view(listed.keys["ips"])[_children(world, listed, "ips", ports)]
+    ports = view(listed.keys["ports"])[child_rows(world, listed, "ports", vms)]
+    attachments = listed.hashes("attachments", (0, 1), child_rows(world, listed, "attachments", vms))
+    addresses = view(listed.keys["ips"])[child_rows(world, listed, "ips", ports)]
     bound = view(claims.keys["ips"])[suspects.bindings(world, ports).rows]
     return {"vms": vms, "ports": ports, "attachments": attachments, "ips": np.append(addresses, bound)}
 
@@ -88,32 +80,3 @@ def _left_lately(world: World) -> set[str]:
     heard, endings = traces.heard_until(world), world.claims.notes.endings["vms"]
     numbers = [n for n, ending in endings.items() if ending.log_index >= heard and traces.is_in_doubt(ending)]
     return {claim.row[0] for claim in world.claims.at("vms", numbers)}
-
-
-def _unwitnessed(world: World) -> set[str]:
-    """The VMs on no host that may have had a volume or an address of a host that has never answered."""
-    if not (unheard := traces.unheard_witnesses(world)):
-        return set()
-    claims, listed, found = world.claims.columns, world.backup.columns, set[str]()
-    subnets = filter(None, map(world.topology.subnet, world.topology.subnet_names()))
-    bound = suspects.hashed([subnet.name for subnet in subnets if subnet.registrar in unheard])
-    storage = any(traces.may_store(world, host) for host in unheard)
-    sources = (source for host in unheard for source in world.topology.sources.get(host, ()))
-    theirs = [world.claims.numbers_of("volumes", source) for source in sources if storage and source.last_report]
-    ended = np.array(list(world.claims.notes.endings["volumes"]), np.int64)
-    doubtful = view(claims.keys["volumes"])[np.concatenate([ended, *theirs])]
-    vms = np.append(
-        view(listed.keys["vms"])[suspects.unreported(world)], view(claims.keys["vms"])[suspects.departed(world)]
-    )
-    for side in (claims, listed):
-        attachments = _children(world, side, "attachments", vms if storage else vms[:0])
-        volumes = view(side.keys["attachments"])[attachments]
-        unseen = (claims.index["volumes"].newest(volumes) < 0) | within(volumes, doubtful)
-        found |= _ids(side, "attachments", attachments[unseen])
-        ports = _children(world, side, "ports", vms if len(bound) else vms[:0])
-        keys = view(side.keys["ports"])[ports]
-        for source in (claims, listed):
-            addresses = _children(world, source, "ips", keys)
-            addresses = addresses[within(source.hashes("ips", 0, addresses), bound)]
-            found |= _ids(side, "ports", ports[within(keys, source.hashes("ips", 2, addresses))])
-    return found

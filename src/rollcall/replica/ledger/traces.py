@@ -74,20 +74,10 @@ def is_in_doubt(ending: Ending) -> bool:
     return ending.why not in ("deleted", "changed", "retired")
 
 
-def has_vanished(world: World, vm: str) -> bool:
-    """Whether a host has told of its leaving with no cause."""
-    return any(claim.ending and claim.ending.why in flights.NO_CAUSE for claim in world.claims.find("vms", (vm,)))
-
-
-def awaited(
-    world: World, table: str, key: Key, rows: list[Claim], backup: list[Row], *, vanished: bool = False
-) -> tuple[str, ...]:
-    """The hosts that may have a trace of the VM which had this unclaimed resource, and have not answered since.
-    With `vanished`, only if a host saw that VM go."""
+def awaited(world: World, table: str, key: Key, rows: list[Claim], backup: list[Row]) -> tuple[str, ...]:
+    """The hosts that may have a trace of the VM which had this unclaimed resource, and have not answered since."""
     heard = world.cover.kinds("", *_NO_VMS).whole(world.state.removed_index) and not _unsure(world)
     for vm in () if heard and not _is_unlisted(world) else _users(world, table, key, rows, backup):
-        if vanished and not has_vanished(world, vm):
-            continue
         if (hosts := witnesses_of(world, vm)) and key in belongings(world, vm)[table]:
             return hosts
     return ()

@@ -10,7 +10,7 @@ from itertools import islice, takewhile
 from weakref import WeakKeyDictionary, proxy
 
 from rollcall.model.tables import COLUMNS
-from rollcall.replica.ledger import latecomers, suspects, traces
+from rollcall.replica.ledger import latecomers, suspects, traces, unwitnessed
 from rollcall.replica.ledger.latecomers import Leaving
 from rollcall.replica.ledger.reported import BINDING, Claim
 from rollcall.replica.ledger.world import World
@@ -31,7 +31,7 @@ class Tracker:
         world = self._world
         self.vms: set[str] = set()
         self.plain: set[str] = set()  # Those of `vms` whose ports and attachments only the backup names.
-        self.unwitnessed: set[str] = set()  # Those that were seen to vanish, and whose witnesses have yet to answer.
+        self.unwitnessed: set[str] = set()  # Those that nobody saw deleted, and whose witnesses have yet to answer.
         self.subnets = Counter[str]()  # Where an address of any of these, or of a VM in flight, is on no host.
         self._witnesses: dict[str, tuple[int, set[str]]] = {}  # The last call that each answered, and who waits for it.
         self._subnets_of: dict[str, set[str]] = {}
@@ -48,7 +48,7 @@ class Tracker:
         self._news += [("ips", number) for number, _ in ended if world.claims.role[number] == BINDING]
         self._following = len(self._news)  # Those do not count as new rows.
         world.travelled = deque(maxlen=1000)
-        self._due.update(suspects.vanished_lately(world) if world.state.reports_count else ())
+        self._due.update(suspects.vanished_lately(world) | unwitnessed.vms(world) if world.state.reports_count else ())
         sides = (suspects.among_unreported, world.backup.columns), (suspects.among_departed, world.claims.columns)
         self._searches: list[tuple[Callable[[World, slice], suspects.Suspects], slice]] = [
             (search, slice(first, first + _STRETCH))
@@ -152,7 +152,7 @@ class Tracker:
         self.plain.discard(vm)
         found = traces.of(world, vm, self._exports) if world.state.reports_count else []
         (self.vms.add if found else self.vms.discard)(vm)
-        hosts = traces.witnesses_of(world, vm) if world.state.reports_count and traces.has_vanished(world, vm) else ()
+        hosts = traces.witnesses_of(world, vm) if world.state.reports_count else ()
         (self.unwitnessed.add if hosts else self.unwitnessed.discard)(vm)
         for host in hosts:
             self._witnesses.setdefault(host, (traces.last_call(world, host), set()))[1].add(vm)

@@ -78,10 +78,7 @@ def judge(world: World, table: str, key: Key) -> Verdict:
     if (verdict.state != "unknown" or verdict.proven) and (vm := traces.holder(world, table, key, rows, backup)):
         because = f"no agent reports it, but {traces.describe(world, vm)}"
         return Verdict("unknown", "unconfirmed", because, shown, backup, verdict.waiting_for)
-    gone = verdict.state == "absent" or (verdict.proven and table != "ips")
-    # Most VMs that only the backup names were deleted long ago. So a dark witness does not spread to their subnets.
-    settled = gone or verdict.state == "reserved" or verdict.proven
-    if settled and (hosts := traces.awaited(world, table, key, rows, backup, vanished=not gone)):
+    if (verdict.state != "unknown" or verdict.proven) and (hosts := traces.awaited(world, table, key, rows, backup)):
         because = f"no agent reports it, but nobody saw its VM deleted, and {hosts[0]} may have a binding or an export"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
     other = in_any_subnet(world, key) if table == "ips" and verdict.state != "unknown" else None

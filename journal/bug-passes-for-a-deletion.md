@@ -1,0 +1,35 @@
+# A live VM read `absent`, or its address `reserved`, because its reports were those of a deletion
+
+**Found by** the simulator (`mix` 99002210 and 70508728), and listed in the manual as limits. [copies-and-counts.md](copies-and-counts.md) had kept all
+four on the bold side. The safe side now wins wherever an ordinary deletion still needs no human.
+
+## Fixed
+
+**A VM that only the backup names, whose storage node or registrar has never answered.** The VM was `unknown`, but its addresses read `reserved`
+and their subnet `complete`. They are now `unknown`, and the subnet `open`, until that witness answers or is retired. It was a deliberate exception,
+so that a dark rack would hold up no other. Provisioning goes on in those subnets, so only the label is lost. The drill's checker already allowed
+such an address to be `unknown`, but did not look there to explain an open subnet (`tests/estate/test_check_witnesses.py`).
+
+**A twin hid a move to a dark host.** A twin was seen to start and be deleted, and its binding went, while the VM itself had migrated to a host that never
+answered. The deletion accounted for every row of the port, so the registrar's word was enough. An earlier note blamed the check, since one VM that moved
+and was deleted gives the same reports. That is true, but waiting costs no human here. A row that ended by migration now needs a later roll call of the whole reach,
+whatever was deleted afterwards.
+
+**Cost.** The address of a VM that migrates and is deleted while a host in its reach is silent stays `unknown` until that host answers, even if the
+migration had an id. While a witness has never answered, the search for traces also judges each gone VM that it might know of.
+
+## Not fixable from reports
+
+In each row the two worlds give the store the same reports for as long as the flight lasts, and nothing bounds how long that is. So any rule gives both one answer.
+
+| The VM lives | The VM is gone | What the safe answer would take |
+| --- | --- | --- |
+| It left with no cause and has no binding or export | It was deleted before the rebuild, or while its agent was down, or its source gives no causes | An `abandon` for each: 6,000 in the Larkspur preset |
+| It migrates with no id, while a second VM with its id starts and is deleted | It migrated with no id, and was deleted | An `abandon` for every deleted VM that has ever moved, since libvirt gives no ids |
+
+One narrower rule was weighed: a VM last seen `migrating-out` that vanishes with no cause opens a flight. But a source with no causes gives none for the later
+deletion either, so that flight would never end.
+
+The damage is bounded by the rule that an address stays `reserved` until an operator releases it. A source that gives causes and migration ids prevents both.
+
+**Tests.** `tests/ledger/test_lookalikes.py`. The two open cases are expected to fail.
