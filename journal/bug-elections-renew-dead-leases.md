@@ -18,3 +18,5 @@ was simpler, but forgets all of the term in which the gateway died.
 **Cost.** One more entry for each gateway after an election. Each election still loses up to 1 s of the count, and the first up to 3 s.
 
 **Still open.** A leader lists nothing while no gateway at all renews with it. If every gateway is dead, leaders that each last under 6 s end no lease.
+Listing then too is one line, and was tried. But an idle log then grows after each election, which failed `test_proposals_of_one_store_commit_in_order`.
+It was left out, since servers bring their own gateways. Its test is expected to fail.

@@ -19,4 +19,6 @@ Refusing a roster that names a retired host was the other choice. It would leave
 **Cost.** A name in the backup that no agent answers to holds up every subnet that has no registrar, until it is retired. The queue names it.
 Confirming an old hosts.csv again brings back the retired hosts in it. The backup's intake lists three more columns' distinct values.
 
-**Still open.** A volume that moves to a silent hypervisor that the backup does not give it is waited for only as long as storage nodes are.
+**Still open.** A volume that moves to a silent hypervisor that the backup does not give it is waited for only as long as storage nodes are, and reads `absent`.
+Such a volume is never given out. Waiting for every hypervisor would keep each deleted volume `unknown` whenever one is down, so cover would have to know which hosts
+have ever served a volume. That was not built, and its test is expected to fail.

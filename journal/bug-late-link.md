@@ -14,5 +14,5 @@ The agent's own stamp would need no new field. But it shows only a change of del
 
 **Cost.** A host whose round trip stays over 9.25 s is unreachable, and one just below that comes and goes.
 
-**Still open.** With a second each for the scan and for the gateway's round, a change can stay hidden for about 11 s, not 10. The first limit tried was 8 s,
-but an existing fault test requires that a host which is steadily 8 s late is reachable.
+The first limit tried was 8 s, but an existing fault test requires that a host which is steadily 8 s late is reachable. That leaves no margin: with simulated clocks, and
+delays that jump from 8 s to 9 to 11 s, a change stayed hidden for up to 9.95 s. A scan's own time and the commit come on top.

@@ -151,3 +151,13 @@ def test_a_rack_is_not_complete_while_it_shares_an_address_with_a_silent_host():
     desk.report("hv1", removed=sharing("hv1"), why="deleted")
     desk.roll_call()
     assert desk.read("scope", "rack:r1") == "complete"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only storage nodes and the backup's host are awaited")
+def test_a_volume_may_have_moved_to_a_silent_hypervisor_that_serves_others():
+    desk = with_hv1(listing("hv2", "st1"), rows(volumes=[{"volume": "vol", "host": "st1"}]))
+    desk.join("st1")
+    desk.join("hv2", rows(volumes=[{"volume": "local", "host": "hv2"}]))
+    desk.cut("hv2")
+    desk.roll_call()
+    assert desk.read("volume", "vol") != "absent"
