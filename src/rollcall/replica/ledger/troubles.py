@@ -191,6 +191,8 @@ class Troubles:
         clash = bool(claims) and len(named) > 1 and not all(claim.row[4] == "true" for claim in claims)
         held = [claim for claim in everything if claim.role == "witness" and claim.ending]
         verdict = self._inherit("ips", keys, rows if claims else rows + held, claims, clash=clash)
+        if any(claim.role == "witness" and (claim.row[2],) in self.flying["ports"] for claim in everything):
+            self.carried["ips"].update(keys)  # Or the end of that row would not be judged.
         if claims and verdict[0] in _FAINT:
             shared = all(claim.row[4] == "true" for claim in claims)
             others = [claim for claim in rows if claim.row[2] not in ports and not (shared and claim.row[4] == "true")]
