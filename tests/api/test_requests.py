@@ -30,6 +30,8 @@ def test_ids_arrive_exactly(replicas, id):
         ("GET", "/v1/read?kind=vm&id=%ff", None, 400),
         ("GET", "/v1/read?kind=vm&id=" + "x" * 65_537, None, 400),
         ("GET", "/v1/list?kind=vm&limit=100001", None, 400),
+        ("GET", "/v1/hosts?status=silent", None, 400),
+        ("POST", "/v1/provision?dry_run=1", json.dumps(GOOD), 400),
         ("GET", "/v1/nothing", None, 404),
         ("GET", "/v1/provision", None, 405),
         ("POST", "/v1/provision", b"", 400),

@@ -30,7 +30,7 @@ HOLDERS = [shared("p"), shared("q", flag="false"), shared("q", "z", "false"), sh
 def test_each_holder_of_a_shared_address_meets_its_own_row_in_any_order(listed):
     desk = settled(rows(ips=listed), rows(ips=[shared("p", "a")]), rows(ips=[shared("q", "b")]))
     found = [(each.change, each.before, each.after) for each in diff.diff(desk.world, "", 9).differences]
-    assert found == [("changed", {"shared": "false"}, {"shared": "true"})]
+    assert found == [("changed", {"shared": "false"}, {"shared": "true"}), ("gone", shared("r"), {})]
 
 
 def test_one_silent_holder_makes_every_holder_unknown():

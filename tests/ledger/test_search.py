@@ -62,3 +62,10 @@ def test_the_diffs_pages_hold_every_change_once(world, size):
     whole = diff.diff(world, "", 1000).differences
     assert len(whole) > 150 and len({each.kind for each in whole}) == 5
     assert [each for at in range(0, 200, size) for each in diff.diff(world, "", size, at).differences] == whole
+
+
+def test_an_address_is_found_in_every_subnet_described_or_not():
+    subnets = [f"s{number}" for number in range(3)]
+    desk = Desk(rows(hosts=[host_row("a")], ips=[{"subnet": name, "ip": "10.0.0.9"} for name in subnets]))
+    desk.join("a", rows(ips=[{"subnet": "*", "ip": "10.0.0.9", "host": "a", "witness": "true"}]))
+    assert [reading.within for reading in search.search(desk.world, "10.0.0.9")] == ["*", *subnets]

@@ -8,7 +8,6 @@ from tests.outsider.cloud import Cloud, slow
 from tests.outsider.test_upgrade_during_an_action import wait
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-client-misses-revocation.md")
 
 
 def restart(cloud, between):
@@ -39,7 +38,7 @@ def revoke(cloud, serial):
     return len(list(cloud.site.glob("clients/read/credentials/revocations/*.json")))
 
 
-@pytest.mark.parametrize("restored", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("restored", [True, False])
 def test_it_learns_a_second_revocation(tmp_path, restored):
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas)

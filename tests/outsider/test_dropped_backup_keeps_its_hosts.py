@@ -6,10 +6,9 @@ from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import row, write_tables
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-dropped-backup-keeps-its-hosts.md")
 
 
-@pytest.mark.parametrize("at_once", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("at_once", [True, False])
 def test_going_on_with_a_roster_and_no_backup(tmp_path, at_once):
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas)

@@ -14,7 +14,7 @@ from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, pr
 from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput, Refused, Unavailable
-from rollcall.model.signed import Generation, Revocation, sign
+from rollcall.model.signed import Generation, Revocation, canonical_serial, sign
 from rollcall.model.views import MAX_FOUND, Losses
 
 if TYPE_CHECKING:
@@ -216,13 +216,6 @@ def renew(why: WhyOption = "", config: ConfigOption = None, json: JsonOption = F
     _sign_epoch(connect(config), why, json, advance=False)
 
 
-def _serial(text: str) -> str:
-    try:
-        return f"{int(text.replace(':', ''), 16):x}"
-    except ValueError:
-        raise BadInput(f"{text!r} is not a serial number in hexadecimal", next_step="For a file, use --cert.") from None
-
-
 def revoke(
     serials: Annotated[list[str] | None, typer.Argument(metavar="[SERIAL]...", help="In hexadecimal.")] = None,
     certificates: Annotated[
@@ -236,7 +229,7 @@ def revoke(
     from rollcall.client.rebuild import operator_key
     from rollcall.common.net import pki
 
-    bare = [*map(_serial, serials or ())]  # Any of these may be a server's.
+    bare = [*map(canonical_serial, serials or ())]  # Any of these may be a server's.
     holders = [pki.identity(pki.load_certificate(path)) for path in certificates or ()]
     named = bare + [holder.serial for holder in holders]
     servers = bare + [holder.serial for holder in holders if holder.role in ("replica", "gateway")]

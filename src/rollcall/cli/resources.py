@@ -18,7 +18,7 @@ from rollcall.model.addresses import canonical_ip
 from rollcall.model.commands import command
 from rollcall.model.errors import BadInput
 from rollcall.model.requests import Filter, Kind, Ref
-from rollcall.model.views import ClaimView, Difference, Listing, Reading, ScopeState, State
+from rollcall.model.views import MAX_FOUND, ClaimView, Difference, Listing, Reading, ScopeState, State
 
 if TYPE_CHECKING:
     from rollcall.client import Client
@@ -215,6 +215,8 @@ def search(text: str, config: ConfigOption = None, json: JsonOption = False) -> 
         _print_readings(found)
     else:
         say("Nothing has that id, address or name.")
+    if len(found) >= MAX_FOUND:
+        say(f"There may be more than these {len(found):,}. `rollcall list vm` has them all.", stderr=True)
 
 
 def _what_changed(difference: Difference) -> str:

@@ -16,6 +16,8 @@ from rollcall.client.calls import Call
 from rollcall.client.connector import Connector
 from rollcall.client.failover import Failover, Failure, Reply
 from rollcall.client.outage import Outage
+from rollcall.model.requests import Act
+from rollcall.model.views import Decided
 
 T = TypeVar("T")
 
@@ -122,6 +124,11 @@ class AsyncClient(BaseClient):
             for waiting in filter(None, unsent):
                 waiting.cancel()
         return failover.result()
+
+    async def decide(self, what: Act, why: str = "", *, id: str = "", after: int = 0) -> Decided:
+        if not (id or after):
+            after = (await self.status(allow_stale=False)).index
+        return await self.call(calls.decide(what, why, id=id, after=after))
 
     async def send(self, server: str, call: Call[Any]) -> Reply | Failure:
         """One attempt, with no failover."""

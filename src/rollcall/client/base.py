@@ -16,7 +16,7 @@ from rollcall.client.lags import Lags
 from rollcall.common import config
 from rollcall.common.config import ClientConfig
 from rollcall.common.net import tls
-from rollcall.common.net.revocations import HEADER, Revocations
+from rollcall.common.net.revocations import DIGEST_HEADER, Revocations
 from rollcall.model.errors import BadInput
 
 if TYPE_CHECKING:
@@ -70,7 +70,6 @@ class BaseClient(ABC):
     write_off = _Method(calls.write_off)
     draft = _Method(calls.draft)
     progress = _Method(calls.progress)
-    decide = _Method(calls.decide)
     rebuild = _Method(calls.rebuild)
     backup_part = _Method(calls.backup_part)
     provision = _Method(calls.provision)
@@ -84,17 +83,17 @@ class BaseClient(ABC):
         self.lags = Lags(config.servers)
         self._tls = tls.context(config.credentials, server=False)
         self.revocations = Revocations(config.credentials)
-        self._fetched: dict[str, str] = {}  # By server: how many revocations it had when it was last asked for them.
+        self._fetched: dict[str, str] = {}  # By server: the digest of its revocations when it was last asked for them.
 
     @abstractmethod
     def call(self, call: Call[Any]) -> Any: ...
 
     def _must_fetch(self, server: str, headers: Mapping[str, str]) -> bool:
-        """Whether this answer shows that its server knows of revocations that this client does not."""
-        if (count := headers.get(HEADER)) is None or count == self._fetched.get(server):
+        """Whether this answer shows that its server may know of revocations that this client does not."""
+        if (digest := headers.get(DIGEST_HEADER)) is None or digest == self._fetched.get(server):
             return False
-        self._fetched[server] = count
-        return count != str(len(self.revocations.documents))
+        self._fetched[server] = digest
+        return digest != self.revocations.digest
 
     def _learn(self, server: str, reply: "Reply | Failure") -> None:
         """From the answer to `calls.REVOCATIONS`. After a failure, the server's next answer has it asked again."""

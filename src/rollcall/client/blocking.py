@@ -14,6 +14,7 @@ from urllib3 import BaseHTTPResponse, HTTPSConnectionPool
 from urllib3.connection import HTTPSConnection
 from urllib3.exceptions import HTTPError
 
+from rollcall.client import calls
 from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica
 from rollcall.client.calls import REVOCATIONS, Call
 from rollcall.client.failover import Failover, Failure, Reply
@@ -21,6 +22,8 @@ from rollcall.common.config import split_address
 from rollcall.common.net import tls
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import Unavailable
+from rollcall.model.requests import Act
+from rollcall.model.views import Decided
 
 T = TypeVar("T")
 
@@ -84,6 +87,11 @@ class Client(BaseClient):
 
     def call(self, call: Call[T]) -> T:
         return self._conclude(Failover(self, call, time.monotonic()))
+
+    def decide(self, what: Act, why: str = "", *, id: str = "", after: int = 0) -> Decided:
+        if not (id or after):
+            after = self.status(allow_stale=False).index
+        return self.call(calls.decide(what, why, id=id, after=after))
 
     def call_once(self, server: str, call: Call[T]) -> T:
         """One attempt, at this replica. It has no bearing on whom later calls ask."""

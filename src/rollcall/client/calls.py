@@ -138,9 +138,11 @@ def draft(goal: requests.Goal) -> Call[views.Plan]:
     return Call("POST", "/v1/draft", views.Plan, _json(goal), patience_s=1.5, attempt_s=SURVEY_S, costly=True)
 
 
-def decide(what: requests.Act, why: str = "", *, id: str = "") -> Call[views.Decided]:
-    """Decisions with the same `id` count once. By default it is random."""
-    decision = requests.Decision(id=id or secrets.token_hex(16), what=what, why=why)  # type: ignore[arg-type]
+def decide(what: requests.Act, why: str = "", *, id: str = "", after: int = 0) -> Call[views.Decided]:
+    """Decisions with the same `id` count once. By default it is random, so a repeat is a new decision: the clients
+    then ask for the log's index first, as `after`, so that this one cannot land behind its repeat."""
+    id = id or secrets.token_hex(16)
+    decision = requests.Decision(id=id, what=what, why=why, after=after)  # type: ignore[arg-type]
     return _order("decide", views.Decided, decision)
 
 

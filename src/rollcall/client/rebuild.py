@@ -1,7 +1,6 @@
 """The rebuild, from the operator's side. Every step is safe to repeat, so an interrupted run is simply run again."""
 
 import contextlib
-import hashlib
 import math
 import secrets
 import time
@@ -174,16 +173,6 @@ def _order(
     rows: dict[str, int] | None = None,
 ) -> Status:
     key = None if terms.observe else operator_key(client.config)
-
-    def confirm() -> None:
-        if roster := terms.roster:
-            client.decide(roster, "rebuild --roster", id=hashlib.sha256(msgspec.json.encode(roster)).hexdigest())
-
-    # The roster comes first, or the store could call a scope complete without waiting for its hosts. But it would
-    # confirm the hosts of a backup that is about to be dropped. Then it waits: nothing is covered before the upload.
-    swapping = bool(parts) and status.backup not in ("", name) and not requests.is_being_read(status.backup)
-    if not (swapping or read_as):
-        confirm()
     unsigned = requests.Rebuild(
         generation=None,
         backup=name,
@@ -196,21 +185,27 @@ def _order(
         read_as=read_as,
         rows=rows or {},
     )
-    status = _begin(client, status, key, unsigned)
-    if swapping:
-        confirm()
-    return status
+    return _begin(client, status, key, unsigned, None if read_as else terms.roster)
 
 
-def _begin(client: Client, status: Status, key: Ed25519PrivateKey | None, unsigned: requests.Rebuild) -> Status:
-    """Returns the last status from before the order, but with the generation that was sent."""
+def _begin(
+    client: Client,
+    status: Status,
+    key: Ed25519PrivateKey | None,
+    unsigned: requests.Rebuild,
+    roster: requests.Roster | None,
+) -> Status:
+    """Returns the last status from before the order, but with the order's index and generation."""
     for tries_left in reversed(range(ORDER_TRIES)):
         generation = _generation(status, key, unsigned.backup_epoch) if key else None
+        order = msgspec.structs.replace(unsigned, generation=generation, after=status.index)
         try:
-            client.rebuild(msgspec.structs.replace(unsigned, generation=generation))
+            if roster:  # It comes first, or the store could call a scope complete without waiting for its hosts.
+                client.decide(msgspec.structs.replace(roster, order=order), "rebuild --roster", after=status.index)
+            status = msgspec.structs.replace(status, index=client.rebuild(order).index)
             break
-        except Refused as error:  # An agent that remembers a higher generation may have connected meanwhile.
-            if error.code != "older-generation" or not tries_left:
+        except Refused as error:  # An agent with a higher generation, or another run of this, came in between.
+            if error.code not in ("older-generation", "overtaken") or not tries_left:
                 raise
             status = client.status(allow_stale=False)
     if not generation:

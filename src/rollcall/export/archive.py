@@ -4,6 +4,7 @@ import io
 import shutil
 import tarfile
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -11,7 +12,7 @@ import msgspec
 import zstandard
 
 from rollcall.export.staging import staged_folder
-from rollcall.model.errors import BadInput, Unavailable
+from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.tables import COLUMNS, LIVE_ONLY
 
 TABLES = (*(table for table in COLUMNS if table not in LIVE_ONLY), "scopes")
@@ -25,6 +26,8 @@ class Manifest(msgspec.Struct):
     index: int
     generation: int
     hosts_whole: bool = False  # Every rack was accounted for, by its cables or by a roster.
+    store: str = ""
+    backup: str = ""  # The one that the store was rebuilt from.
 
 
 class Archive:
@@ -79,10 +82,31 @@ class Archive:
                 shutil.copyfileobj(source, file, _COPY_BYTES)
 
 
+@contextmanager
+def replacing(directory: Path, archive: Archive) -> Iterator[Path]:
+    """A staged folder for this archive. The export that is there may be the only backup, so a poorer one is refused."""
+    with staged_folder(directory) as staged:
+        yield staged
+        if (path := directory / MANIFEST).exists() and (why := _why_poorer(archive.manifest, path.read_bytes())):
+            message = f"{directory} holds an export {why}. Nothing was changed."
+            raise Refused(message, code="poorer-export", next_step="Export to a new or empty folder.")
+
+
+def _why_poorer(new: Manifest, earlier_text: bytes) -> str:
+    try:
+        earlier = msgspec.json.decode(earlier_text, type=Manifest)
+    except msgspec.DecodeError:
+        return "whose manifest cannot be read"
+    if (new.generation, new.index) < (earlier.generation, earlier.index):
+        return f"that is newer than this store: generation {earlier.generation}, log index {earlier.index}"
+    is_same_store = new.store == earlier.store if earlier.store else new.generation == earlier.generation
+    return "" if is_same_store or new.backup else "of another store, and this one was rebuilt with no backup"
+
+
 def unpack(chunks: Iterable[bytes], directory: Path) -> Manifest:
     """Write the export to `directory`, replacing an earlier one only once the new one is whole and on disk."""
-    with staged_folder(directory) as staged:
-        (archive := Archive(chunks)).extract(staged)
+    with replacing(directory, archive := Archive(chunks)) as staged:
+        archive.extract(staged)
     return archive.manifest
 
 

@@ -9,8 +9,7 @@ import pyarrow.compute as pc
 
 from rollcall.backup.folder import MANIFEST, SPREADSHEET_MARK
 from rollcall.backup.text import join, text, text_bytes
-from rollcall.export.archive import Archive
-from rollcall.export.staging import staged_folder
+from rollcall.export.archive import Archive, replacing
 from rollcall.export.tables import ATTRIBUTES, json_objects, json_text, tables_of, typed
 
 _FORMULA = r"\A(\s*[=+\-@]|[\t\r\n])"
@@ -21,7 +20,7 @@ _WARNING = (
 
 
 def write_jsonl(archive: Archive, out: Path) -> None:
-    with staged_folder(out) as staged:
+    with replacing(out, archive) as staged:
         for table in tables_of(archive):
             with (staged / f"{table.name}.jsonl").open("wb") as file:
                 file.writelines(table.convert(partial(_json_lines, table.name)))
@@ -29,7 +28,7 @@ def write_jsonl(archive: Archive, out: Path) -> None:
 
 
 def write_spreadsheet(archive: Archive, out: Path) -> None:
-    with staged_folder(out) as staged:
+    with replacing(out, archive) as staged:
         for table in tables_of(archive):
             with (staged / f"{table.name}.csv").open("wb") as file:
                 file.write(codecs.BOM_UTF8)  # Without it, Excel reads the text in a legacy code page.

@@ -98,7 +98,7 @@ def _steps(archive: Archive, schema_name: str) -> Iterator[Step]:
         yield from table.convert(partial(_copy, table.name))
         yield Step(f"{attributes} DROP DEFAULT")
         yield from map(Step, (f"ANALYZE {table.name}", *schema.INDEXES[table.name]))
-    yield from map(Step, (schema.insert_manifest(archive.manifest), *schema.RECHECKS))
+    yield from map(Step, (schema.insert_manifest(archive.manifest), *schema.rechecks("attributes ->> 'shareable'")))
 
 
 def _copy(table: str, batch: pa.RecordBatch) -> Step:

@@ -24,19 +24,30 @@ INDEXES: dict[str, tuple[str, ...]] = {
     "attachments": (),
 }
 # and these after the last.
-RECHECKS = (
+_RECHECKS = (
     # An index sees one table only, so each attachment gets a copy of its volume's flag.
     "ALTER TABLE attachments ADD COLUMN multiattach boolean",
     "UPDATE attachments SET multiattach = volume IN (SELECT volume FROM volumes WHERE multiattach)"
     " WHERE volume IN (SELECT volume FROM volumes)",
     "CREATE UNIQUE INDEX attachments_live_once ON attachments (volume, vm) WHERE state = 'live'",
-    "CREATE UNIQUE INDEX attachments_one_a_volume ON attachments (volume) WHERE state = 'live' AND NOT multiattach",
+    "CREATE UNIQUE INDEX attachments_one_a_volume ON attachments (volume)"
+    " WHERE state = 'live' AND NOT multiattach AND NOT {shareable}",
+    # A disk that every VM calls shareable may have several.
+    "CREATE TEMPORARY TABLE recheck (found bigint CONSTRAINT attachments_shared_by_all_or_none CHECK (found = 0))",
+    "INSERT INTO recheck SELECT count(*) FROM attachments WHERE state = 'live' AND NOT multiattach AND {shareable}"
+    " AND volume IN (SELECT volume FROM attachments WHERE state = 'live' AND NOT {shareable})",
+    "DROP TABLE recheck",
     # No unique index can say that an address is shared by all of its holders or by none.
     "CREATE TEMPORARY TABLE recheck (found bigint CONSTRAINT ips_shared_by_all_or_none CHECK (found = 0))",
     "INSERT INTO recheck SELECT count(*) FROM ips a WHERE a.state = 'live' AND a.shared AND EXISTS"
     " (SELECT 1 FROM ips b WHERE b.state = 'live' AND NOT b.shared AND b.subnet = a.subnet AND b.ip = a.ip)",
     "DROP TABLE recheck",
 )
+
+
+def rechecks(shareable: str) -> list[str]:
+    """`shareable` is the database's expression for that attribute's text."""
+    return [statement.format(shareable=f"(coalesce({shareable}, '') = 'true')") for statement in _RECHECKS]
 
 
 def create_table(table: str, special_types: Mapping[str, str]) -> str:

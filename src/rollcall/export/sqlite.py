@@ -32,10 +32,19 @@ def write_sqlite(archive: Archive, out: Path) -> None:
         try:
             with closing(sqlite3.connect(staged, isolation_level=None)) as database:
                 _load(archive, database, staged.parent)
+            _check_no_journal(out.resolve())
         except sqlite3.IntegrityError as error:
             raise schema.recheck_failed(error) from error
         except (sqlite3.Error, adbc.Error) as error:
             raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
+
+
+def _check_no_journal(out: Path) -> None:
+    """SQLite would lay the earlier file's changes over the new one."""
+    for journal in (out.with_name(out.name + suffix) for suffix in ("-wal", "-journal")):
+        if journal.exists():
+            message = f"{journal} exists: a program has {out.name} open, or did not close it. Nothing was changed."
+            raise BadInput(message, code="in-use", next_step="Close that program, or export to another file.")
 
 
 def _load(archive: Archive, database: sqlite3.Connection, scratch: Path) -> None:
@@ -50,7 +59,7 @@ def _load(archive: Archive, database: sqlite3.Connection, scratch: Path) -> None
             run(f"INSERT INTO main.{table.name} SELECT * FROM part.{table.name}", "DETACH part")
             part.unlink()
         run(*schema.INDEXES[table.name])
-    run(schema.insert_manifest(archive.manifest), *schema.RECHECKS)
+    run(schema.insert_manifest(archive.manifest), *schema.rechecks("json_extract(attributes, '$.shareable')"))
 
 
 def _write_part(table: str, scratch: Path, batch: pa.RecordBatch) -> Path:

@@ -13,6 +13,8 @@ Id = Annotated[str, Meta(min_length=1, max_length=1024, pattern=r"^[^\x00\x1e\x1
 # Of something that a machine has named. It may be as long as any value of a row.
 Known = Annotated[str, Meta(min_length=1, max_length=MAX_FIELD_BYTES, pattern=r"^[^\x00\x1e\x1f]*$")]
 KnownOrEmpty = Annotated[str, Meta(max_length=MAX_FIELD_BYTES, pattern=r"^[^\x00\x1e\x1f]*$")]
+# The log's index when a request was made. If its subject has been decided since, it is refused. 0: not checked.
+After = Annotated[int, Meta(ge=0, lt=2**62)]
 Amount = Annotated[int, Meta(ge=1, lt=10**12)]
 Kind = Literal["vm", "port", "ip", "volume", "attachment", "host", "subnet", "scope"]
 BEING_READ = "being-read-"  # Begins the passing name of a backup whose id a later order will give.
@@ -66,6 +68,7 @@ class Rebuild(Request, frozen=True, kw_only=True):
     replace: bool = False  # Drop the store's backup for this one, or for none.
     rows: dict[Text, Annotated[int, Meta(ge=0, lt=2**40)]] = {}  # Roughly, by table. Replicas make room by it.
     read_as: Text = ""  # Its passing name, if it had one. Parts sent under that name count.
+    after: After = 0
 
 
 def is_being_read(backup: str) -> bool:
@@ -111,10 +114,11 @@ class Retire(OnHosts, frozen=True, kw_only=True):
     """The silent ones among these are gone for good. For a cloned identity: its silent copies are."""
 
 
-class Roster(Act, frozen=True, kw_only=True):
+class Roster(Act, frozen=True, kw_only=True, omit_defaults=True):
     """The list of hosts is whole: those known so far, and these rows of hosts.csv."""
 
     hosts: list[dict[str, str]] = []
+    order: Rebuild | None = None  # One that is to follow. If that would be refused, so is this.
 
 
 class Seal(Act, frozen=True, kw_only=True):
@@ -146,7 +150,7 @@ class Epoch(Act, frozen=True, kw_only=True):
 
 
 class Revoke(Act, frozen=True, kw_only=True, omit_defaults=True):
-    serials: list[Id]
+    serials: list[Id]  # In hexadecimal.
     signed: Signed | None = None  # A `Revocation` of the servers among them. Without it, only replicas refuse them.
 
 
@@ -169,6 +173,7 @@ class Decision(Request, frozen=True, kw_only=True):
     id: Id  # Random, and the same on every retry.
     what: Attest | Readmit | Retire | Roster | Seal | Release | AddSubnet | Epoch | Revoke | Abandon | RollCall | Apply
     why: Text = ""
+    after: After = 0
 
 
 class Goal(Request, frozen=True, kw_only=True):

@@ -1,12 +1,13 @@
 """Documents that only the operator's key can make: generations, approvals and revocations."""
 
+import re
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from rollcall.model.errors import Forbidden
+from rollcall.model.errors import BadInput, Forbidden
 from rollcall.model.tables import Tables
 
 MAX_GENERATION = 2**63 - 1
@@ -53,6 +54,13 @@ class Revocation(msgspec.Struct, frozen=True, tag="revocation/1"):
     """For agents, gateways and clients, which must not take a server's word on whom to refuse."""
 
     serials: list[str]  # As in `tls.Identity`.
+
+
+def canonical_serial(text: str) -> str:
+    """As in `tls.Identity`, from any of the ways in which tools print one."""
+    if not (found := re.fullmatch(r"(?:0x)?([0-9a-f]+)", text.strip().lower().replace(":", ""))):
+        raise BadInput(f"{text[:80]!r} is not a serial number in hexadecimal", next_step="For a file, use --cert.")
+    return found[1].lstrip("0") or "0"
 
 
 Document = TypeVar("Document", Generation, Approval, Revocation)

@@ -1,5 +1,7 @@
 """The SQL that brings a restored dump of OpenStack's databases into line with an export."""
 
+import shutil
+import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -20,9 +22,11 @@ from rollcall.backup.openstack.segments import Segments
 from rollcall.backup.openstack.servers import Servers
 from rollcall.backup.openstack.volumes import Volumes
 from rollcall.backup.openstack.work import Topic, Work
+from rollcall.common import disk
 from rollcall.model.errors import BadInput
 
 SCRIPT, REPORT, GONE = "repair.sql", "report.txt", "gone.txt"
+_TITLE = "Rollcall's repair of OpenStack"
 
 
 def write_repair(export: Path, dumps: list[Path], out: Path, delete: Path | None = None) -> dict[str, int]:
@@ -60,13 +64,12 @@ def write_repair(export: Path, dumps: list[Path], out: Path, delete: Path | None
     segments.tidy()
 
     position = f"generation {evidence.manifest.get('generation')}, log index {evidence.manifest.get('index')}"
-    title = sql.one_line(f"Rollcall's repair of OpenStack {release}, from {position}")
+    title = sql.one_line(f"{_TITLE} {release}, from {position}")
     usage = f"With OpenStack's services stopped: mariadb < {SCRIPT}. Never use --force: an error must stop it."
-    out.mkdir(parents=True, exist_ok=True)
-    _write(out / REPORT, report_lines(work, title))
+    files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
     if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
-        _write(out / GONE, gone.lines())
-    _write(out / SCRIPT, [f"-- {title}", f"-- {usage}", *sql.SESSION, *work.script.lines])
+        files[GONE] = gone.lines()
+    _write(out, files | {SCRIPT: [f"-- {title}", f"-- {usage}", *sql.SESSION, *work.script.lines]})
     return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
 
 
@@ -93,6 +96,28 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments) -> None:
     hypervisors.repair()
 
 
-def _write(path: Path, lines: Iterable[str]) -> None:
-    with path.open("w", encoding="utf-8", newline="\n") as file:
-        file.writelines(f"{line}\n" for line in lines)
+def _write(out: Path, files: dict[str, Iterable[str]]) -> None:
+    """No file is replaced until all are on disk. The folder may hold the operator's own files too."""
+    try:
+        out.mkdir(parents=True, exist_ok=True)
+        for path in (out / REPORT, out / SCRIPT):
+            _check_ours(path)
+        with tempfile.TemporaryDirectory(prefix=".rollcall-partial-", dir=out) as scratch:
+            for name, lines in files.items():
+                with Path(scratch, name).open("w", encoding="utf-8", newline="\n") as file:
+                    file.writelines(f"{line}\n" for line in lines)
+                disk.sync(file.name)
+                if (out / name).exists():
+                    shutil.copymode(out / name, file.name)
+            for name in files:
+                Path(scratch, name).replace(out / name)
+        disk.sync(out)
+    except OSError as error:
+        raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
+
+
+def _check_ours(path: Path) -> None:
+    if path.exists():
+        with path.open("rb") as file:
+            if (head := file.read(len(_TITLE) + 3)) and _TITLE.encode() not in head:
+                raise BadInput(f"{path} exists and is not from an earlier repair. Nothing was changed.")

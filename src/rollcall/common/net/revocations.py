@@ -19,7 +19,8 @@ from rollcall.common.net import tls
 from rollcall.model.errors import Forbidden
 from rollcall.model.signed import Revocation, Signed, verify
 
-HEADER = "Rollcall-Revocations"  # On the API's answers: how many documents the replica has.
+HEADER = "Rollcall-Revocations"  # On the API's answers: how many documents the replica has,
+DIGEST_HEADER = "Rollcall-Revocations-Digest"  # and which. A restored store may have as many as a client, but others.
 
 
 class Revocations:
@@ -27,7 +28,13 @@ class Revocations:
         self._credentials, self._folder = credentials, credentials / "revocations"
         self._by_name: dict[str, Signed] = {}
         self.serials: set[str] = set()
+        self._digest = 0
         self.load()
+
+    @property
+    def digest(self) -> str:
+        """Of the documents, in whatever order they came."""
+        return f"{self._digest:x}"
 
     @property
     def documents(self) -> list[Signed]:
@@ -63,6 +70,7 @@ class Revocations:
         except Forbidden:
             return False
         self._by_name[name] = document
+        self._digest ^= int(name[:32], 16)
         self.serials.update(revocation.serials)
         return True
 

@@ -13,6 +13,7 @@ from aiohttp import web
 from rollcall.common.config import ServerConfig
 from rollcall.common.net import revocations, tls
 from rollcall.model.errors import Forbidden, Revoked, RollcallError, Unavailable
+from rollcall.model.requests import Request
 from rollcall.model.service import Service
 from rollcall.model.signed import Signed
 from rollcall.model.views import Provisioned
@@ -111,11 +112,12 @@ class Api:
             self._board.leave(route.lane)
         if count := len(self._signed_revocations()):
             response.headers[revocations.HEADER] = str(count)
+            response.headers[revocations.DIGEST_HEADER] = self._revocations.digest
         self.monitoring.answered(route.path, time.perf_counter() - began)
         return response
 
     async def _run(self, route: Route, request: web.Request) -> web.StreamResponse:
-        query = route.query and http.read_query(request, route.query)
+        query = http.read_query(request, route.query or Request)
         body = route.body and await http.read_body(request, route.body, route.max_bytes)
         caller = request[_CALLER]
         result = await route.run(self._call(caller.name, caller.serial, query, body))

@@ -98,7 +98,7 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.Decide(_, decision) if terms.is_forgotten(state, decision):
             world.effects.finished.append(decision.id)
         case entries.Decide(who, decision):
-            act = partial(decisions.act, world, decision.what)
+            act = partial(decisions.act, world, decision)
             if decision.id not in state.decided and decision.id not in state.decided_terms:
                 terms.keep(state, state.decided_terms, decision.id, terms.digest(decision), decisions.MAX_DECIDED)
             decisions.decide(world, decision.id, who, decision.why, act)

@@ -270,6 +270,7 @@ class Chore(msgspec.Struct):
     who: str = ""
     why: str = ""
     racks: list[str] = []  # To be retired with the last slice.
+    with_order: bool = False  # A roster that was sent ahead of a rebuild's order.
 
 
 class Map(msgspec.Struct):
@@ -366,6 +367,8 @@ class State(msgspec.Struct):
     spared: dict[str, set[str]] = {}  # By subnet: the addresses that something still held at its last release.
     unheard_at_release: dict[str, int] = {}  # By host: the last release that came before its first answer.
     last_calls: dict[str, LastCall] = {}  # Of each plan that is running.
+    spoken: dict[str, int] = {}  # By subject: the last decision on it, oldest first. See `lateness`.
+    spoken_floor: int = 0  # Subjects before this index may have been dropped.
 
     @property
     def awaits_vouching(self) -> bool:

@@ -76,10 +76,10 @@ class Survey:
     def census(self, rows: Numbers, rest: Flags | slice) -> Census:
         """The entries of these rows, and then these of the rest."""
         first = Census(self.rest.table, rows, self.backup[rows].astype(np.int64), self.label[rows])
-        return _joined([first, self.rest.only(rest)])
+        return joined([first, self.rest.only(rest)])
 
 
-def _joined(parts: list[Census]) -> Census:
+def joined(parts: list[Census]) -> Census:
     columns = zip(*((part.claim, part.backup, part.label) for part in parts), strict=True)
     return Census(parts[0].table, *map(np.concatenate, columns))
 
@@ -88,7 +88,7 @@ def labelled(labels: Labels, wanted: Sequence[int]) -> Flags:
     return pairs.apply(lambda label, _: np.isin(label, wanted), labels, labels).view(np.bool_)
 
 
-def at_rows(flags: Flags, rows: Numbers) -> Flags:
+def at_rows(flags: Flags, rows: NDArray[np.integer]) -> Flags:
     """False for -1, which is no row."""
     return np.asarray(flags[rows] & (rows >= 0)) if len(flags) else np.zeros(len(rows), np.bool_)
 
@@ -136,7 +136,7 @@ def survey(world: World, table: str, grounds: Grounds) -> Survey:
     ways = pairs.update(lambda way, of_source: np.where(way, way, of_source), ways, standing)
     label = _judge_claims(world, table, ways, set(grounds.standing.tobytes()), scratch)
     rest = _judge_examples(world, table, examples, reported, twins, crowded, lambda at: ours.find(int(keys[at])))
-    return Survey(label, backup, _joined([rest, _judge_each(world, table, renamed, listed)]))
+    return Survey(label, backup, joined([rest, _judge_each(world, table, renamed, listed)]))
 
 
 def to_show(world: World, table: str, grounds: Grounds) -> Survey:

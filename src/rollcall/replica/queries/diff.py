@@ -17,7 +17,7 @@ from rollcall.replica.ledger.hashing import hash_text
 from rollcall.replica.ledger.reported import CURRENT, FORGOTTEN, JUDGED
 from rollcall.replica.ledger.troubles import PARENT_TABLE, unseen_columns
 from rollcall.replica.ledger.world import World
-from rollcall.replica.queries import census, losses, pairs, readings, withheld
+from rollcall.replica.queries import census, holders, losses, pairs, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
 
 Change = Literal["created", "changed", "gone", "lost", "unknown"]
@@ -149,7 +149,10 @@ class _Found(NamedTuple):
 
 
 def _find(world: World, table: str, grounds: Grounds, project: str) -> _Found:
-    found, projects = _suspects(world, census.survey(world, table, grounds)), _Projects(world)
+    survey = census.survey(world, table, grounds)
+    if table == "ips":
+        holders.Shared(world, survey).add_missing()
+    found, projects = _suspects(world, survey), _Projects(world)
     owners = projects.of(table, found.claim, found.backup)
     found.backup = _counterparts(world, found)
     changes = _changes(world, table, found.claim, found.backup, found.label)

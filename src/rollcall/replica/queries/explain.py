@@ -109,7 +109,9 @@ def explain(world: World, ref: Ref) -> Explanation:
         reading=reading,
         because=verdict.because + _operators_word(world, table, key, verdict),
         claims=claims,
-        field_sources=_field_sources(table, shown, next(iter(verdict.backup), None), reading.source),
+        field_sources=_field_sources(
+            table, shown, shown and readings.counterpart(table, shown, verdict.backup), reading.source
+        ),
         waiting_for=list(verdict.waiting_for[:MAX_NAMES]),
         hint=hint(world, table, key, verdict),
         related=[readings.read(world, each) for each in related.of(world, reading)[:MAX_NAMES]],

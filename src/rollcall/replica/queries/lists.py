@@ -7,10 +7,14 @@ import numpy as np
 
 from rollcall.model.errors import BadInput
 from rollcall.model.requests import Filter, Ref
-from rollcall.model.tables import COLUMNS, row_key
+from rollcall.model.tables import COLUMNS, KEY_WIDTH, row_key
 from rollcall.model.views import Listing, Reading
+from rollcall.replica.ledger.chains import within
+from rollcall.replica.ledger.column import view
 from rollcall.replica.ledger.columns import Columns
 from rollcall.replica.ledger.hashing import hash_text
+from rollcall.replica.ledger.reported import CURRENT
+from rollcall.replica.ledger.troubles import unseen_columns
 from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
@@ -56,12 +60,36 @@ def _select(world: World, wanted: Filter) -> census.Census:
         if text := getattr(wanted, name):
             ours, listed = (_having(side.columns, table, name, text) for side in (world.claims, world.backup))
             claim, backup = found.rest.claim, found.rest.backup
+            if name == "project":
+                _fill_in(world, found, ours, listed)
             rows &= ours
-            rest &= np.where(claim >= 0, census.at_rows(ours, claim), census.at_rows(listed, backup))
+            shown = np.where(claim >= 0, census.at_rows(ours, claim), census.at_rows(listed, backup))
+            rest &= shown | _on_another_side(world, found.rest, ours)
     chosen = found.census(np.flatnonzero(rows), rest)
     if wanted.host or wanted.project or (wanted.subnet and table != "ips"):  # An address's subnet is part of its name.
         chosen = chosen.only(~withheld.among(world, chosen))
     return _each_once(world, chosen)
+
+
+def _fill_in(world: World, found: census.Survey, ours: census.Flags, listed: census.Flags) -> None:
+    """Where an agent cannot see the project, its row shows the backup's. So `ours` takes that row's flag."""
+    table, rest = found.rest.table, found.rest.only(found.rest.claim >= 0)
+    backup = found.backup.astype(np.int64)
+    backup[rest.claim] = rest.backup
+    theirs = census.at_rows(listed, backup)
+    rows = np.flatnonzero((ours != theirs) & (backup >= 0))
+    texts, places = world.claims.columns.values(table, len(COLUMNS[table]), rows)
+    rows = rows[np.array(["project" in unseen_columns((text,)) for text in texts], np.bool_)[places]]
+    ours[rows] = theirs[rows]
+
+
+def _on_another_side(world: World, found: census.Census, ours: census.Flags) -> census.Flags:
+    """What several hosts report shows one of their rows, but is on each of them."""
+    table, key = found.table, range(KEY_WIDTH[found.table])
+    current = np.flatnonzero(ours & (view(world.claims.status[table]) == CURRENT))
+    flags = census.labelled(found.label, (census.CONFLICT, census.MOVING, census.UNREACHABLE))
+    flags[flags] = within(found.only(flags).hashes(world, key), world.claims.columns.hashes(table, key, current))
+    return flags
 
 
 def _each_once(world: World, found: census.Census) -> census.Census:
@@ -90,9 +118,10 @@ def _read_all(world: World, found: census.Census) -> list[Reading]:
         if again or (table == "ips" and (row[4] == "true" or overlaps(key[0]))):
             shown.append(readings.read(world, readings.ref_of(table, key)))
         else:
-            (state, reason), within = census.LABELS[label], key[0] if len(key) > 1 else ""
-            reading = Reading(kind=kind, id=key[-1], within=within, state=state, reason=reason, index=index)
-            shown.append(readings.show(world, reading, row, backup, claim))
+            (state, reason), parent = census.LABELS[label], key[0] if len(key) > 1 else ""
+            reading = Reading(kind=kind, id=key[-1], within=parent, state=state, reason=reason, index=index)
+            old = backup and readings.counterpart(table, row, [backup])
+            shown.append(readings.show(world, reading, row, old, claim))
     return sorted(shown, key=attrgetter("within", "id"))
 
 

@@ -19,6 +19,14 @@ from rollcall.replica.queries.status import host_view
 TABLE: dict[Kind, str] = {"vm": "vms", "port": "ports", "ip": "ips", "volume": "volumes", "attachment": "attachments"}
 KIND: dict[str, Kind] = {table: kind for kind, table in TABLE.items()}
 _FEW_ROWS = 200
+VERDICT_COLUMNS = ("state", "reason", "source", "report", "from_backup")  # Of an export.
+EXPORT_COLUMNS = (*VERDICT_COLUMNS, "proof")
+# An agent that leaves one of these out says that it does not hold. An export that is now the backup may have them.
+_MARKS = frozenset(
+    {"witness", "held", "seen", "via", "needs_witness", "unseen", "unsure", "unsure_why", "cannot", "ghost_ports"}
+    | {"leftover", "rescued", "saved", "features", "cut_off", "unclaimed", "allowed_ranges", "trunk_parent"}
+    | {"shareable", "readonly", "alias_of", "exports"}
+)
 
 
 class Judgement(NamedTuple):
@@ -56,13 +64,25 @@ def words(table: str, key: Key) -> list[str]:
     return [KIND[table], key[-1], *within]
 
 
+def header(attribute: str) -> str:
+    """Its name in an export, and so in a backup that was one."""
+    return f"attribute_{attribute}" if attribute in EXPORT_COLUMNS else attribute
+
+
+def counterpart(table: str, row: Row, listed: list[Row]) -> Row | None:
+    """Which of the backup's rows for a resource goes with this row. A shared address has one for each holder."""
+    if table == "ips" and any(old[4] == "true" for old in listed):
+        listed = [old for old in listed if old[2] == row[2] or not row[2]]
+    return next(iter(listed), None)
+
+
 def filled(table: str, row: Row, backup: Row | None) -> tuple[dict[str, str], list[str]]:
     """A report's fields, with what no agent can see taken from the backup; and the names of those."""
     fields = row_fields(table, row)
     if not backup or backup is row or not (row[-1] or backup[-1]):
         return fields, []
-    old = row_fields(table, backup)
-    names = [name for name in unpack_attributes(backup[-1]) if name not in fields]
+    old, said = row_fields(table, backup), {*map(header, fields), *_MARKS}
+    names = [name for name in unpack_attributes(backup[-1]) if header(name) not in said]
     names += [name for name in unseen_columns(row) if name in old]
     return fields | {name: old[name] for name in names}, sorted(names)
 
@@ -139,7 +159,7 @@ def read(world: World, ref: Ref) -> Reading:
         if verdict.proven:
             reading.absent_index, reading.absent_at = verdict.proven.index, verdict.proven.at
         if row := verdict.row:
-            show(world, reading, row, next(iter(verdict.backup), None), next(iter(verdict.shown), None))
+            show(world, reading, row, counterpart(table, row, verdict.backup), next(iter(verdict.shown), None))
     return reading
 
 

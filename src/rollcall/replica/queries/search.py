@@ -45,8 +45,9 @@ def _candidates(world: World, text: str) -> Iterator[tuple[str, Key]]:
     """The closest matches come first, so that a large project pushes nothing else off the list."""
     yield from ((table, (text,)) for table in ("vms", "ports", "volumes"))
     with suppress(BadInput):
-        ip, topology = canonical_ip(text.strip()), world.topology
-        yield from (("ips", (subnet, ip)) for subnet in sorted({*topology.subnet_names(), *world.claims.subnet_names}))
+        ip, sides = canonical_ip(text.strip()), (world.claims.columns, world.backup.columns)
+        keys = {key for columns in sides for key in columns.rows("ips", columns.scan("ips", 1, ip), 2)}
+        yield from (("ips", key) for key in sorted(keys))
     for table, column in [("ports", "mac")] * bool(_MAC.fullmatch(text)) + [("vms", "name"), ("vms", "project")]:
         for columns in (world.claims.columns, world.backup.columns):
             rows = columns.scan(table, COLUMNS[table].index(column), text)

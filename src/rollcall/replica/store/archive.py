@@ -20,25 +20,24 @@ from numpy.typing import NDArray
 
 from rollcall.common import heap
 from rollcall.export.threads import map_ahead
-from rollcall.model.tables import COLUMNS
+from rollcall.model.tables import COLUMNS, row_fields, unpack_attributes
 from rollcall.replica.ledger import proofs
 from rollcall.replica.ledger.column import Numbers, view
 from rollcall.replica.ledger.reported import JUDGED
 from rollcall.replica.ledger.state import Provenance
 from rollcall.replica.ledger.volume_names import BY_VOLUME
 from rollcall.replica.ledger.world import World
-from rollcall.replica.queries import census, readings, withheld
+from rollcall.replica.queries import census, holders, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
+from rollcall.replica.queries.readings import VERDICT_COLUMNS, header
 from rollcall.replica.queries.scopes import Scopes
-from rollcall.replica.store import cells, child
+from rollcall.replica.store import cells, child, pending
 from rollcall.replica.store.unshown import unshown
 
 FORMAT = 1
-VERDICT_COLUMNS = ("state", "reason", "source", "report", "from_backup")
 THREADS = 4  # Each holds several copies of a slice. The reader is no faster than these.
 SLICE_ROWS = 1 << 15  # Numbered in 16 bits.
 MANY_SUBNETS = 5000
-_OURS = (*VERDICT_COLUMNS, "proof")
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,10 +54,6 @@ class _Extras:
     kind: NDArray[np.uint16]  # Of each row.
     fields: dict[str, pa.Array]  # By column, one for each kind.
     unseen: dict[str, list[int]]  # By column, the kinds that take it from the backup.
-
-
-def _header(attribute: str) -> str:
-    return f"attribute_{attribute}" if attribute in _OURS else attribute
 
 
 def _report(origin: Provenance | None) -> str:
@@ -97,13 +92,14 @@ def _extras(world: World, part: census.Census) -> _Extras:
     unseen: dict[str, list[int]] = {}
     for kind, entry in enumerate(first.tolist()):
         old = world.backup.columns.row(table, int(backup[entry])) if backup[entry] >= 0 else None
-        bare = (*old[:-1], "") if old else ()  # So that a row of the backup's own names its attributes as filled in.
-        row = world.claims.columns.row(table, int(claim[entry])) if claim[entry] >= 0 else bare
-        fields, names = readings.filled(table, row, old)
+        if old and claim[entry] < 0:
+            fields, names = row_fields(table, old), sorted(unpack_attributes(old[-1]))
+        else:
+            fields, names = readings.filled(table, world.claims.columns.row(table, int(claim[entry])), old)
         for name in set(names) & set(COLUMNS[table]):
             unseen.setdefault(name, []).append(kind)
-        extra = {_header(name): value for name, value in fields.items() if name not in COLUMNS[table]}
-        extras.append(extra | {"from_backup": " ".join(names)})
+        extra = {header(name): value for name, value in fields.items() if name not in COLUMNS[table]}
+        extras.append(extra | {"from_backup": " ".join(map(header, names))})
     by_column = {name: cells.from_rows([[extra.get(name, "") for extra in extras]], 1) for name in set().union(*extras)}
     return _Extras(places.astype(np.uint16), by_column, unseen)
 
@@ -148,18 +144,21 @@ class _Resources:
 
     def file(self, table: str) -> _File:
         found = census.to_show(self._world, table, self._grounds)
-        bare = _only_named(self._world, withheld.take_out(self._world, found))
+        bare = pending.take_over(self._world, found)
+        bare += _only_named(self._world, withheld.take_out(self._world, found))
+        if table == "ips":
+            holders.Shared(self._world, found).show_each()
         slices = _slices(found)
         heap.trim()
         measured = list(map_ahead(lambda part: self._measure(part()), slices, THREADS))
         names = ["from_backup", *sorted({name for extras, _ in measured for name in extras.fields} - {"from_backup"})]
         columns = (*COLUMNS[table], *VERDICT_COLUMNS[:-1], *names)
-        header = _text([columns, *(tuple(row.get(name, "") for name in columns) for row in bare)])
+        top = _text([columns, *(tuple(row.get(name, "") for name in columns) for row in bare)])
         commas = sum(len(extras.kind) * (len(names) - len(extras.fields)) for extras, _ in measured)
         jobs = zip(slices, (extras for extras, _ in measured), strict=True)
         return _File(
-            size=len(header) + sum(size for _, size in measured) + commas,
-            pieces=chain([header], map_ahead(lambda job: self._lines(job[0](), job[1], names), jobs, THREADS)),
+            size=len(top) + sum(size for _, size in measured) + commas,
+            pieces=chain([top], map_ahead(lambda job: self._lines(job[0](), job[1], names), jobs, THREADS)),
             rows=len(bare) + sum(len(extras.kind) for extras, _ in measured),
         )
 
@@ -202,8 +201,8 @@ def _described(
             fields, filled = readings.filled(table, standing.row, standing.backup)
             source = world.topology.agent(standing.source.partition(":")[2])
             report = _report(source.last_report if source else None)
-            verdict = (standing.state, standing.reason, standing.source, report, " ".join(filled))
-            rows.append({_header(n): v for n, v in fields.items()} | dict(zip(VERDICT_COLUMNS, verdict, strict=True)))
+            verdict = (standing.state, standing.reason, standing.source, report, " ".join(map(header, filled)))
+            rows.append({header(n): v for n, v in fields.items()} | dict(zip(VERDICT_COLUMNS, verdict, strict=True)))
     return rows
 
 
@@ -222,7 +221,9 @@ def _small_table(world: World, name: str) -> _File:
         rows = _described(world, name, sorted({*topology.hosts, *topology.map.retired}), readings.judge_host)
         return _from_dicts((*COLUMNS[name], *VERDICT_COLUMNS), rows)
     rows = _described(world, name, topology.subnet_names(), readings.judge_subnet)
-    return _from_dicts((*COLUMNS[name], *_OURS), [row | {"proof": _proof(world, row["subnet"])} for row in rows])
+    return _from_dicts(
+        (*COLUMNS[name], *readings.EXPORT_COLUMNS), [row | {"proof": _proof(world, row["subnet"])} for row in rows]
+    )
 
 
 def _elsewhere(world: World, name: str) -> Callable[[], _File]:
@@ -251,6 +252,7 @@ def _members(world: World) -> Iterator[tuple[str, _File]]:
         counts[name] = file.rows
         yield f"{name}.csv", file
     manifest = {"format": FORMAT, "index": state.index, "generation": state.generation, "rows": counts}
+    manifest |= {"store": state.store, "backup": state.backup}
     manifest["hosts_whole"] = world.cover.hosts_whole()
     manifest["unshown"] = unshown(world)
     for name, text in (("epoch.txt", b"%d\n" % state.generation), ("manifest.json", msgspec.json.encode(manifest))):

@@ -1,6 +1,7 @@
 """The API's view of the store: each call waits for its place in the log, then asks the ledger."""
 
 import asyncio
+import hashlib
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
@@ -216,13 +217,15 @@ class StoreService:
         return decided
 
     async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> views.Decided:
-        id = secrets.token_hex(16)
+        """Copies that went to several replicas are one order. Without `after`, nothing tells them from a new one."""
+        id = hashlib.sha256(msgspec.json.encode(order)).hexdigest() if order.after else secrets.token_hex(16)
         return await self._decide(id, entries.Begin(id, who, order), serial)
 
     async def part_wanted(self, backup: str, number: int) -> bool:
-        state = self._node.world.state
-        if not parts.belongs(state, backup, number):
-            state = (await self._world()).state
+        """A no passes for "saved", so it is never said from this replica's memory alone."""
+        if parts.wanted(self._node.world.state, backup, number):
+            return True
+        state = (await self._world()).state
         if not parts.belongs(state, backup, number):
             raise Refused("That is no part of the backup that the rebuild was ordered with.", code="other-backup")
         return parts.wanted(state, backup, number)

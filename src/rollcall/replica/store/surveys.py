@@ -145,6 +145,9 @@ class Surveys:
     async def export(self) -> AsyncIterator[bytes]:
         async with self._children:
             world = await self._world()
+            if not world.state.ordered or world.state.backup_missing:
+                message = "There is nothing whole to export until a rebuild is ordered and its backup is in."
+                raise Refused(message, code="not-rebuilt", next_step="Run `rollcall rebuild`.")
 
             def work(out: BinaryIO) -> None:
                 from rollcall.replica.store import archive  # Only this child needs Arrow.

@@ -6,6 +6,7 @@ from rollcall.model import requests
 from rollcall.model.errors import RollcallError
 from rollcall.model.views import AuditRecord, Decided, Problem
 from rollcall.replica.ledger import sessions
+from rollcall.replica.ledger.decisions import lateness
 from rollcall.replica.ledger.decisions.abandon import abandon
 from rollcall.replica.ledger.decisions.approvals import apply_plan
 from rollcall.replica.ledger.decisions.common import Result
@@ -56,8 +57,9 @@ def _conclude(world: World, id: str, who: str, why: str, result: Result) -> None
     world.audit(AuditRecord(index=state.index, at=state.at, kind="decision", who=who, what=summary, why=why))
 
 
-def act(world: World, what: requests.Act) -> Result | Chore:
-    match what:
+def act(world: World, decision: requests.Decision) -> Result | Chore:
+    lateness.admit(world, decision)
+    match what := decision.what:
         case requests.Epoch():
             return set_epoch(world, what.generation)
         case requests.Attest():

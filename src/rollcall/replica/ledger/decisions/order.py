@@ -2,8 +2,9 @@
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
-from rollcall.model.signed import Generation, Signed, contents
+from rollcall.model.signed import Generation, Signed, canonical_serial, contents
 from rollcall.replica.ledger import absences, foreign, parts, sessions
+from rollcall.replica.ledger.decisions import lateness
 from rollcall.replica.ledger.decisions.common import Result, name_some, need_rebuild
 from rollcall.replica.ledger.world import World
 
@@ -31,14 +32,35 @@ def _check_backup(world: World, order: requests.Rebuild) -> None:
         )
 
 
-def begin(world: World, order: requests.Rebuild) -> Result:
-    state, first_order = world.state, not world.state.ordered
-    if other_backup := _changes_backup(world, order):
+def _new_generation(world: World, order: requests.Rebuild) -> Signed | None:
+    is_due = not world.state.signed or (_changes_backup(world, order) and order.backup_epoch >= world.state.generation)
+    return order.generation if is_due else None
+
+
+def check(world: World, order: requests.Rebuild) -> None:
+    """Every reason to refuse it."""
+    state = world.state
+    lateness.check(state, order.after, [lateness.ORDER])
+    if _changes_backup(world, order):
         _check_backup(world, order)
     if state.signed and not order.generation:
         raise Refused("The rebuild is under way, so it is too late to only observe.", code="already-ordered")
-    if order.generation and (not state.signed or (other_backup and order.backup_epoch >= state.generation)):
-        _advance(world, order.generation, above=order.backup_epoch)
+    if order.generation and not state.signed and state.backup and not (order.backup or order.replace):
+        raise Refused(
+            "The store has a backup that was only observed, and this order names none. Nothing was changed.",
+            code="observed-backup",
+            next_step="To rebuild from it, give it again with --backup. To go without, add --replace-backup.",
+        )
+    if signed := _new_generation(world, order):
+        _checked_generation(world, signed, above=order.backup_epoch)
+
+
+def begin(world: World, order: requests.Rebuild) -> Result:
+    check(world, order)
+    state, first_order, other_backup = world.state, not world.state.ordered, _changes_backup(world, order)
+    lateness.note(state, [lateness.ORDER])
+    if signed := _new_generation(world, order):
+        _advance(world, signed)
     elif not state.ordered:
         state.ordered = True
         sessions.regrant(world, state.sources.values())
@@ -62,13 +84,19 @@ def _ask_the_blind(world: World) -> None:
             sessions.drop(world, connection, "it was blind before the order")
 
 
-def _advance(world: World, signed: Signed, above: int = 0) -> None:
+def _checked_generation(world: World, signed: Signed, above: int = 0) -> Generation:
     state, generation = world.state, contents(signed, Generation)
     if generation.store != state.store:
         raise Refused("That generation was signed for another store.", code="other-store")
     if generation.number <= max(state.highest_generation, above):
         message = f"Generation {generation.number} is not above {max(state.highest_generation, above)}."
         raise Refused(message, code="older-generation", next_step="Run the command again.")
+    return generation
+
+
+def _advance(world: World, signed: Signed) -> None:
+    state, generation = world.state, _checked_generation(world, signed)
+    lateness.note(state, [lateness.EPOCH])
     if state.rolled_back:
         absences.forget_proofs(world)
     state.ordered, state.signed, state.rolled_back, state.has_settled = True, signed, "", False
@@ -94,7 +122,7 @@ def set_epoch(world: World, signed: Signed) -> Result:
 
 
 def revoke(world: World, what: requests.Revoke) -> Result:
-    serials = {serial.lower().replace(":", "").lstrip("0") for serial in what.serials}
+    serials = set(map(canonical_serial, what.serials))
     world.state.revoked |= serials
     if what.signed and what.signed not in world.state.revocations:
         world.state.revocations.append(what.signed)

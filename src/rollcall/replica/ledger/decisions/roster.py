@@ -8,6 +8,7 @@ import msgspec
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import make_row
+from rollcall.replica.ledger.decisions import order
 from rollcall.replica.ledger.decisions.common import Result
 from rollcall.replica.ledger.rows import HostRow
 from rollcall.replica.ledger.state import Chore
@@ -18,11 +19,15 @@ _decode = msgspec.json.Decoder(list[dict[str, str]]).decode
 
 
 def confirm_roster(world: World, what: requests.Roster) -> Result | Chore:
+    if what.order:
+        order.check(world, what.order)
+    chore = Chore("check-roster", [], with_order=what.order is not None)
     if len(what.hosts) > HOSTS_PER_PIECE:
         pieces = (what.hosts[first : first + HOSTS_PER_PIECE] for first in range(0, len(what.hosts), HOSTS_PER_PIECE))
-        return Chore("check-roster", [msgspec.json.encode(piece).decode() for piece in pieces])
+        chore.items = [msgspec.json.encode(piece).decode() for piece in pieces]
+        return chore
     _take(world, _rows(what.hosts))
-    return confirmed(world)
+    return confirmed(world, chore)
 
 
 def _rows(hosts: list[dict[str, str]]) -> list[HostRow]:
@@ -55,7 +60,7 @@ def _is_good(piece: str) -> bool:
 def checked(world: World, chore: Chore) -> Chore:
     for bad in chore.done:
         _rows(_decode(bad))
-    return Chore("roster", chore.items)
+    return Chore("roster", chore.items, with_order=chore.with_order)
 
 
 def take_some(world: World, pieces: list[str]) -> list[str]:
@@ -65,8 +70,9 @@ def take_some(world: World, pieces: list[str]) -> list[str]:
 
 
 def confirmed(world: World, chore: Chore | None = None) -> Result:
-    hosts = world.topology.hosts
-    for name in [host.name for host in hosts.values() if host.known_from == "backup"]:
+    """One that comes with an order does not speak for the store's backup, which that order or the next may drop."""
+    hosts, with_order = world.topology.hosts, chore and chore.with_order
+    for name in [host.name for host in hosts.values() if host.known_from == "backup" and not with_order]:
         world.topology.witness(name)  # It is on the confirmed list now, even if the backup is replaced.
     world.state.roster = True
     return f"Confirmed the list of {len(hosts)} hosts", len(hosts)

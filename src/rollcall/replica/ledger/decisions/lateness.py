@@ -1,0 +1,54 @@
+"""A request whose sender gave up on it can still arrive. It must not undo what the operator has said since.
+
+Each says how far the log had come when it was made, and is void if its subject has been spoken of after that. A word
+that was refused counts too: whoever readmits a host that is not attested does not want an old `attest` to land.
+"""
+
+from rollcall.model import requests
+from rollcall.model.errors import Refused
+from rollcall.replica.ledger import terms
+from rollcall.replica.ledger.state import State, remember
+from rollcall.replica.ledger.world import World
+
+MAX_SUBJECTS = 100_000
+ORDER, EPOCH, _ROSTER, _RETIREMENT = "order", "epoch", "roster", "retirement"
+# A late one of these is refused by its own checks, or undoes nothing.
+_TIMELESS = requests.RollCall | requests.Revoke | requests.Apply | requests.AddSubnet
+
+
+def check(state: State, after: int, subjects: list[str]) -> None:
+    """`after` is 0 if the sender did not say."""
+    if after and after < max(state.spoken_floor, *(state.spoken.get(subject, 0) for subject in subjects)):
+        raise _overtaken()
+
+
+def _overtaken() -> Refused:
+    message = "Another decision on the same matter was made while this one was on its way. Nothing was changed."
+    return Refused(message, code="overtaken", next_step="See `rollcall audit`. If you still mean it, run it again.")
+
+
+def note(state: State, subjects: list[str]) -> None:
+    for subject in subjects:
+        state.spoken.pop(subject, None)
+        if remember(state.spoken, subject, state.index, MAX_SUBJECTS):
+            state.spoken_floor = next(iter(state.spoken.values()))
+
+
+def admit(world: World, decision: requests.Decision) -> None:
+    state, what = world.state, decision.what
+    if isinstance(what, _TIMELESS):
+        return
+    subjects, rivals = [terms.digest(decision).hex()], [EPOCH]
+    if isinstance(what, requests.OnHosts):
+        hosts = {*what.hosts, *(host for rack in what.racks for host in world.topology.racks.get(rack, ()))}
+        subjects += [*(f"host {host}" for host in sorted(hosts)), *(f"rack {rack}" for rack in what.racks)]
+    if isinstance(what, requests.Roster):
+        subjects, rivals = [_ROSTER], [*rivals, _RETIREMENT]
+    if isinstance(what, requests.Retire):
+        rivals.append(_ROSTER)
+    if isinstance(what, requests.Epoch):
+        subjects = [EPOCH]
+    check(state, decision.after, subjects + rivals)
+    if 0 < decision.after < state.backup_index:
+        raise _overtaken()
+    note(state, subjects + [_RETIREMENT] * isinstance(what, requests.Retire))

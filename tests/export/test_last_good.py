@@ -1,0 +1,70 @@
+"""An earlier export may be the operator's only backup."""
+
+import asyncio
+import json
+import sqlite3
+from contextlib import closing
+
+import pytest
+import zstandard
+
+from rollcall.export.archive import Archive, unpack
+from rollcall.export.files import write_jsonl
+from rollcall.export.sqlite import write_sqlite
+from rollcall.model import requests
+from rollcall.model.errors import BadInput, Refused
+from rollcall.replica.ledger import entries
+from rollcall.replica.store.surveys import Surveys
+from tests.export import sample
+from tests.export.test_archive import contents
+from tests.ledger.desk import Desk
+
+
+@pytest.mark.parametrize("ordered", [False, True])
+def test_a_store_exports_nothing_until_its_backup_is_in(ordered):
+    desk = Desk(order=False)
+    if ordered:
+        desk.commit(entries.Begin("order", "operator", requests.Rebuild(generation=None, backup="b", parts=2)))
+
+    async def world():
+        return desk.world
+
+    async def export():
+        return [chunk async for chunk in Surveys(world, lambda: 0).export()]
+
+    with pytest.raises(Refused, match="nothing whole to export"):
+        asyncio.run(export())
+
+
+def write(form, out, **changes):
+    manifest = {"format": 1, "index": 9, "generation": 12, "store": "first", "backup": ""} | changes
+    chunks = [zstandard.compress(sample.tar(sample.members() | {"manifest.json": json.dumps(manifest).encode()}))]
+    return unpack(chunks, out) if form == "csv" else write_jsonl(Archive(chunks), out)
+
+
+@pytest.mark.parametrize("form", ["csv", "jsonl"])
+@pytest.mark.parametrize(
+    "poorer", [{"index": 8}, {"store": "observing", "generation": 0, "backup": "b"}, {"store": "new", "generation": 13}]
+)
+def test_a_poorer_export_replaces_nothing(tmp_path, form, poorer):
+    write(form, out := tmp_path / "out")
+    earlier = contents(out)
+    with pytest.raises(Refused, match="Nothing was changed"):
+        write(form, out, **poorer)
+    assert contents(out) == earlier
+
+
+@pytest.mark.parametrize("later", [{"generation": 13}, {"store": "new", "generation": 13, "index": 1, "backup": "b"}])
+def test_a_later_export_does(tmp_path, later):
+    write("csv", tmp_path / "out")
+    assert write("csv", tmp_path / "out", **later).generation == 13
+
+
+def test_a_database_with_a_write_ahead_log_is_not_replaced(tmp_path):
+    write_sqlite(Archive([sample.archive()]), out := tmp_path / "out.db")
+    with closing(sqlite3.connect(out, isolation_level=None)) as tool:
+        tool.execute("PRAGMA journal_mode = WAL")
+        tool.execute("UPDATE vms SET name = 'checked'")
+        with pytest.raises(BadInput, match=r"out\.db-wal"):
+            write_sqlite(Archive([sample.archive()]), out)
+    write_sqlite(Archive([sample.archive()]), out)
