@@ -9,7 +9,7 @@ from rollcall.model.actions import subject
 from rollcall.model.machine import UNCERTAIN, ActionFailed
 from rollcall.model.protocol.agent import Declined, Order, Position, Report
 from rollcall.model.signed import Approval, sign
-from tests.agent.fakes import OPERATOR, TODAY, Machine, flat, guest, row, vm
+from tests.agent.fakes import OPERATOR, TODAY, Machine, Store, flat, guest, row, vm
 from tests.agent.world import World
 
 NEW = guest("new", "10.0.0.9")
@@ -148,3 +148,14 @@ def test_creates_whose_outcomes_are_unsaved_never_outgrow_the_page():
 def test_an_older_generation_of_the_very_store_that_it_remembers_is_a_rollback():
     _, agent = started(memory=memory.Memory(101, "ours", Position(5000, b"later")))
     assert agent.sent(Declined)[0].code == "continuity"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it hears the same as if the store had not been replaced")
+def test_an_agent_with_no_memory_creates_nothing_for_a_store_that_was_replaced_today():
+    world, agent = started()
+    world.add_gateway("new", Store(101, "successor"))
+    world.add_agent(host="other", addresses=("new",))
+    world.run(3)
+    world.store.order(MAKE)
+    world.run()
+    assert not agent.machine.acts

@@ -75,6 +75,10 @@ def advance(desk):
         desk.report(host)
 
 
+def moved(tables):
+    return {table: [tuple("b" if cell == "a" else cell for cell in row) for row in tables[table]] for table in tables}
+
+
 def said(desk, request):
     answer = jobs.outcome(desk.world.state, request)
     return answer and f"{answer.outcome} {answer.problem.code if answer.problem else answer.ip}"
@@ -111,11 +115,7 @@ def test_a_vm_that_left_while_its_agent_was_down_is_not_made_again(disk):
     begun = [agent.Outcome(order.id, False, f"{UNCERTAIN}it was begun")]
     restart(desk, "a", **{"outcomes": begun} if disk == "kept" else {"creates_from": desk.world.state.index})
     assert_in_doubt(desk, request)
-    arrived = {
-        table: [tuple("b" if cell == "a" else cell for cell in row) for row in listed]
-        for table, listed in order.rows.items()
-    }
-    desk.report("b", arrived)
+    desk.report("b", moved(order.rows))
     desk.run(1)
     assert said(desk, request) == f"created {IP}" and not desk.world.reserved.addresses
 
@@ -127,6 +127,22 @@ def test_a_create_that_its_restarted_agent_never_began_is_sent_again():
     restart(desk, "a", creates_from=desk.source("a").session)
     desk.run(2)
     assert said(desk, request) == f"created {IP}"
+
+
+@pytest.mark.parametrize("went_there", [True, False])
+def test_a_restarted_agents_disk_may_be_old_so_its_create_waits_for_a_silent_hypervisor(went_there):
+    desk = cloud("sw")
+    request = desk.ask("web", host="a", ip=IP)
+    obey(desk, "sw", sent(desk, "sw"))
+    order = sent(desk, "a")
+    desk.cut("b")
+    restart(desk, "a")
+    desk.run(5)
+    assert said(desk, request) is None and desk.world.reserved.addresses
+    desk.connect("b")
+    desk.report("b", moved(order.rows) if went_there else {})
+    desk.run(2)
+    assert said(desk, request) == f"created {IP}" and desk.read("vm", request.vm) == "live"
 
 
 def test_a_vm_that_was_defined_but_has_never_run_is_not_created():

@@ -63,7 +63,7 @@ class Refuse(Message, frozen=True):
 
 
 class Confirm(Message, frozen=True):
-    """The whole VM of a job in doubt has been reported."""
+    """Reports have settled a job that was in doubt."""
 
     vm: str
 

@@ -195,7 +195,7 @@ def _conclude(world: World, job: Job, problem: Problem | None) -> None:
     world.audit(AuditRecord(index=state.index, at=state.at, kind="provision", who=job.who, what=what, why=why))
 
 
-def settle(world: World, source: Source, report: Report) -> None:
+def settle(world: World, source: Source, report: Report, restarted: bool) -> None:
     """After a report of the source was saved."""
     said = {outcome.command: outcome for outcome in report.outcomes}
     failed = {outcome.command for outcome in said.values() if not outcome.done}
@@ -213,7 +213,8 @@ def settle(world: World, source: Source, report: Report) -> None:
                 outcome and (outcome.done or outcome.reason.startswith(UNCERTAIN))
             )
             job = world.state.jobs[task.vm]
-            job.create_unheard |= task.order.action == "create" and not same
+            if task.order.action == "create" and not same:
+                job.create_unheard = restarted
             _settle_order(world, job, source, outcome if same else None, task.session < report.creates_from)
 
 
@@ -229,6 +230,8 @@ def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | Non
         _doubt(world, job, f"on {source.host}, {outcome.reason[len(UNCERTAIN) : 300]}")
     elif order.action == "create" and not outcome and (forgotten or made.has_trace(world, job)):
         _doubt(world, job, f"the agent on {source.host} has lost its record of the order")
+    elif order.action == "create" and not outcome and job.create_unheard:
+        _doubt(world, job, f"the agent on {source.host} has restarted, and {made.AWAITS_ANSWERS}")
     elif not outcome or (outcome.done and not proofs.still_holds(world, job)):
         _requeue(world, job)
     elif outcome.done:
@@ -269,10 +272,15 @@ def _doubts_history(world: World, job: Job) -> bool:
 
 
 def confirm(world: World, vm: str) -> None:
-    if (job := world.state.jobs.get(vm)) and job.doubt and (found := made.whole(world, job)):
+    if not ((job := world.state.jobs.get(vm)) and job.doubt):
+        return
+    if found := made.whole(world, job):
         world.reserved.remove(job)
         job.orders, (job.host, job.ip) = [], found
         _succeed(world, job)
+    elif made.never_began(world, job):
+        job.doubt = ""
+        _requeue(world, job)
 
 
 def give_up(world: World, job: Job) -> None:

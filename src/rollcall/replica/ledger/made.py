@@ -1,13 +1,22 @@
-"""What agents have reported of a job's VM. It can prove that the VM was made, and never that it was not."""
+"""What agents have reported of a job's VM. By itself that can prove that the VM was made, never that it was not."""
 
 from rollcall.replica.ledger import proofs, verdicts
 from rollcall.replica.ledger.state import Created, Job
 from rollcall.replica.ledger.world import World
 
+AWAITS_ANSWERS = "not every hypervisor has answered since"
+
 
 def has_trace(world: World, job: Job) -> bool:
     """Only a request for this VM id makes this port, wherever the VM has gone since."""
     return bool(world.claims.find("ports", (proofs.port_id(job.request.vm),)))
+
+
+def never_began(world: World, job: Job) -> bool:
+    """Its agent's disk has no record of the create, and no hypervisor shows that this disk is an old one."""
+    if not job.doubt.endswith(AWAITS_ANSWERS) or has_trace(world, job) or not world.state.reports_count:
+        return False
+    return world.cover.anywhere("hypervisor", table="vms").whole()
 
 
 def stands(world: World, vm: str, created: Created) -> bool:

@@ -22,6 +22,7 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     is_news = alters or report.sequence == 1 or source.obeys != report.obeys or source.legacy != report.legacy
     if alters:
         change_rows(world, SavedReport(report, origin, source.heard_version, source.boot))
+    restarted = not source.heard or source.heard[0] != source.boot
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.legacy = report.obeys, report.legacy
@@ -46,4 +47,4 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
             )
         )
     if source.tasks:
-        jobs.settle(world, source, report)
+        jobs.settle(world, source, report, restarted)

@@ -1,0 +1,64 @@
+# A create's outcome was guessed from rows, so one request could make two VMs or be given the wrong answer
+
+Found by independent testers (models), parts: guards, history, ledger and machines.
+
+## How it showed
+
+| Trigger | What happened |
+| --- | --- |
+| The agent dies after a create, and the VM migrates away | The store ordered it again. It ran on two hosts with one address |
+| A script makes the VM and its port, and fails before the address | `created`. The address then went to a second VM |
+| It makes the VM, and fails before the port | `refused`, "Nothing was created", while the VM ran |
+| It plugs the port, fails, and unplugs it | `created`, with no VM |
+| A new request id names a VM that was made and deleted | `created`, with no VM |
+| The store is restored from a copy made during the provision | `refused` for a request that had been `created` |
+| A create is refused after its bind and export | Both stayed, and the answer did not say so. The next request bound a second address |
+
+## Cause
+
+The store asked one question: has anyone ever reported this VM's port? Yes meant `created`, and no meant that the order never
+ran. Neither follows. The agent kept outcomes in memory, and had no way to say "half done".
+
+## Fix
+
+The agent saves a create's id before it runs, and the outcome after. Each baseline repeats what the store has not saved, and
+says since which session that list is whole.
+
+| The agent says | The store |
+| --- | --- |
+| Done, or failed with nothing changed | `created`, or `refused` |
+| Begun, or half done; or it has lost its disk | Puts the job in *doubt* |
+| Nothing, and it is the same process | Tries again |
+| Nothing, and it has restarted | Keeps the job in doubt until every hypervisor has answered, since the disk may be old. Then tries again |
+
+A job in doubt sends no order, and keeps its address, volume and room. Reports can prove one thing only: that the VM has run with
+its port, address and volume. It is then `created`. Otherwise the queue offers `abandon`, which frees the reservation, spends the VM
+id and leaves the answer `uncertain`. A job that was open at a cold start goes into doubt if the store proves to be rolled back, or
+the generation changes.
+
+A new request id with a made VM's very terms is told `created` only while that VM reads `live` on its host. A refusal lists the
+binding and export that it leaves, and a later request for that VM id uses the binding.
+
+Tests: `tests/agent/test_outcomes.py`, `tests/ledger/test_grants.py`. The simulator's operator abandons a job in doubt only if its
+VM does not run whole (`tests/sim/doubts.py`).
+
+## Cost
+
+- One more sync for each create, off its path. A create that queues behind another also waits for a sync and a scan of its own.
+- A crash between the intent and the action needs `abandon`, and so does a disk lost then. Without that command, 3 of the
+  first 120 `short` seeds of the simulator never ended. An agent's restart before a create arrives waits for every hypervisor.
+- A VM that a released version made has no request ids on record. Any id with its terms is still told `created`.
+
+## What was tried, or weighed
+
+| Idea | Outcome |
+| --- | --- |
+| Refuse every new request id for a VM that was made | Built. Four existing tests rely on a second id being told of the same VM, so it is told while that is true |
+| End the doubt once the VM reads `absent` | No human, but a VM between hosts whose departure was lost reads so too. Its address would be given out |
+| Log the intent in the store, and not on the agent's disk | Exact with an old disk too, but every create waits for one more commit, and outcomes still die with the agent |
+| Note every waiting create at once | No further sync, but one crash would leave them all in doubt, and they do not fit in a page |
+
+An old disk cannot be told from one that never saw the order. So one case is left: the disk goes back to before the create, and
+the VM has meanwhile left with no record and is on no host when all are asked. Such a VM also reads `absent`.
+
+A request id sent again with other terms already kept its first outcome in 0.4.0: `tests/ledger/test_requests.py`.
