@@ -14,7 +14,7 @@ from rollcall.agent.core.memory import MAX_CREATES, MAX_ID_BYTES
 from rollcall.agent.core.orders import Approvals, check_creating, is_creating
 from rollcall.agent.core.outcomes import Attempt
 from rollcall.agent.core.rows import Rows
-from rollcall.agent.core.session import Session
+from rollcall.agent.core.session import TOO_SLOW, Session
 from rollcall.model.errors import RollcallError
 from rollcall.model.machine import UNCERTAIN, Scan
 from rollcall.model.protocol.agent import Command, Order, Outcome, Rejection
@@ -113,8 +113,8 @@ class Commands:
         order = command.order
         objection = self._objection(session, command, now)
         if objection == "no-lease" and session and self._can_give_up(session, order):
-            reason = "no-lease: its messages take longer to arrive than a lease lasts"
-            return self._refuse(_Job(command, sender, session, 0), reason, now)
+            session.is_slow = True
+            return self._refuse(_Job(command, sender, session, 0), f"no-lease: {TOO_SLOW}", now)
         if objection or session is None:
             return self._reject(link, sender, command, objection, now)
         self._fence.advance(command.term, command.position)

@@ -26,7 +26,9 @@ REST_S = TICK_S + TICK_SLACK_S
 TIDY_EVERY_S = 10.0  # While it rests, only this often is a tick a whole one.
 SCAN_DEADLINE_S = 5.0
 ACT_DEADLINE_S = 30.0
+SAVE_DEADLINE_S = 15.0
 RETRY_AFTER_S = 0.5
+PROBE_DISK_S = 2.0
 SAVE_EVERY_S = 60.0
 AUDIT_SPREADS = 20  # A zombie visits everyone, and their reports of it reach a gateway at some 100 a second.
 
@@ -54,7 +56,8 @@ class AgentCore:
         self._hung_at, self._hung_reason = inf, ""
         self._saving: int | None = None
         self._save_at = now.steady + SAVE_EVERY_S * random.uniform(0.5, 1.0)
-        self._save_retry_at = -inf
+        self._save_retry_at, self._save_hung_at = -inf, inf
+        self._disk_trouble = ""
         self._acknowledged = 0  # The version of the inventory that the store it obeys has saved.
 
     def take_effects(self) -> list[Effect]:
@@ -102,6 +105,8 @@ class AgentCore:
         if self._hung_at <= now.steady:
             self._hung_at = inf
             self._go_blind(self._hung_reason, now)
+        if self._save_hung_at <= now.steady:  # At every tick, for commands that were on their way.
+            self._cannot_save(f"a save has taken over {SAVE_DEADLINE_S:g} s", now)
         self._forget(now)
         self._proceed(now)
 
@@ -164,15 +169,19 @@ class AgentCore:
         return self._proceed(now)
 
     def saved(self, now: Now, error: str = "") -> None:
-        revision, self._saving = self._saving, None
+        revision, self._saving, self._save_hung_at = self._saving, None, inf
         if error:
-            self._save_retry_at = now.steady + RETRY_AFTER_S
-            self._commands.fail_unsynced(f"cannot-save: {error}", now)
+            self._save_retry_at, self._save_at = now.steady + RETRY_AFTER_S, now.steady + PROBE_DISK_S
+            self._cannot_save(error, now)
             if not self.fence.generation_synced:
                 self._go_blind(f"cannot save the new generation: {error}", now)
         elif revision is not None:
-            self.fence.synced = revision
+            self.fence.synced, self._disk_trouble = revision, ""
         self._proceed(now)
+
+    def _cannot_save(self, why: str, now: Now) -> None:
+        self._disk_trouble = f"it cannot save its state file: {why[:200]}"
+        self._commands.fail_unsynced(f"cannot-save: {why}", now)
 
     def scanned(self, scan: Scan, now: Now) -> None:
         late = self._hung_at == inf
@@ -207,6 +216,8 @@ class AgentCore:
         """It has only this line, and nothing to do before the next tick."""
         scan_at = self._scan_at if self._scan_at == inf or self._may_scan else inf
         due_at = min(self._hung_at, scan_at, line.dial_at, line.hello_at, line.leave_at, self._audit.due_at)
+        if self._disk_trouble or self._save_hung_at <= now + REST_S or (line.session and line.session.owes_fitness):
+            return False
         if len(self.lines) > 1 or line.doubted or due_at <= now + REST_S or self._tidied_at + TIDY_EVERY_S <= now:
             return False
         may_save = self._save_at <= now or self._save_retry_at >= self._tidied_at
@@ -355,6 +366,8 @@ class AgentCore:
     def _proceed(self, now: Now) -> None:
         """Start whatever has become possible."""
         for line in self.lines.values():
+            if line.session:
+                line.session.disk_trouble = self._disk_trouble
             if line.dial_at <= now.steady:
                 self._effects.append(line.dial(now.steady))
             elif line.hello_at <= now.steady:
@@ -378,6 +391,8 @@ class AgentCore:
         wanted = not fence.generation_synced or self._commands.needs_save or self._save_at <= now.steady
         if wanted and self._save_retry_at <= now.steady:
             self._saving, self._save_at = fence.revision, now.steady + SAVE_EVERY_S * self._random.uniform(0.5, 1.0)
+            # A new generation's save gives no report until it ends, and the store has a deadline for that.
+            self._save_hung_at = now.steady + SAVE_DEADLINE_S if fence.generation_synced else inf
             self._effects.append(Save(fence.memory))
 
     def _occupy(self, effect: Effect, deadline_s: float, name: str, now: Now) -> None:

@@ -9,7 +9,7 @@ from rollcall.model.actions import subject
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.protocol.agent import Order
 from rollcall.model.signed import Approval, Creating, verify
-from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields
+from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields, unpack_attributes
 
 # Each action adds exactly one row of its first table.
 _MAY_ADD = {"create": ("vms", "ports", "ips", "attachments"), "bind": ("ips",), "export": ("exports",)}
@@ -57,8 +57,8 @@ def check_creating(order: Order, host: str, rows: Rows) -> Tables:
     """Return the rows that are still to be added (none if all are there), or raise the reason why they may not be."""
     wanted = {table: found for table, found in order.rows.items() if found}
     _check_shape(wanted)
-    # A hypervisor cannot see whether a volume may be shared, so `create` may quote the volume's row. It is not added.
-    quoted = wanted.pop("volumes", []) if order.action == "create" else []
+    # Not every machine can see whether a volume may be shared, so the order may quote its row. It is not added.
+    quoted = wanted.pop("volumes", []) if order.action != "bind" else []
     _check_own(order.action, wanted, host)
     missing = {table: [row for row in found if not rows.has(table, row)] for table, found in wanted.items()}
     if not any(missing.values()):
@@ -68,7 +68,7 @@ def check_creating(order: Order, host: str, rows: Rows) -> Tables:
     elif order.action == "bind":
         _check_bind(wanted["ips"][0], host, rows)
     else:
-        _check_export(wanted["exports"][0], rows)
+        _check_export(wanted["exports"][0], rows, quoted)
     return {table: found for table, found in missing.items() if found}
 
 
@@ -133,10 +133,12 @@ def _check_address(ip: Row, rows: Rows) -> None:
             raise Refused(f"{ip[1]} in subnet {ip[0]} is {holder}", code="address-taken")
 
 
-def _check_export(export: Row, rows: Rows) -> None:
+def _check_export(export: Row, rows: Rows, quoted: list[Row]) -> None:
     volume = export[0]
     if not (known := rows.find("volumes", 0, volume)):
         raise Refused(f"volume {volume} is not on this host", code="no-volume")
+    if all("multiattach" in unpack_attributes(row[-1]).get("unseen", "").split() for row in known):
+        known = [row for row in quoted if row[0] == volume]
     if not _is_multiattach(known):
         if others := rows.find("exports", 0, volume):
             raise Refused(f"volume {volume} is exported to {others[0][2]}", code="volume-in-use")

@@ -24,6 +24,7 @@ from rollcall.model.protocol.agent import (
 from rollcall.model.tables import Tables
 
 MAX_OUTCOMES = 256  # In one report.
+TOO_SLOW = "its messages take longer to arrive than a lease lasts"
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,6 +39,8 @@ class Session:
         self.number = welcome.session
         self.trust, self.generation, self.store = admit.trust, admit.generation, admit.store
         self.lease_until = -inf
+        self.disk_trouble = self._told_unfit = ""
+        self.is_slow = False  # It has given up on a command for want of a lease, and has had none since.
         self.lapsed_renewals = 0  # In a row, that had run out when they arrived.
         self.sequence = 0  # Of the last report built.
         # The store has heard of every step before this one. If it was rolled back, that is less than it acknowledged.
@@ -61,9 +64,18 @@ class Session:
     def obeys(self) -> bool:
         return self.trust is Trust.OBEY
 
+    @property
+    def unfit(self) -> str:
+        return self.disk_trouble or TOO_SLOW * self.is_slow
+
+    @property
+    def owes_fitness(self) -> bool:
+        return self.unfit != self._told_unfit
+
     def renew(self, until: float, now: float) -> None:
         self.lease_until = max(self.lease_until, until)
         self.lapsed_renewals = self.lapsed_renewals + 1 if self.lease_until <= now else 0
+        self.is_slow &= self.lapsed_renewals > 0
 
     def scan_begins(self) -> None:
         self._called_before_scan = self.called
@@ -103,7 +115,8 @@ class Session:
             return None
         if self._scanned_round is None or self.awaits_held:
             return None
-        news = self.outcomes or inventory.legacy != self._legacy or (audit.due_at <= now and self.obeys)
+        changed = inventory.legacy != self._legacy or self.owes_fitness
+        news = self.outcomes or changed or (audit.due_at <= now and self.obeys)
         if self.sequence and self.version == inventory.version and not news:
             return self._answer(self._scanned_round)
         difference = inventory.since(self.version) if self.sequence else self._baseline(inventory)
@@ -137,7 +150,7 @@ class Session:
         self, difference: Difference, passages: list[Passage], round: int, inventory: Inventory, audit: Audit
     ) -> Report | Offer:
         self.sequence += 1
-        self._answered, self._legacy = round, inventory.legacy
+        self._answered, self._legacy, self._told_unfit = round, inventory.legacy, self.unfit
         report = Report(
             self.number,
             self.sequence,
@@ -154,6 +167,7 @@ class Session:
             inventory.version,
             passages,
             self.creates_from,
+            self.unfit,
         )
         self.unsaved = Unsaved(report, inventory.version)
         size = len(msgspec.msgpack.encode(report))

@@ -101,6 +101,7 @@ class Report(Message, frozen=True):
     passages: list[Passage] = []  # In order, since the previous report. A baseline has all that the agent knows of.
     # A create that was sent to this session or a later one made no VM, unless its outcome is saved or in the baseline.
     creates_from: int = 0
+    unfit: str = ""  # Why it cannot carry out commands, if it cannot.
 
 
 class Answer(Message, frozen=True):

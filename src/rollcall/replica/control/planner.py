@@ -9,6 +9,7 @@ from random import Random
 from typing import Literal
 
 from rollcall.replica.control import regulars
+from rollcall.replica.control.laggards import Laggards
 from rollcall.replica.control.placement import RETRY_S, Calls, Placement
 from rollcall.replica.ledger import chores, entries, history
 from rollcall.replica.ledger.state import Source
@@ -52,6 +53,7 @@ class Planner:
 
     def __init__(self, random: Random, now: float) -> None:
         self._placement = Placement(random)
+        self._laggards = Laggards(now)
         self._began_at = self._chores_at = now
         self._calling: dict[str, tuple[float, int]] = {}
         self._everyone_at = now - REMOVAL_GAP_S
@@ -74,7 +76,7 @@ class Planner:
         if now >= self._chores_at + CHORES_EVERY_S:
             self._chores_at = now
             self._placement.note_silence(world, now)
-            planned += self._withdrawals(world, calls)
+            planned += self._withdrawals(world, calls) + self._laggards.plan(world, now, _slowness(world))
             if before := history.due(world):
                 planned.append(entries.Forget(before))
                 calls.everyone = max(calls.everyone, before)  # Nothing is forgotten until a call has followed it.

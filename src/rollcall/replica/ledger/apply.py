@@ -110,6 +110,8 @@ def _apply(world: World, entry: entries.Entry) -> None:
             if entry.generation == state.generation:
                 doubted = state.untrusted_registrars if entry.trust == "registrar" else state.untrusted_reaches
                 doubted[entry.subnet] = entry.evidence
+        case entries.Overdue():
+            sessions.mark_overdue(world, entry.sources)
         case entries.Forget():
             history.forget(world, entry.before)
         case gateway.Turned():

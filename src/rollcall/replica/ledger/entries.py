@@ -90,6 +90,12 @@ class Withdraw(Message, frozen=True):
     evidence: str
 
 
+class Overdue(Message, frozen=True):
+    """See `control.laggards`."""
+
+    sources: list[int]
+
+
 class Forget(Message, frozen=True):
     before: int
 
@@ -102,7 +108,7 @@ class Migrated(Message, frozen=True):
     """Does nothing. Being of this format, it ends the part of the log that a released version wrote."""
 
 
-Planned = Reserve | Refuse | Confirm | Waited | CallRound | Warm | Withdraw | Forget | Continue
+Planned = Reserve | Refuse | Confirm | Waited | CallRound | Warm | Withdraw | Overdue | Forget | Continue
 Written = Begin | BackupPart | Decide | Ask
 Entry = Written | ByClient | Renew | Probe | Batch | Turned | Migrated | Planned
 

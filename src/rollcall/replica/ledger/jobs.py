@@ -139,9 +139,10 @@ def _orders(job: Job, grant: proofs.Grant, overlapping: list[Subnet]) -> list[tu
         orders.append(order(grant.storage, "export", grant.volume, "exports"))
     attachments = ["attachments"] if request.volume else []
     orders.append(order(job.host, "create", request.vm, "vms", "ports", "ips", *attachments))
-    if grant.shared:  # Quoted, never added: a hypervisor cannot see that a volume is multi-attach.
+    if grant.shared:  # Quoted, never added: a hypervisor cannot see that a volume is multi-attach, nor can Ceph.
         fields = {"volume": grant.volume, "host": grant.storage, "multiattach": "true"}
-        orders[-1][1].rows["volumes"] = [make_row("volumes", fields)]
+        for _, each in orders[-2:]:
+            each.rows["volumes"] = [make_row("volumes", fields)]
     return orders
 
 
@@ -237,6 +238,8 @@ def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | Non
     elif outcome.done:
         del job.orders[0]
         _issue(world, job)
+    elif source.unfit and not uncertain:  # Another host may do.
+        _requeue(world, job)
     elif order.action == "bind" and not request.ip and len(job.taken) < MAX_TAKEN:
         job.taken.append(job.ip)
         _requeue(world, job)

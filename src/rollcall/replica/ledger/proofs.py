@@ -73,6 +73,9 @@ def commandable(world: World, host: str, role: str) -> Source | Obstacle:
     if source.legacy:
         message = f"{host} is not fenced: {', '.join(source.legacy)} could still act there"
         return Obstacle("host-unfenced", message, "Run `rollcall plan hold`.")
+    if source.unfit:
+        message = f"The {role} {host} takes no commands: {source.unfit}"
+        return Obstacle("host-unfit", message, "See `rollcall queue`.")
     if not source.obeys:
         message = f"{host} has no memory, and the generation was signed over a day ago"
         return Obstacle("host-unfenced", message, "Run `rollcall epoch renew`.")

@@ -19,13 +19,14 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     origin = Provenance(source.id, source.session, report.sequence, *when, source.round, not source.last_report)
     firsts = world.claims.columns.seen[:] if world.claims.notes.dropped_to else None
     alters = report.added or report.removed or report.departures or report.passages
-    is_news = alters or report.sequence == 1 or source.obeys != report.obeys or source.legacy != report.legacy
+    standing = report.obeys and not report.unfit, report.unfit[:300], report.legacy
+    is_news = alters or report.sequence == 1 or (source.obeys, source.unfit, source.legacy) != standing
     if alters:
         change_rows(world, SavedReport(report, origin, source.heard_version, source.boot))
     restarted = not source.heard or source.heard[0] != source.boot
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
-    source.obeys, source.legacy = report.obeys, report.legacy
+    source.obeys, source.unfit, source.legacy = standing
     if report.sequence == 1:
         source.baseline = state.round_wanted = state.index
         state.unvouched.discard(source.id)

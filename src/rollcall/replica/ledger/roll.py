@@ -46,7 +46,7 @@ def host_status(sources: list[Source]) -> HostStatus:
         return "clone" if sources else "silent"
     stage, lapse = sources[0].stage, sources[0].lapse
     if stage == "lapsed" or stage == "owing":
-        return lapse.kind if lapse and not lapse.past else "connected"
+        return lapse.kind if lapse and not lapse.past else "blind" if sources[0].overdue else "connected"
     return stage
 
 
@@ -129,7 +129,7 @@ class Roll:
         if (
             source
             and source.gateway
-            and not (source.last_report or source.quiet or source.lapse or self._state.attested)
+            and not (source.last_report or source.quiet or source.lapse or source.overdue or self._state.attested)
         ):
             return _NEWCOMER
         code = self.marks(name, sources) | _STATUS_CODES[host_status(sources)]

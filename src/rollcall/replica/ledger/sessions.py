@@ -265,6 +265,15 @@ def _knows_better(state: State, source: Source, declined: Declined) -> bool:
     return bool(state.signed) and declined.generation > state.generation and (declined.code == "continuity" or obeyed)
 
 
+def mark_overdue(world: World, ids: list[int]) -> None:
+    """One that has caught up since the leader looked is called again, and is back with its answer."""
+    state = world.state
+    for source in filter(None, map(state.sources.get, ids)):
+        if source.gateway:
+            source.overdue, source.called = True, state.index
+            world.changed(source)
+
+
 def answer(world: World, sources: Iterable[Source], called: int) -> None:
     """They have scanned since this call, and the ledger holds all that they saw."""
     state, answered, host_of = world.state, world.topology.answered, world.topology.host_of
@@ -273,6 +282,7 @@ def answer(world: World, sources: Iterable[Source], called: int) -> None:
         if source.baseline and source.session < called and (of_everyone or called <= source.called):
             if called > source.round:
                 source.round = called
+                source.overdue &= called <= source.baseline
                 if counts and not source.legacy:
                     _widen_window(state, source)
             if not source.counted:

@@ -154,6 +154,8 @@ class Source(msgspec.Struct):
     last_numbered: str = ""  # and the last with a serial number, which another process can tell again.
     heard: tuple[str, int | None] | None = None  # The boot and the version of `last_report`.
     windows: list[Window] = []  # Of its last few sessions. They outlast its silence.
+    overdue: bool = False  # It counts as silent until it has answered a call that came after its baseline.
+    unfit: str = ""  # Why it takes no commands, although it would obey.
     usurped: int = 0  # When a process with no memory last took the place of one that was silent on an open connection.
 
     @property
@@ -163,7 +165,7 @@ class Source(msgspec.Struct):
 
     @property
     def reachable(self) -> bool:
-        if not self.baseline or self.quiet:
+        if not self.baseline or self.quiet or self.overdue:
             return False
         return self.baseline >= self.resumed or self.round >= self.resumed
 
@@ -173,7 +175,7 @@ class Source(msgspec.Struct):
             return "silent"
         if self.reachable:
             return "covered" if self.round > self.baseline else "reported"
-        return "lapsed" if self.lapse else "owing"
+        return "lapsed" if self.lapse or self.overdue else "owing"
 
     @property
     def blind(self) -> bool:

@@ -44,6 +44,12 @@ def host_view(world: World, name: str) -> HostView:
         view.free_vcpus, view.free_ram_mb = proofs.room(world, source)
         if source.lapse and not source.lapse.past:
             view.detail = source.lapse.why
+        elif source.overdue and source.stage == "lapsed":
+            view.detail = (
+                "its agent does not finish a roll call: a scan or its disk may hang, or events keep being lost"
+            )
+        elif source.reachable and source.unfit:
+            view.detail = f"takes no commands: {source.unfit}"
         elif source.legacy:
             view.detail = f"{', '.join(source.legacy)} could still act"
         elif source.reachable and world.state.signed and not source.obeys:

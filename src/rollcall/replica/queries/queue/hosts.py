@@ -36,6 +36,7 @@ _HOST_ADVICE = {
     "declined": ["If a newer store exists, use that one. `epoch advance` fences every other store out."],
     "returned": ["Addresses given out while it was attested may now be claimed twice. They will appear here."],
     "unsure": ["What it could hold reads unknown. Mend what the agent reads: this item then clears by itself."],
+    "unfit": ["New VMs go elsewhere, unless they need it. Mend its disk or its link: this item then clears by itself."],
     "legacy": ["The plan holds those daemons, and touches no guest."],
     "stale-generation": ["Its agent has no memory of this store, and the generation was signed over a day ago."],
 }
@@ -104,6 +105,8 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
     if view.attested:
         return "returned", view.rack
     source = world.topology.agent(view.host)
+    if source and source.reachable and source.unfit:
+        return "unfit", ""
     if source and source.reachable and world.state.signed and (source.legacy or not source.obeys):
         return "legacy" if source.legacy else "stale-generation", ""
     return ("unsure", "") if view.host in world.topology.unsure and source and source.reachable else None
@@ -165,6 +168,7 @@ def _host_item(world: World, cause: str, name: str, views: list[HostView]) -> Qu
         "silent": (f"{who}: {'attested as off' if attested else 'no answer'}", [attest, command("retire", *which)]),
         "blind": (f"{who}: the agent cannot read its machine", [command("explain", "host", names[0])]),
         "unsure": (f"{who}: the agent cannot see everything", [command("explain", "host", names[0])]),
+        "unfit": (f"{who}: the agent takes no commands", [command("explain", "host", names[0])]),
         "clone": (f"Two machines report as {who}", [command("retire", *which)]),
         "declined": (f"{who}: the agent refuses this store", [command("epoch", "advance")]),
         "returned": (f"{who}: back after being attested as off", [command("readmit", *which)]),
