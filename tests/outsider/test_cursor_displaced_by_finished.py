@@ -5,10 +5,8 @@ import pytest
 from tests.outsider.cloud import Cloud
 from tests.outsider.estate import row
 
-bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-cursor-displaced-by-finished.md")
 
-
-@pytest.mark.parametrize("finished", [pytest.param(3, marks=bug), 2])
+@pytest.mark.parametrize("finished", [3, 2])
 def test_a_list_under_way_outlasts_those_that_have_ended(tmp_path, finished):
     with Cloud(tmp_path) as cloud:
         host = f"hv{cloud.port}"

@@ -6,10 +6,9 @@ from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import read_table, row
 
 IP = "10.1.0.5"
-bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-overlap-list-differs-from-get.md")
 
 
-@pytest.mark.parametrize("second", [pytest.param("new", marks=bug), "old"])
+@pytest.mark.parametrize("second", ["new", "old"])
 def test_lists_and_exports_give_an_address_the_state_that_get_does(tmp_path, second):
     with Cloud(tmp_path) as cloud:
         host = f"hv{cloud.port}"

@@ -16,16 +16,20 @@ from rollcall.replica.ledger import entries
 PROPOSE_AGAIN_S = 8.0  # With the same leader, a proposal is lost only to overload.
 TRIM_AFTER_S = 0.1
 MAX_UNSENT_BYTES = 256 << 20
+_PARSED = ("hosts", "subnets", "ips")
 
 
 def check_part(block: bytes) -> None:
-    """Refuse what the ledger could not take. Other odd values are the operator's to find, not a reason to refuse."""
+    """Refuse what the ledger could not take. Other odd values are the operator's to find, not a reason to refuse.
+
+    Entries read hosts and subnets, so a bad range would stop every replica. An address in another spelling would
+    reserve nothing."""
     opened = blocks.unpack(block)
     if screen.plain_extent(opened, None):
         return
     blocks.check_shape(opened)
-    if parsed := {table: codes for table, codes in opened.tables.items() if table in ("hosts", "subnets")}:
-        blocks.check(blocks.Block(opened.pool, parsed))  # Entries read these, so a bad range would stop every replica.
+    if parsed := {table: codes for table, codes in opened.tables.items() if table in _PARSED}:
+        blocks.check(blocks.Block(opened.pool, parsed))
 
 
 class Parts:

@@ -140,15 +140,22 @@ def survey(world: World, table: str, grounds: Grounds) -> Survey:
 
 
 def to_show(world: World, table: str, grounds: Grounds) -> Survey:
-    """For lists and exports. An address that a port has under one subnet's id is not also idle under another's."""
+    """For lists and exports. An address has no entry under one subnet's id if a read answers with another's."""
     found = survey(world, table, grounds)
-    if table == "ips" and (paired := [hash_texts((name,)) for name in world.spaces.paired()]):
+    if table == "ips" and (overlapping := [hash_texts((name,)) for name in _overlapping(world)]):
         rest, kept = found.rest, np.ones(len(found.rest.label), np.bool_)
-        idle = labelled(rest.label, (ABSENT, RESERVED)) & within(rest.hashes(world, 0), np.array(paired, np.uint64))
-        for entry in np.flatnonzero(idle).tolist():
-            kept[entry] = not any(claim.role == "claim" for claim in world.spaces.rivals(rest.key(world, entry)))
+        doubtful = (rest.label != LIVE) & within(rest.hashes(world, 0), np.array(overlapping, np.uint64))
+        for entry in np.flatnonzero(doubtful).tolist():
+            key, is_idle = rest.key(world, entry), rest.label[entry] in (ABSENT, RESERVED)
+            is_taken = is_idle and any(claim.role == "claim" for claim in world.spaces.rivals(key))
+            kept[entry] = not is_taken and identity.locate(world, table, key) == key
         found.rest = rest.only(kept)
     return found
+
+
+def _overlapping(world: World) -> set[str]:
+    described = filter(None, map(world.topology.subnet, world.topology.subnet_names()))
+    return {*world.spaces.paired(), *(subnet.name for subnet in described if world.spaces.neighbours(subnet))}
 
 
 def _troubles(world: World, table: str) -> tuple[Hashes, Numbers]:

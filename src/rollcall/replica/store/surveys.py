@@ -35,7 +35,7 @@ def _encoded(query: Callable[[], object]) -> bytes:
         return bytes([isinstance(error, Refused)]) + msgspec.json.encode(Problem.of(error))
 
 
-def _answer(encoded: bytes | bytearray) -> msgspec.Raw:
+def _answer(encoded: bytes | bytearray | memoryview) -> msgspec.Raw:
     if encoded[0] != _ANSWER:
         raise _ERRORS[encoded[0]](**msgspec.structs.asdict(msgspec.json.decode(encoded[1:], type=Problem)))
     return msgspec.Raw(memoryview(encoded)[1:])
@@ -46,6 +46,7 @@ class _Cursor:
 
     def __init__(self, name: str, world: World, wanted: Filter, ended: Callable[[], object]) -> None:
         self.wanted, self.followed, self._ended = _terms(wanted), False, ended
+        self.finished = False  # Its last page has been given, and it stays only for a retry.
         self._timer: asyncio.TimerHandle | None = None
 
         def prepare() -> Callable[[bytes], tuple[bytes, bool]]:
@@ -55,7 +56,7 @@ class _Cursor:
                 offset, limit = map(int, question.split())
                 after = f"{name}.{offset + limit}" if offset + limit < selection.total else ""
                 encoded = _encoded(lambda: msgspec.structs.replace(selection.page(offset, limit), next=after))
-                return encoded, bool(offset or after)
+                return bytes([not after]) + encoded, bool(offset or after)
 
             return answer
 
@@ -66,7 +67,9 @@ class _Cursor:
             self._timer.cancel()
         self._timer = asyncio.get_running_loop().call_later(CURSOR_S, self.end)
         try:
-            return cast(Listing, _answer(await self._child.ask(b"%d %d" % (offset, limit))))
+            said = memoryview(await self._child.ask(b"%d %d" % (offset, limit)))
+            self.finished = bool(said[0])
+            return cast(Listing, _answer(said[1:]))
         finally:
             if self._child.ended:
                 self.end()
@@ -135,9 +138,12 @@ class Surveys:
         return await cursor.page(int(offset), wanted.limit)
 
     def _start(self, world: World, wanted: Filter) -> _Cursor:
-        """One that nobody has followed makes room first, so a page that keeps reloading displaces no script."""
+        """A finished one makes room first. Then one that nobody has followed, so a page that keeps reloading
+        displaces no script."""
         if len(self._cursors) >= MAX_CURSORS:
-            min(self._cursors.values(), key=lambda cursor: (cursor.followed, cursor.busy)).end()
+            min(
+                self._cursors.values(), key=lambda each: (each.busy or not each.finished, each.followed, each.busy)
+            ).end()
         name = f"{self._replica()}.{secrets.token_hex(8)}"
         cursor = self._cursors[name] = _Cursor(name, world, wanted, lambda: self._cursors.pop(name, None))
         return cursor
