@@ -9,4 +9,7 @@ The test, with its control, is `tests/outsider/test_client_misses_revocation.py`
 
 **Cause.** `client/base.py`, `_must_fetch`, compares only the number of documents, and both sides had one.
 
-Not fixed.
+**Fix.** Answers also carry `Rollcall-Revocations-Digest`, a digest of the replica's documents, and a client fetches them
+when it differs from its own. The number stays, for programs that read it.
+
+**Cost.** A client that knows more than a replica asks it once more, as it did before.

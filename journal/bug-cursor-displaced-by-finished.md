@@ -9,4 +9,8 @@ for ten minutes, so two `list --all` side by side can fail.
 **Cause.** `Surveys._start` displaces a cursor that nobody has followed yet before any that was followed, and a cursor
 stays after its last page.
 
-Shown by `tests/outsider/test_cursor_displaced_by_finished.py`. Not fixed.
+Shown by `tests/outsider/test_cursor_displaced_by_finished.py`.
+
+**Fix.** A cursor whose latest answer was its last page makes room first. It still stays until then, for a retry.
+
+**Cost.** With four cursors in use, a retry of a last page may get `cursor-expired`.

@@ -11,4 +11,6 @@ The test, with its control, is `tests/outsider/test_dropped_backup_keeps_its_hos
 **Cause.** `client/rebuild.py`, `_order`: `swapping` needs `parts`, so with no new backup the roster is confirmed before
 the drop. `decisions/roster.py`, `confirmed`, then makes the old backup's hosts named ones for good.
 
-Not fixed.
+**Fix.** A roster that comes with an order no longer speaks for the store's backup, so the order of the two does not
+matter: see [bug-roster-and-order-apart.md](bug-roster-and-order-apart.md). Widening `swapping` was the obvious mend, but it
+leaves a moment with neither the old backup's hosts nor the roster's.

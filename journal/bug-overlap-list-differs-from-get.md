@@ -13,4 +13,9 @@ returned it as `live`.
 `census.to_show` hides only `absent` and `reserved` entries, and only if a rival has a claim. `lists._select` filters
 by the label of the census, and `_read_all` then reads the entry again.
 
-Shown by `tests/outsider/test_overlap_list_differs_from_get.py`. Not fixed.
+Shown by `tests/outsider/test_overlap_list_differs_from_get.py`.
+
+**Fix.** `census.to_show` asks `identity.locate` of each entry that is not live in a subnet that overlaps another, and
+drops those that a read would answer under another id. Giving them the other's state instead would show one address as live twice.
+
+**Cost.** A Python call for each such entry, not measured. The backup's row under the other id is not exported.

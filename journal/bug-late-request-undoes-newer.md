@@ -1,0 +1,30 @@
+# A decision or an order that arrived late undid a newer one
+
+Found by an independent tester (a model), whose part was the clients.
+
+**How it showed.** `attest` ended with exit code 6 on a slow link. The operator repeated it, and later readmitted the host.
+Then the first copy arrived, and an address that the silent host could hold was given out. Likewise the slow copy of
+`rebuild --observe --backup WRONG` threw away the right backup, which had been loaded since.
+
+**Cause.** Each run of a command drew a new id, and each copy of an order got one from its replica. Nothing in a request
+said what its sender had seen.
+
+**Fix.** Decisions and orders have `after`, the log's index when they were made. The ledger keeps the last index at which
+each subject was decided (`decisions/lateness.py`), and refuses an older request with `overtaken`. Subjects are hosts, racks,
+the roster, the order, the epoch, and otherwise the decision's own terms. A new epoch or backup voids every older decision that
+could undo something. A refused decision counts as a word, since `readmit` of a host that is not yet attested means just that.
+When old subjects are dropped, requests that are older still are refused. Copies of one order get one id.
+
+Both clients fill in `after` when the caller gives no id. A caller with an id of its own repeats with that id, which counts once.
+
+**Rejected.** An `--id` option works only if the operator uses it. A deadline needs clocks that agree. Refusing on any
+decision in between would break scripts that attest hosts side by side.
+
+**A wrong guess.** The tester's script first passed on unfixed code, because no roster was confirmed and everything was
+refused. With the fix it passes for a poor reason too: its link now delays the status request, so nothing is sent. It was
+run again with a link that passes that request and delays the decision, and the late copy was refused.
+
+**Tests.** `tests/ledger/test_late_requests.py`, `tests/client/test_late_decisions.py`.
+
+**Cost.** One status request before each decision. Of two decisions on one subject that are under way at once, the second is
+refused. `rebuild` retries by itself. A raw request with no `after` is as exposed as before.
