@@ -306,9 +306,9 @@ def test_a_vm_waits_for_a_storage_node_that_never_answered_and_no_longer(end):
     vanished_while_its_storage_node_never_answered(night := Night("ipv4"))
     desk, release = night.desk, requests.Release(subnet="s", ips=[night.ip])
     desk.decide(requests.Release())
-    assert desk.decide(release).code == "still-held" and desk.read("scope", "subnet:s") == "complete"
+    assert desk.decide(release).code == "not-reserved" and desk.read("scope", "subnet:s") == "open"
     states = everything(desk.world)[0]
-    assert (states["vms", ("v",)], states["ips", ("s", night.ip)]) == (("unknown", "unconfirmed"), ("reserved", ""))
+    assert states["vms", ("v",)] == states["ips", ("s", night.ip)] == ("unknown", "unconfirmed")
     assert len(queue.queue(desk.world)) <= 1
     if end == "it answers":
         desk.join("st", night.volumes, rack="r2")
