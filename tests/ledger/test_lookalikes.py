@@ -59,20 +59,21 @@ def test_a_deleted_twin_does_not_end_a_flight():
     assert Racks({"a": on("a")}).play("a> +b b! call").readings() == MOVING
 
 
-def replaced(generation, paused=True):
+def replaced(generation, paused=True, place=""):
     """Another process says that it is hv1, and has no VM. It remembers this generation."""
     desk = cloud(vm("web", "hv1", ip=IP))
     desk.send(gateway.Quiet(desk.connections["hv1"], True) if paused else gateway.Closed(desk.connections["hv1"]))
     desk.connections["hv1"] = 1000
-    desk.send(gateway.Opened(1000, agent.Hello("hv1", "another boot", 1, generation, 0), "serial"))
+    desk.send(gateway.Opened(1000, agent.Hello("hv1", "another boot", 1, generation, 0, place), "serial"))
     desk.restart()
     desk.report("hv1", removed=vm("web", "hv1", ip=IP))
     desk.roll_call()
     return desk
 
 
-def test_a_process_with_no_memory_does_not_prove_a_paused_ones_vms_gone():
-    desk = replaced(0)
+@pytest.mark.parametrize(("generation", "place"), [(0, ""), (100, "elsewhere")])
+def test_a_process_that_may_be_elsewhere_does_not_prove_a_paused_ones_vms_gone(generation, place):
+    desk = replaced(generation, place=place)
     assert desk.read("vm", "web") == desk.read("ip", IP, "s") == "unknown moving"
     desk.decide(requests.Release())
     assert desk.provision("new", ip=IP).problem.code == "ip-taken"
@@ -88,10 +89,10 @@ def test_only_its_first_report_is_doubted():
     assert desk.read("vm", "db") == "absent"
 
 
-def test_an_agent_that_ended_and_lost_its_disk_needs_no_operator():
-    assert replaced(0, paused=False).read("vm", "web") == "absent"
+def test_a_restart_needs_no_operator():
+    assert replaced(0, paused=False).read("vm", "web") == replaced(100).read("vm", "web") == "absent"
 
 
-@undecidable("a second machine with a copy of the agent's disk says what a restart of the first would say")
-def test_a_copy_of_a_paused_agent_does_not_prove_its_vms_gone():
-    assert replaced(100).read("vm", "web") != "absent"
+@undecidable("once the first machine's connection has ended, a second says what the first would say after a reboot")
+def test_a_copy_of_a_disconnected_agent_does_not_prove_its_vms_gone():
+    assert replaced(100, paused=False, place="elsewhere").read("vm", "web") != "absent"

@@ -38,6 +38,7 @@ class AgentCore:
         self, host: str, boot: str, memory: Memory | None, operator: Ed25519PublicKey, random: Random, now: Now
     ) -> None:
         self.host, self.boot = host, boot
+        self.place = ""  # The driver's, for each `Hello`.
         self.fence = Fence(memory, operator)
         self.inventory = Inventory()
         self.lines: dict[int, Line] = {}
@@ -322,7 +323,7 @@ class AgentCore:
         memory = self.fence.memory
         line.attempt, line.asked, line.welcomed, line.hello_at = self._attempts, memory, 0, inf
         index = memory.position.index if memory else 0
-        self._send(line, wire.Hello(self.host, self.boot, line.attempt, self.fence.generation, index))
+        self._send(line, wire.Hello(self.host, self.boot, line.attempt, self.fence.generation, index, self.place))
         self._send(line, wire.Pong(now.steady))
         if self.blind:  # It wants no session, but the operator should learn why.
             line.attempt = 0

@@ -22,7 +22,7 @@ _BLOCK_COST_BYTES = 4096
 def check_message(message: Hello | Blinded | Declined | Proof) -> None:
     match message:
         case Hello():
-            numbers, text = [message.attempt, message.generation, message.index], message.boot
+            numbers, text = [message.attempt, message.generation, message.index], message.boot + message.place
         case Declined():
             numbers, text = [message.session, message.generation], message.code
         case Blinded():

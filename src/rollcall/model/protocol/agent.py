@@ -35,6 +35,7 @@ class Hello(Message, frozen=True):
     attempt: int  # Rises with every Hello of this process, on any link.
     generation: int  # The highest that it remembers; 0 with no memory.
     index: int  # Of the position that it remembers. The store must answer with the nonce.
+    place: str = ""  # Where it runs. A restart has the same, and a copy on another machine does not.
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True):

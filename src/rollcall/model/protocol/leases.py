@@ -16,7 +16,7 @@ class Holders(msgspec.Struct, frozen=True, array_like=True):
     names: list[str] | None  # None while a new leader waits to hear from everyone.
     # With these the ledger adds up a silence across elections, each of which would otherwise begin it anew.
     silent_s: dict[str, float] = {}  # Of those that this leader has heard from: at least how long ago.
-    elapsed_s: float = 0  # It has heard from no other for this long, since its last list or its election.
+    elapsed_s: float = 0.0  # It has heard from no other for this long, since its last list or its election.
 
 
 def encode(holders: Holders) -> bytes:

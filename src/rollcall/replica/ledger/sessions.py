@@ -141,7 +141,8 @@ def _seat(world: World, connection: Connection, source: Source) -> None:
     state, host = world.state, source.host
     _stop_waiting(world, connection)
     if old := connection_of(state, source):
-        if old.hello.boot != connection.hello.boot and not connection.hello.generation:
+        hello = connection.hello
+        if old.hello.boot != hello.boot and (old.hello.place != hello.place or not hello.generation):
             source.usurped = state.index
         _forget(world, old, Standing(old.number, ended="a newer connection has replaced it"))
     connection.source = source.id

@@ -91,7 +91,7 @@ class Gateway(msgspec.Struct):
     probed: int = 0
     sequence: int = 0
     items: int = 0  # In all its batches.
-    silent_s: float = 0  # It has had no renewal for at least this long, over however many terms.
+    silent_s: float = 0.0  # It has had no renewal for at least this long, over however many terms.
     connections: dict[int, Connection] = {}
 
 
@@ -156,7 +156,7 @@ class Source(msgspec.Struct):
     windows: list[Window] = []  # Of its last few sessions. They outlast its silence.
     overdue: bool = False  # It counts as silent until it has answered a call that came after its baseline.
     unfit: str = ""  # Why it takes no commands, although it would obey.
-    usurped: int = 0  # When a process with no memory last took the place of one that was silent on an open connection.
+    usurped: int = 0  # When a process that may be elsewhere last replaced one that was silent on an open connection.
 
     @property
     def heard_version(self) -> int | None:
