@@ -5,20 +5,19 @@ Found by independent testers (models), parts: guards and log. The third case was
 | Trigger | Cause | Fix |
 | --- | --- | --- |
 | The copy is older than an `epoch advance` | Agents declined with `older-generation`, and only `continuity` stopped the store | An agent says `continuity` to an older generation of the very store that it remembers. The store also stops when an agent that obeyed it remembers a later generation |
-| An election follows the cold start | Every term but a cold one emptied the list of agents that had yet to vouch | The list stays. A log entry ends the 6 s wait, so later elections do not repeat it |
-| The one host that knows better stays silent for over 6 s | A sealed subnet needs no host's answer | Unless it has a trusted registrar, it waits for those in its reach that answered before the cold start and have not since. `attest` excuses one |
+| An election follows the cold start | Every term but a cold one emptied the list of agents that had yet to vouch | The list stays until a log entry ends the 6 s wait, so later elections do not repeat it |
+| The one host that knows better stays silent for over 6 s | A sealed subnet needs no host's answer | Unless it has a trusted registrar, it waits for every host in its reach to answer after the cold start. `attest` excuses one |
 
 Reads needed no change. A cold start makes every host unreachable until its agent has accepted the store's history, so what it
 could hold reads `unknown`.
 
 Tests: the last six of `tests/ledger/test_grants.py`.
 
-**Cost.** If a hypervisor dies in the same power cut as every replica, sealed subnets that reach it and have no registrar stay
-blocked until it is back, attested or retired.
+**Cost.** After a cold start, a silent host blocks the sealed subnets that reach it and have no registrar, until it has answered
+once, or is attested or retired. That includes subnets added before the cold start.
 
-**Left.** A host that was silent when the copy was made, came back, was given an address and is silent again is not waited for.
-That matters only if no other agent remembers anything later than the copy. Waiting for it would close every sealed subnet after
-each cold start, since some host is always down.
+The first version waited only for hosts that were reachable in the copy. One that was silent then may have come back and been given
+an address since. It also blocked a subnet added after the cold start, which no lost history can have used.
 
 ## An agent with no memory and a replaced store
 

@@ -299,13 +299,18 @@ def test_an_election_does_not_end_the_wait_for_agents_to_vouch_nor_begin_it_agai
     assert said(desk, request).startswith("created")
 
 
-def test_after_a_cold_start_a_seal_counts_only_once_its_hosts_have_vouched_or_are_attested():
+@pytest.mark.parametrize("silent_in_the_copy", [False, True])
+def test_after_a_cold_start_a_seal_counts_only_once_its_hosts_have_vouched_or_are_attested(silent_in_the_copy):
     desk = cloud()
     desk.decide(requests.Seal(subnets=["s"]))
+    if silent_in_the_copy:
+        desk.cut("b")
     new_term(desk, "cold")
     come_back(desk, "a", "sw", "st")
     desk.run(30)
     assert desk.read("ip", IP, "s").startswith("unknown")
     assert desk.provision("web", host="a", ip=IP).problem.evidence == ["no answer from b"]
+    desk.decide(requests.AddSubnet(subnet="new", network="m", cidr="10.9.0.0/24"))
+    assert desk.provision("early", host="a", subnet="new").outcome == "created"
     desk.decide(requests.Attest(hosts=["b"]))
     assert desk.provision("web", host="a", ip=IP).proof == "sealed"

@@ -85,7 +85,7 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.Confirm():
             jobs.confirm(world, entry.vm)
         case entries.Waited() if entry.cold == state.cold:
-            state.cold = 0
+            state.unvouched.clear()
         case entries.Reserve():
             jobs.reserve(world, entry)
         case entries.Refuse():

@@ -168,19 +168,23 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
     return cover_proof(world, subnet, after)
 
 
+def _has_not_vouched(world: World, host: str) -> bool:
+    reports = (source.last_report for source in world.topology.sources.get(host, ()))
+    return host in world.topology.hosts and not any(each and each.log_index > world.state.cold for each in reports)
+
+
 def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
     """A seal may rest on the word that a host is off. Once it is on again, its first report must come first."""
     state = world.state
-    if state.unvouched and not verdicts.trusted_registrar(world, subnet):
-        away = {state.sources[source].host for source in state.unvouched if not state.sources[source].retired}
-        if silent := tuple(host for host in world.cover.reach(subnet).missing if host in away):
+    if state.sealed[subnet.name] < state.cold and not verdicts.trusted_registrar(world, subnet):
+        silent = world.cover.reach(subnet).missing
+        if any(_has_not_vouched(world, host) for host in silent):
             message = (
                 f"Subnet {subnet.name} reaches a host that has not answered since every replica was restarted. If they "
                 "were restored from a copy, it may have been given addresses that they have forgotten"
             )
-            return Obstacle(
-                "subnet-blocked", message, "Restore it, or attest that it is off (`rollcall attest`).", silent
-            )
+            next_step = "Restore it, attest that it is off (`rollcall attest`), or add a range (`rollcall subnet add`)."
+            return Obstacle("subnet-blocked", message, next_step, silent)
     if state.once_attested and subnet.name not in state.map.added_subnets:
         reach = world.cover.reach(subnet)
         if back := tuple(host for host in reach.unheard if host in state.once_attested):
