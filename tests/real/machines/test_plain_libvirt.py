@@ -72,8 +72,9 @@ def test_the_address_of_a_card_added_to_a_created_vm_is_not_free(hv1, front):
             virsh(hv1, "start", A.name)
             vm = A.vm
         else:
+            vm = str(uuid.uuid4())
             with setting_up():
-                assert provision(site, vm=(vm := str(uuid.uuid4())), ip="10.1.0.50").outcome == "created"
+                assert provision(site, vm=vm, ip="10.1.0.50").outcome == "created"
         virsh(hv1, "attach-device", as_uuid(vm), "/dev/stdin", "--live", "--config", input=card())
         roll_call(site)
         assert state(site, "ip", "10.1.0.77", "--subnet", SUBNET) != "absent"
