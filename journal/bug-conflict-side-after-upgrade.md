@@ -19,11 +19,13 @@ exactly CI's symptom on real processes, with no crash and nothing lost:
 
 CI's output does not tell which of them it met.
 
-**Fix.** Rows are ordered by index and then by row number. The test now requires `v0`'s exported row to be exactly one of its two
-claims, with that claim's report, and compares all its other columns and both claims as before.
+**Fix.** Rows are ordered by index and then by row number. The test takes the release's export only once that shows every host as live, and
+compares everything as before. Our first change let `v0`'s row be either of its claims. A second reader found that weaker, since the first bug
+would have passed it.
 
 **Tests.** tests/ledger/test_twins_in_one_entry.py for the first moment, and
-`test_a_conflict_keeps_both_sides_if_the_release_could_reach_only_one` for the second. Each failed before the change.
+`test_a_conflict_keeps_both_sides_if_the_release_could_reach_only_one` for the second. The first failed before the fix, and the
+second failed under the old expectation.
 
 **Cost.** None.
 

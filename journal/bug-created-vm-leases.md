@@ -11,4 +11,6 @@ it is `rollcall`.
 Shown by `test_the_address_of_a_card_added_to_a_created_vm_is_not_free` in tests/real/machines/test_plain_libvirt.py, which
 passes with `ROLLCALL_CONTROL=1`.
 
-Not fixed.
+**Fix.** Leases, reservations and ARP entries are read for every VM that is not nova's.
+
+**Cost.** A few more libvirt calls in each scan; not measured.

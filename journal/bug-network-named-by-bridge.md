@@ -11,4 +11,7 @@ on such a network's bridge.
 Shown by `test_a_new_vm_gets_its_promised_address_on_a_libvirt_network_named_by_its_bridge` in
 tests/real/machines/test_plain_libvirt.py, which passes with `ROLLCALL_CONTROL=1`.
 
-Not fixed.
+**Fix.** `leases.network_on` finds libvirt's network by its bridge. A new VM is plugged into that network, and so gets its reservation, and the leases
+of cards on the bridge are read too.
+
+**Cost.** One listing of libvirt's networks in each scan for each bridged card of a VM that is not nova's; not measured.

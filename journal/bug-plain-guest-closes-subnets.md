@@ -11,4 +11,7 @@
 Shown by `test_a_plain_guest_leaves_provisioning_open` in tests/real/machines/test_plain_libvirt.py, which passes with
 `ROLLCALL_CONTROL=1`.
 
-Not fixed.
+**Fix.** A card with no id now makes its VM unsure of `port-ids`, which doubts only what is on record for that VM. `ports` is kept for ports that
+are really hidden, such as an unwired trunk's.
+
+**Cost.** None.

@@ -13,3 +13,9 @@ Shown by `test_the_address_of_a_silent_dhcp_server_is_not_given_out` in tests/re
 passes with `ROLLCALL_CONTROL=1`.
 
 Not fixed.
+
+Waiting for every silent switch would not do, since a dark rack has one, and the proof exists for dark racks. The manual now says that
+`registrar = true` is false with several servers. The way left is for the backup to name the hosts with DHCP agents, and to wait for those.
+
+An earlier tester had asked for the opposite: that the proof survive a second server whose agent reports. A second reader agreed that this could
+give an address twice, so that refusal stays.

@@ -10,4 +10,6 @@
 Shown by `test_a_suspended_vm_keeps_the_address_of_a_card_that_was_plugged_in_live` in tests/real/machines/test_plain_libvirt.py,
 which passes with `ROLLCALL_CONTROL=1`.
 
-Not fixed.
+**Fix.** The saved image's cards are held like those of a next boot.
+
+**Cost.** None.

@@ -229,7 +229,7 @@ def test_an_explanation_says_when_it_rests_on_the_operators_word():
 
 
 def test_what_an_unsure_vm_once_had_is_unknown_and_no_leftover():
-    guest = {"vm": "v", "host": "a", "unsure": "ports attachments", "unsure_why": "A card has no id."}
+    guest = {"vm": "v", "host": "a", "unsure": "port-ids attachments", "unsure_why": "A card has no id."}
     volume = rows(volumes=[{"volume": "d", "host": "st"}], exports=[{"volume": "d", "host": "st", "client": "a"}])
     backup = merged(listed("v", "a", ip=IP, volume="d"), listed("w", "a", ip="10.0.0.6"))
     desk = cloud(backup, a=rows(vms=[guest]), st=volume, dark=False)

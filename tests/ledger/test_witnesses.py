@@ -78,7 +78,9 @@ def test_a_host_that_is_unsure_counts_as_silent_for_those_tables_only():
     (item,) = (item for item in queue.queue(desk.world) if item.cause == "unsure")
     assert "subnet:s2" in item.blocks and any("No dnsmasq was found." in line for line in item.evidence)
     restate(desk, "b", "r2", unsure="vms")
-    assert desk.read("vm", "old") == "unknown unconfirmed" and awaiting(desk, "b") == ""
+    assert desk.read("vm", "old") == "unknown unconfirmed" and awaiting(desk, "b") == "s2"  # A VM has addresses.
+    restate(desk, "b", "r2", unsure="volumes")
+    assert awaiting(desk, "b") == ""
     restate(desk, "b", "r2")
     assert cloud(desk) == "complete"
 
@@ -86,7 +88,7 @@ def test_a_host_that_is_unsure_counts_as_silent_for_those_tables_only():
 def test_a_vm_that_is_unsure_keeps_its_scopes_from_completing():
     listed = rows(hosts=[host_row("a"), host_row("b", "r2")], subnets=[{"subnet": "s", "cidr": "10.0.0.0/24"}])
     desk = Desk(merged(listed, vm("v", "a", ip="10.0.0.5", volume="disk"), vm("gone", "a", ip="10.0.0.6")))
-    guest = rows(vms=[{"vm": "v", "host": "a", "unsure": "ports", "unsure_why": "A card is passed through."}])
+    guest = rows(vms=[{"vm": "v", "host": "a", "unsure": "port-ids", "unsure_why": "A card is passed through."}])
     desk.join("a", guest)
     desk.join("b", rack="r2")
     desk.settle()

@@ -91,9 +91,15 @@ def upgrade(cloud):
     until(lambda: cloud.hosts_are("covered"))
 
 
-def stored(cloud, replica, source=None):
+def all_live(exported):
+    return all(("state", "live") in host for host in exported["hosts"]) and exported
+
+
+def stored(cloud, replica, source=None, reaching=True):
     """Every row with its report, the history of some, and the audit log."""
     exported = cloud.export(replica, source)
+    if source and reaching:  # A release shows the earlier side of v0's conflict while it cannot reach the later.
+        exported = all_live(exported) or until(lambda: all_live(cloud.export(replica, source)))
     del exported["scopes"], exported["hosts"]
     tables = {name: {tuple(c for c in r if c[0] not in VERDICT) for r in rows} for name, rows in exported.items()}
     tables["subnets"] = {tuple(c for c in r if c[0] != "report") for r in tables["subnets"]}  # That is the latest one.
@@ -102,12 +108,6 @@ def stored(cloud, replica, source=None):
     fields = ("source", "fields", "current", "role", "session", "sequence", "index", "ended_index", "ended_why")
     claims = [cloud.get(replica, "explain", **query)[1]["claims"] for query in asked]
     histories = [sorted(str([claim[name] for name in fields]) for claim in each) for each in claims]
-    # A release shows the side of a conflict that it can reach at that moment. `histories` has both, so either will do.
-    (twin,) = (cells for cells in tables["vms"] if ("vm", "v0") in cells)
-    shown = dict(twin)
-    sides = {(c["source"], f"{c['session']}.{c['sequence']}@{c['index']}"): c["fields"] for c in claims[0]}
-    assert sides[shown["source"], shown["report"]].items() <= shown.items()
-    tables["vms"] ^= {twin, tuple(c for c in twin if c[0] not in ("host", "name", "source", "report"))}
     return tables, histories, cloud.get(replica, "audit", kind="decision")[1]
 
 
@@ -172,9 +172,13 @@ def test_a_conflict_keeps_both_sides_if_the_release_could_reach_only_one(tmp_pat
         later = until(lambda: cloud.get(0, "read", kind="vm", id="v0")[1].get("host"))
         cloud.kill(later)
         until(lambda: cloud.get(0, "read", kind="vm", id="v0")[1].get("host", later) != later)
-        before = stored(cloud, 0, old)
+        before = stored(cloud, 0, old, reaching=False)
         upgrade(cloud)
-        assert stored(cloud, 0) == before
+        after = stored(cloud, 0)
+        (shown,), (replaced,) = after[0]["vms"] - before[0]["vms"], before[0]["vms"] - after[0]["vms"]
+        assert {("vm", "v0"), ("host", later)} <= set(shown) and ("vm", "v0") in replaced
+        before[0]["vms"] ^= {shown, replaced}
+        assert after == before
 
 
 @latest

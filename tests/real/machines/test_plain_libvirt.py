@@ -55,7 +55,6 @@ def state(site, *what):
     return site.ask("get", *what)["state"]
 
 
-@bug("a card that no cloud owns makes its VM unsure of its ports, which now closes every subnet")
 def test_a_plain_guest_leaves_provisioning_open(hv1, front):
     virsh(hv1, "define", "/dev/stdin", input=A.xml(version=None, interface="" if CONTROL else card()))
     virsh(hv1, "start", A.name)
@@ -64,7 +63,6 @@ def test_a_plain_guest_leaves_provisioning_open(hv1, front):
         assert provision(site, ip="10.1.0.50").outcome == "created"
 
 
-@bug("the leases of a VM that Rollcall created are never read")
 def test_the_address_of_a_card_added_to_a_created_vm_is_not_free(hv1, front):
     with Site({hv1: hypervisor(networks={"front": NETWORK})}) as site:
         if CONTROL:
@@ -80,14 +78,12 @@ def test_the_address_of_a_card_added_to_a_created_vm_is_not_free(hv1, front):
         assert state(site, "ip", "10.1.0.77", "--subnet", SUBNET) != "absent"
 
 
-@bug("a network that is named by its bridge gets no reservation")
 def test_a_new_vm_gets_its_promised_address_on_a_libvirt_network_named_by_its_bridge(hv1, front):
     with Site({hv1: hypervisor(networks={"front" if CONTROL else "virbr7": NETWORK})}) as site:
         outcome = provision(site, ip="10.1.0.50").outcome
         assert outcome == "refused" or "10.1.0.50" in virsh(hv1, "net-dumpxml", "front")
 
 
-@bug("only the disks of a suspended VM's image are read, not its cards")
 def test_a_suspended_vm_keeps_the_address_of_a_card_that_was_plugged_in_live(hv1):
     boot(hv1, B)  # A new VM's port needs another on its network.
     virsh(hv1, "define", "/dev/stdin", input=A.xml(version=None, interface=""))
@@ -108,7 +104,6 @@ def test_a_suspended_vm_keeps_the_address_of_a_card_that_was_plugged_in_live(hv1
     assert outcome == "refused"
 
 
-@bug("libvirt shows a backing image only while the VM runs")
 def test_the_volume_under_a_stopped_vms_overlay_is_not_given_out(hv1, bare):
     start_ceph(bare)
     bare.run("rbd", "create", "--size", "1G", "volumes/volume-data")

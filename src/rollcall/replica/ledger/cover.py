@@ -138,7 +138,7 @@ class Cover:
     def _is_unsure(self, name: str, table: str) -> bool:
         """A port that one of its VMs hides may be any port, with any address."""
         tables = self._topology.unsure.get(name)
-        is_hidden = table in ("ports", "ips") and table in self._topology.unsure_guests[name]
+        is_hidden = table in ("ports", "ips") and "ips" in self._topology.unsure_guests[name]
         return bool(is_hidden or (tables and (not table or table in tables))) and self._topology.answers(name)
 
     def _own(self, name: str) -> Windows:

@@ -24,13 +24,14 @@ from rollcall.replica.ledger.summary import Summary, decode_subnets
 KIND_CODES = {kind: number for number, kind in enumerate(("", *KINDS), 1)}  # 0: not expected.
 _MOST_ALIKE, _MOST_ALIKE_BYTES = 10_000, 4096
 LOCATED_AT_ONCE = 2500  # Hosts of the backup: about 15 ms.
-_PARTS = {"vms": ("ports", "ips", "attachments"), "ports": ("ips",)}
+# With `port-ids` a VM reports every port and address, but perhaps under other ids than those on record.
+_HIDES = {"vms": ("vms", "ports", "ips", "attachments"), "ports": ("ports", "ips"), "port-ids": ("ports",)}
 
 
 def unsure_of(row: Row) -> list[str]:
     """The tables of which a host or a VM may have more than is reported. What is hidden hides its parts too."""
     named = unpack_attributes(row[-1]).get("unsure", "").split() if "unsure" in row[-1] else []
-    return list(dict.fromkeys(chain(named, *(_PARTS.get(table, ()) for table in named))))
+    return list(dict.fromkeys(chain(*(_HIDES.get(word, (word,)) for word in named))))
 
 
 def _with_pools(row: SubnetRow, earlier: SubnetRow | None) -> SubnetRow:

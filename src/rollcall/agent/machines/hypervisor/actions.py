@@ -8,7 +8,7 @@ import libvirt
 import msgspec
 
 from rollcall.agent.machines import programs, settings
-from rollcall.agent.machines.hypervisor import calls
+from rollcall.agent.machines.hypervisor import calls, leases
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.template import Wiring, domain_xml
 from rollcall.agent.machines.hypervisor.watch import start_events
@@ -70,8 +70,8 @@ class Actions:
                     raise ActionFailed(f"`networks` names {name}, which carries neutron's networks on VLANs")
                 if name in switch.bridges:
                     return Wiring("openvswitch", name)
-                is_libvirts = name in connection.listNetworks()
-                return Wiring("network" if is_libvirts else "bridge", name)
+                libvirts = name if name in connection.listNetworks() else leases.network_on(connection, name)
+                return Wiring("network" if libvirts else "bridge", libvirts or name)
         if self._described.ovs and self._described.ovs.southbound and "br-int" in switch.bridges:
             return Wiring("openvswitch", "br-int")  # OVN drops the traffic of a port until it knows the port's id.
         raise ActionFailed(f"no port here is on network {network}, and the `networks` table names no bridge for it")

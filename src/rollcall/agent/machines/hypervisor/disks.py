@@ -26,7 +26,9 @@ class Disk:
     volume: str = ""
     access: Fields = field(default_factory=dict)
     serial: str = ""
+    format: str = ""
     role: Role = ""
+    top: str = ""  # The name of the disk that rests on it.
 
     @property
     def name(self) -> str:
@@ -59,7 +61,7 @@ def unmatched(disks: Iterable[Disk], is_novas: bool) -> list[Disk]:
 
 def _is_novas_own(disk: Disk) -> bool:
     """Nova's disks rest on its cache of images."""
-    return disk.role == "backing-store" or bool(_NOVAS_OWN.fullmatch(disk.name))
+    return bool(_NOVAS_OWN.fullmatch(disk.top or disk.name))
 
 
 def _is_local(disk: Disk) -> bool:

@@ -69,7 +69,7 @@ class Domain:
         present = {disk.source for disk in self.disks + self.further_disks}
         later = [disk for disk in saved.disks + saved.further_disks if disk.source not in present]
         self.further_disks += [replace(disk, role=disk.role or "next-boot") for disk in later]
-        self.next_nics = saved.nics
+        self.next_nics += saved.nics
 
 
 def parse(xml: str, power: str) -> Domain:
@@ -138,7 +138,7 @@ def _images_behind(element: Element) -> Iterator[Disk]:
             yield replace(image, device=top.device, kind=top.kind, role="copy-target")
     for image in map(_disk, element.iterfind(".//backingStore")):
         if image.volume or (image.source and not top.volume):  # A volume's nameless base is storage's own template.
-            yield replace(image, device=top.device, kind=top.kind, role="backing-store")
+            yield replace(image, device=top.device, kind=top.kind, role="backing-store", top=top.name)
 
 
 def _disk(element: Element) -> Disk:
@@ -152,6 +152,7 @@ def _disk(element: Element) -> Disk:
         protocol=protocol,
         source=source,
         serial=element.findtext("serial", ""),
+        format=_attribute(element, "driver", "type"),
         access={
             "servers": " ".join(servers),
             "auth_user": _attribute(element, ".//auth", "username"),

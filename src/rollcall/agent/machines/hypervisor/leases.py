@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import contextmanager
 from xml.etree.ElementTree import fromstring
 
 import libvirt
@@ -14,21 +15,37 @@ _NO_SERVER = (libvirt.VIR_ERR_NO_NETWORK, libvirt.VIR_ERR_NO_SUPPORT)
 
 def of(handle: libvirt.virDomain, domain: Domain) -> dict[str, list[str]]:
     """By MAC."""
-    found = defaultdict[str, list[str]](list)
+    found, connection = defaultdict[str, list[str]](list), handle.connect()
     for nic in domain.nics + domain.next_nics:
-        if nic.leased:
-            found[nic.mac] += addresses_in(_on_network(handle.connect(), nic.bridge, nic.mac, domain.fields["name"]))
+        if name := nic.bridge if nic.leased else nic.bridge and network_on(connection, nic.bridge):
+            found[nic.mac] += addresses_in(_on_network(connection, name, nic.mac, domain.fields.get("name", "")))
     return dict(found)
+
+
+def network_on(connection: libvirt.virConnect, bridge: str) -> str:
+    """The name of libvirt's network that serves addresses on this bridge, if any does."""
+    with _if_served():
+        for network in connection.listAllNetworks():
+            described = fromstring(network.XMLDesc())
+            if described.find("ip/dhcp") is not None and any(b.get("name") == bridge for b in described.iter("bridge")):
+                return str(network.name())
+    return ""
 
 
 def _on_network(connection: libvirt.virConnect, name: str, mac: str, guest: str) -> Iterator[str]:
     """A reservation with no MAC goes by the name that the guest sends, which is usually its domain's."""
-    try:
+    with _if_served():
         network = connection.networkLookupByName(name)
         for host in fromstring(network.XMLDesc()).iterfind("ip/dhcp/host"):
             if host.get("mac", "").lower() == mac or ("mac" not in host.attrib and host.get("name") == guest):
                 yield host.get("ip", "")
         yield from (lease["ipaddr"] for lease in network.DHCPLeases(mac))
+
+
+@contextmanager
+def _if_served() -> Iterator[None]:
+    try:
+        yield
     except libvirt.libvirtError as error:
         if error.get_error_code() not in _NO_SERVER:
             raise

@@ -118,7 +118,9 @@ class Describer:
         cards = [(port_of(domain, nic, plug), nic, plug) for nic, plug in zip(domain.nics, plugs, strict=True)]
         nameless = {port: nic for port, nic, _ in cards if port == _made_up(domain, nic)}
         unplaced = sorted(domain.listed.keys() - {port for port, _, _ in cards})
-        why = f"nothing tells which port card {next(iter(nameless.values())).mac} is" if nameless else ""
+        why, doubts = "", {}
+        if nameless and not unplaced:  # Every card is reported, though not under the id that a backup may have for it.
+            doubts["port-ids"] = f"nothing tells which port card {next(iter(nameless.values())).mac} is"
         if unplaced:
             is_whole = len(unplaced) == len(nameless)  # Which card is which is not known, but all are there.
             why = "" if is_whole else f"nova's metadata lists port {unplaced[0]}, which matches no card"
@@ -137,7 +139,7 @@ class Describer:
             for subport, card, patch in subports:
                 about = {"features": "subport", "trunk_parent": port}
                 self._add_port(reading, domain, card, subport, patch, around, about)
-        return {"ports": why} if why else {}
+        return {"ports": why} if why else doubts
 
     def _add_port(
         self,
@@ -188,7 +190,7 @@ class Describer:
         if binding := around.bindings.get(port):
             network, learned.bound, learned.about = binding.network, binding.addresses, binding.about
         learned.network = network or learned.network
-        if domain.manager == "none" and len(learned.heard) < _MAX_NEIGHBOURS:
+        if domain.manager != "nova" and len(learned.heard) < _MAX_NEIGHBOURS:
             heard = [*domain.leases.get(nic.mac, ()), *around.neighbours.get(nic.mac, ())]
             learned.heard.update(heard[:_MAX_NEIGHBOURS])
         return learned
@@ -208,7 +210,9 @@ def _add_further_disks(reading: Reading, domain: Domain) -> None:
     known = {row[0] for row in reading.tables.get("attachments", ())}
     for disk in domain.further_disks:
         about = {"device": disk.device, "protocol": disk.protocol, "source": disk.source, "features": disk.role}
-        about["shareable"] = flag(disk.role == "backing-store") or disk.access["shareable"]  # Clones rest on one image.
+        about["shareable"] = flag(disk.role == "backing-store") or disk.access.get(
+            "shareable", ""
+        )  # Clones rest on one image.
         for volume in sorted({disk.volume, disk.stored_as} - known - {""}):
             known.add(volume)
             alias = {"alias_of": disk.volume} if volume != disk.volume else {}

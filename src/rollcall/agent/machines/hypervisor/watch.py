@@ -11,7 +11,7 @@ from xml.etree.ElementTree import ParseError
 
 import libvirt
 
-from rollcall.agent.machines.hypervisor import leases, qemu
+from rollcall.agent.machines.hypervisor import leases, overlays, qemu
 from rollcall.agent.machines.hypervisor.domain import Domain, parse
 from rollcall.agent.machines.hypervisor.history import History, Trace
 from rollcall.agent.machines.hypervisor.jobs import Jobs
@@ -211,9 +211,12 @@ def _read(handle: libvirt.virDomain, power: str, is_leftover: bool) -> Domain:
             definition = parse(saved, "")
             domain.dormant = definition.disks
             domain.further_disks += definition.further_disks
+            domain.next_nics += definition.nics
     if domain.is_active and handle.isPersistent():
         domain.add_next_boot(parse(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE), ""))
-    if domain.manager == "none":
+    unopened = [disk for disk in domain.further_disks if disk.role == "next-boot"] + (domain.dormant or [])
+    domain.further_disks += list(overlays.bases(unopened if domain.is_active else unopened + domain.disks))
+    if domain.manager != "nova":
         domain.leases = leases.of(handle, domain)
     return domain
 
