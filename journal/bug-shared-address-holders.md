@@ -16,3 +16,7 @@ accepts a disk that all its live attachments call shareable, and still refuses a
 It now expects `gone`.
 
 **Cost.** Exports and diffs scan one more column of the backup, and make a Python call for each shared row. Not measured.
+
+**What the fix broke.** The drill's checker judged each row by its address, so it objected to an `unknown` holder beside a live
+one. The default drill passed, and only an estate made for the case showed it. The checker now judges such a row by its port, and
+accepts a row with no source while a request in that subnet has no outcome: `tests/estate/test_check_holders.py`.

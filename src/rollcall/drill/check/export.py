@@ -180,12 +180,27 @@ class Export:
         allowed, rows = self.rules.allowed(table, key, self.view), self.files.export[table].find(key)
         findings = self._judge_count(table, key, allowed, rows)
         for row in rows:
+            if table == "ips" and self._is_doubt_about_a_holder(key, allowed, row, rows):
+                continue
             holder = {column: row[column] for column in ("host", _PER_HOLDER.get(table, "host"))}
             said = f"reads {row['state']} {row['reason']}".strip() + f" on {row['host'] or 'no host'}"
             finding = self.rules.judge(table, key, self.view, row["state"], row["reason"], holder)
             if finding := finding or self._judge_fields(table, allowed, row):
                 findings.append((finding[0], f"{said}, but {finding[1]}"))
         return findings
+
+    def _is_doubt_about_a_holder(self, key: Key, allowed: Allowed, row: Row, rows: list[Row]) -> bool:
+        """The address may be decided, and yet not whether a request with no outcome, or a further sharer, has it."""
+        if (row["state"], row["reason"]) != ("unknown", "unconfirmed"):
+            return False
+        if not row["source"]:
+            return not allowed.sure and self.rules.is_pending("ips", (key[0], ""), self.view)
+        port = row["port"]
+        is_listed = row["source"] == "backup" and any(old["port"] == port for old in allowed.backup)
+        is_shared = any(old["shared"] == "true" for old in allowed.backup)
+        is_unheard = all(life.row["port"] != port for life in allowed.sure)
+        is_further = is_listed and is_shared and any(other["source"].startswith("agent:") for other in rows)
+        return is_further and is_unheard and "unconfirmed" in self.rules.allowed("ports", (port,), self.view).reasons
 
     def _judge_count(self, table: str, key: Key, allowed: Allowed, rows: list[Row]) -> list[Finding]:
         if not rows:
