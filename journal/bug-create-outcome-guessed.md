@@ -36,6 +36,12 @@ its port, address and volume. It is then `created`. Otherwise the queue offers `
 id and leaves the answer `uncertain`. A job that was open at a cold start goes into doubt if the store proves to be rolled back, or
 the generation changes.
 
+The first version always left a begun or forgotten create to the operator. The fault test on real domains, which kills agents and
+empties their disks in the middle of creates, then hung. But libvirt's destination has a domain before the source loses it,
+and such a host now says so (`migrations=overlap`). There, after a restart, a roll call of every hypervisor that shows no trace
+of the VM ends the doubt, and the job goes on. A VM that was made and then removed unseen, all while its agent was down, would be
+made again.
+
 A new request id with a made VM's very terms is told `created` only while that VM reads `live` on its host. A refusal lists the
 binding and export that it leaves, and a later request for that VM id uses the binding.
 
@@ -45,7 +51,7 @@ VM does not run whole (`tests/sim/doubts.py`).
 ## Cost
 
 - One more sync for each create, off its path. A create that queues behind another also waits for a sync and a scan of its own.
-- A crash between the intent and the action needs `abandon`, and so does a disk lost then. Without that command, 3 of the
+- Except under libvirt, a crash between the intent and the action needs `abandon`, and so does a disk lost then. Without that command, 3 of the
   first 120 `short` seeds of the simulator never ended. An agent's restart before a create arrives waits for every hypervisor.
 - A VM that a released version made has no request ids on record. Any id with its terms is still told `created`.
 
@@ -54,7 +60,7 @@ VM does not run whole (`tests/sim/doubts.py`).
 | Idea | Outcome |
 | --- | --- |
 | Refuse every new request id for a VM that was made | Built. Four existing tests rely on a second id being told of the same VM, so it is told while that is true |
-| End the doubt once the VM reads `absent` | No human, but a VM between hosts whose departure was lost reads so too. Its address would be given out |
+| On every machine, end the doubt once the VM reads `absent` | No human, but a VM between hosts whose departure was lost reads so too. Its address would be given out |
 | Log the intent in the store, and not on the agent's disk | Exact with an old disk too, but every create waits for one more commit, and outcomes still die with the agent |
 | Note every waiting create at once | No further sync, but one crash would leave them all in doubt, and they do not fit in a page |
 

@@ -83,6 +83,9 @@ def test_after_a_cold_start_provisions_wait_a_while_for_agents_that_were_reachab
     desk.run(planner.VOUCH_S - 1)
     assert jobs.outcome(desk.world.state, request) is None
     desk.run(2)
+    assert jobs.outcome(desk.world.state, request) is None  # The seal may be older than what that host was given.
+    desk.decide(requests.Attest(hosts=["knows-better"]))
+    desk.run(1)
     assert jobs.outcome(desk.world.state, request).outcome == "created"
 
 

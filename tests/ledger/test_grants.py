@@ -145,6 +145,21 @@ def test_a_restarted_agents_disk_may_be_old_so_its_create_waits_for_a_silent_hyp
     assert said(desk, request) == f"created {IP}" and desk.read("vm", request.vm) == "live"
 
 
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+def test_where_migrations_overlap_a_roll_call_shows_that_a_begun_create_made_nothing(disk):
+    desk = cloud()
+    desk.report("a", rows(hosts=[host_row("a") | {"migrations": "overlap"}]), rows(hosts=[host_row("a")]))
+    request = desk.ask("web", host="a", ip=IP)
+    begun = [agent.Outcome(sent(desk, "a").id, False, f"{UNCERTAIN}it was begun")]
+    desk.cut("b")
+    restart(desk, "a", **{"outcomes": begun} if disk == "kept" else {"creates_from": desk.world.state.index})
+    desk.run(5)
+    assert said(desk, request) is None
+    come_back(desk, "b")
+    desk.run(2)
+    assert said(desk, request) == f"created {IP}"
+
+
 def test_a_vm_that_was_defined_but_has_never_run_is_not_created():
     desk = cloud()
     request = desk.ask("web", host="a")

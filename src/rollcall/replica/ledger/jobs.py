@@ -214,7 +214,7 @@ def settle(world: World, source: Source, report: Report, restarted: bool) -> Non
                 outcome and (outcome.done or outcome.reason.startswith(UNCERTAIN))
             )
             job = world.state.jobs[task.vm]
-            if task.order.action == "create" and not same:
+            if task.order.action == "create":
                 job.create_unheard = restarted
             _settle_order(world, job, source, outcome if same else None, task.session < report.creates_from)
 
@@ -227,12 +227,12 @@ def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | Non
         job.left = list(dict.fromkeys([*job.left, f"the {what} {order.resource} on {source.host}"]))
     if order.action == "create" and outcome and outcome.done:
         _succeed(world, job)
+    elif job.create_unheard and order.action == "create" and _awaits_answers(world, source, outcome, forgotten):
+        _doubt(world, job, f"the agent on {source.host} has restarted, and {made.AWAITS_ANSWERS}")
     elif order.action == "create" and outcome and uncertain:
         _doubt(world, job, f"on {source.host}, {outcome.reason[len(UNCERTAIN) : 300]}")
     elif order.action == "create" and not outcome and (forgotten or made.has_trace(world, job)):
         _doubt(world, job, f"the agent on {source.host} has lost its record of the order")
-    elif order.action == "create" and not outcome and job.create_unheard:
-        _doubt(world, job, f"the agent on {source.host} has restarted, and {made.AWAITS_ANSWERS}")
     elif not outcome or (outcome.done and not proofs.still_holds(world, job)):
         _requeue(world, job)
     elif outcome.done:
@@ -246,6 +246,11 @@ def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | Non
     elif not _doubts_history(world, job):
         message = f"{source.host} would not {order.action} {order.resource}: {outcome.reason[:300]}. No VM was created."
         _fail(world, job, Problem(code=f"{order.action}-failed", message=message, next_step="See `rollcall queue`."))
+
+
+def _awaits_answers(world: World, source: Source, outcome: Outcome | None, forgotten: bool) -> bool:
+    """Whether a roll call can settle a create of the agent's predecessor, whose programs have all ended by now."""
+    return not (outcome or forgotten) or made.would_show(world, source)
 
 
 def _succeed(world: World, job: Job) -> None:

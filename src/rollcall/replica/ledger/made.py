@@ -1,10 +1,10 @@
 """What agents have reported of a job's VM. By itself that can prove that the VM was made, never that it was not."""
 
-from rollcall.replica.ledger import proofs, verdicts
-from rollcall.replica.ledger.state import Created, Job
+from rollcall.replica.ledger import proofs, ranges, verdicts
+from rollcall.replica.ledger.state import Created, Job, Source
 from rollcall.replica.ledger.world import World
 
-AWAITS_ANSWERS = "not every hypervisor has answered since"
+AWAITS_ANSWERS = "no roll call of every hypervisor has shown that it made nothing"
 
 
 def has_trace(world: World, job: Job) -> bool:
@@ -13,10 +13,18 @@ def has_trace(world: World, job: Job) -> bool:
 
 
 def never_began(world: World, job: Job) -> bool:
-    """Its agent's disk has no record of the create, and no hypervisor shows that this disk is an old one."""
+    """Its agent has restarted since the create was sent, and no hypervisor has told of the VM."""
     if not job.doubt.endswith(AWAITS_ANSWERS) or has_trace(world, job) or not world.state.reports_count:
         return False
+    if world.claims.find("vms", (job.request.vm,)):
+        return False
     return world.cover.anywhere("hypervisor", table="vms").whole()
+
+
+def would_show(world: World, source: Source) -> bool:
+    """A VM that was made on this host is on some host throughout a migration, so a roll call finds it."""
+    row = world.state.map.reported_hosts.get(source.id)
+    return row is not None and "overlap" in ranges.listed(row, "migrations")
 
 
 def stands(world: World, vm: str, created: Created) -> bool:

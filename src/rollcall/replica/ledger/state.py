@@ -307,8 +307,8 @@ class State(msgspec.Struct):
     generation: int = 0
     highest_generation: int = 0
     rolled_back: str = ""  # The host that noticed.
-    unvouched: set[int] = set()  # Sources that were reachable before a cold start, and are not back yet.
-    cold: int = 0  # The index of the last cold start, until provisions have waited long enough for those.
+    unvouched: set[int] = set()  # Sources that were reachable before a cold start, and for which provisions still wait.
+    cold: int = 0  # The index of the last cold start.
     has_settled: bool = False  # Every agent that could answer has done so, once in this generation.
     backup: str = ""
     trusted_backup: str = ""  # One that the operator vouches for, however foreign it seems.
@@ -374,7 +374,7 @@ class State(msgspec.Struct):
 
     @property
     def awaits_vouching(self) -> bool:
-        return bool(self.cold and self.unvouched)
+        return bool(self.unvouched)
 
     @property
     def granting(self) -> bool:

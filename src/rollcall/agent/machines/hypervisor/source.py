@@ -73,6 +73,7 @@ class Hypervisor(Source):
         self._folders.note(domains, departed)
         self._describer.forget_all_but(port for port, *_ in reading.tables.get("ports", ()))
         reading.about_host["ghost_ports"] = " ".join(_ghosts(domains, around))
+        reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.
         add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)
         add_links(reading, "migration", (domain.destination for domain in domains))
         if around.hidden_ports and any(domain.manager == "nova" for domain in domains):
