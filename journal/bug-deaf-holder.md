@@ -18,4 +18,10 @@ and heartbeats arrive, so the others ask it, and their `Want`s are lost, the emp
 never ask the leader, which holds the payload. The leader orders it after `patience`, and `Follower._take` parks that append and
 all behind it, since `coming` is true. It ends only when the pool forgets the payload, after `known_for`.
 
-Not fixed.
+**Fix.** A source is judged by what it delivers. One that owes payloads and sends nothing on that lane for 1.5 s, plus 1 s for each
+MiB asked of it, loses them to any holder that does deliver. For 30 s, and for as long as its `Hello` says that it does not hear us, it is asked
+only for what nobody else holds. That also covers a replica that hears but whose large packets are lost, which the `Hello` alone would
+not. `test_a_holder_that_delivers_nothing_holds_up_no_entry` in `tests/log/test_sick_replicas.py` has both.
+
+**Cost.** Over links below 1 MiB/s a payload may come from several holders. A first version forgot an overdue holder even if it was
+the only one. On paper, a slow link was then asked again and again for what it was already sending, so that was taken out.

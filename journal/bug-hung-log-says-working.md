@@ -13,4 +13,8 @@ See tests/outsider/test_hung_log_says_working.py, which passes without the trigg
 **Cause.** The store keeps its last `LogStatus` however long the log is silent. `Standing.working` believes it, and
 `Failover` takes a costly call to no other replica while the first says that it is at work.
 
-Not fixed.
+**Fix.** The store asks its log for an echo four times a second (`store/log_watch.py`). After 12 without a word it takes the log
+for not serving, and says so in `waiting_for`. The next message restores the last status. Echoes are counted, not timed, so a store
+that was itself stalled does not blame its log.
+
+**Cost.** Eight small local messages a second.

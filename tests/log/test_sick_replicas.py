@@ -3,7 +3,7 @@
 import pytest
 
 from rollcall.model.protocol.log import Propose
-from rollcall.replica.log.core.messages import Append
+from rollcall.replica.log.core.messages import Append, Payload, Served
 from tests.log.test_scenarios import recovers, restart, started
 
 HUNG = 10**6
@@ -82,6 +82,34 @@ def test_a_leader_whose_entries_reach_nobody_hands_over():
 
         machine.from_peer = without_entries
     assert commits(cluster, others[0], 10)
+
+
+@pytest.mark.parametrize("fault", ["hears no follower", "loses large packets"])
+def test_a_holder_that_delivers_nothing_holds_up_no_entry(fault):
+    cluster, (leader, sick, *others) = started(5)
+    for machine in others:
+
+        def without_payloads(envelope, deliver=machine.from_peer):
+            if not (envelope.sender == sick.number and isinstance(envelope.body, Payload | Served)):
+                deliver(envelope)
+
+        if fault == "hears no follower":
+            cluster.network.cut.add((machine.number, sick.number))
+        else:
+            machine.from_peer = without_payloads
+    for seconds in (3, 1, 1):  # Only the first is waited for.
+        sick.from_store(Propose(data := cluster.random.randbytes(600)))
+        assert cluster.clock.run(seconds, lambda data=data: data in cluster.data)
+    assert cluster.leader() is leader
+
+
+def test_an_only_holder_behind_a_slow_link_is_not_asked_twice():
+    cluster, (leader, *_) = started(3)
+    cluster.network.bytes_per_s[leader.number] = 300
+    before = cluster.network.sent_bytes[leader.number]
+    leader.from_store(Propose(data := cluster.random.randbytes(600)))
+    assert cluster.clock.run(10, lambda: data in cluster.data)
+    assert cluster.network.sent_bytes[leader.number] - before == 2 * len(data)
 
 
 def test_a_follower_that_gets_no_entries_says_so_and_so_does_a_leader_that_needs_it():

@@ -5,15 +5,12 @@ import os
 import time
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import Cloud, ask, until
 from tests.outsider.test_bare_majority import count, rebuilt, report_through, volumes
 from tests.outsider.test_partitions import wired
 
 LOG_PORT = 2
 PATIENCE_S = 30  # The manual allows an election, or 6 s for a hang. The stall lasts 60 s.
-stalls = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-deaf-holder.md")
 
 
 @contextlib.contextmanager
@@ -46,7 +43,6 @@ def leader_of(cloud):
     return until(lambda: [found] if (found := cloud.leader()) is not None else [])[0]
 
 
-@stalls
 def test_four_of_five_go_on_when_followers_cannot_dial_the_replica_that_proposes_a_report(tmp_path):
     with Cloud(tmp_path, 5) as cloud, wired(cloud) as wires:
         with setting_up():
@@ -64,7 +60,6 @@ def test_four_of_five_go_on_when_followers_cannot_dial_the_replica_that_proposes
         until(lambda: count(cloud, leader, 0) == 50 and provisions(cloud, [leader]), PATIENCE_S)
 
 
-@stalls
 def test_two_of_three_go_on_when_a_large_decision_is_sent_again_after_its_replica_went_deaf(tmp_path):
     with Cloud(tmp_path, 3) as cloud, wired(cloud) as wires:
         with setting_up():

@@ -4,12 +4,9 @@ import contextlib
 import http.client
 import time
 
-import pytest
-
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import CONTROL, SUBNET, provision, setting_up
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-hung-log-says-working.md")
 HEALTH_PORT = 5
 
 

@@ -86,6 +86,10 @@ class Compact(Message, frozen=True):
     path: str
 
 
+class Echo(Message, frozen=True):
+    """Sent straight back, to show that the log process runs."""
+
+
 class Committed(Message, frozen=True):
     entries: list[Entry]  # Consecutive, and each is on a majority's disks.
 
@@ -143,6 +147,6 @@ class LogStatus(Message, frozen=True):
     slow: bool = False  # Its link or its disk keeps it far behind the others. Work is better sent to them.
 
 
-FromStore = Subscribe | Join | Propose | AskIndex | RenewLease | Applied | Compact
-ToStore = Committed | Released | Restore | IndexIs | LogStatus
+FromStore = Subscribe | Join | Propose | AskIndex | RenewLease | Applied | Compact | Echo
+ToStore = Committed | Released | Restore | IndexIs | LogStatus | Echo
 ToClient = IndexIs | LeaseRenewed | LogStatus

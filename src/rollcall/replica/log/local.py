@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import structlog
 
-from rollcall.model.protocol.log import FromStore, Join, Propose, Subscribe
+from rollcall.model.protocol.log import Echo, FromStore, Join, Propose, Subscribe
 from rollcall.replica.log.core.messages import Ref
 from rollcall.replica.log.core.node import STORE, Node, Ready
 from rollcall.replica.log.line import Line
@@ -57,7 +57,10 @@ class Locals:
             self._links[number], self._numbers[link] = link, number
         if (client := self._numbers.get(link)) is None:
             return  # A request that overtook the greeting is dropped, and will be repeated.
-        if isinstance(message, Propose):
+        if isinstance(message, Echo):
+            link.send(message)
+            link.flush()
+        elif isinstance(message, Propose):
             self._handle(self._node.propose, client, message, ref)
         elif client == STORE:
             self._handle(self._node.from_store, message)

@@ -32,6 +32,7 @@ from rollcall.replica.migrate import Migration
 from rollcall.replica.store import child
 from rollcall.replica.store.feeds import Feeds
 from rollcall.replica.store.inlet import Inlet
+from rollcall.replica.store.log_watch import LogWatch
 from rollcall.replica.store.pages import HugePages, provide_for
 from rollcall.replica.store.restoring import Restoring
 from rollcall.replica.store.steps import StepWatch, lasting
@@ -81,7 +82,7 @@ class Driver:
         self._feeds = Feeds(self.node, self._from_front)
         self._inbox, self._credit = Inbox(), Credit()
         self._told, self._indexing, self._giving_way = log.Applied(0), False, False
-        self.steps = StepWatch()
+        self.steps, self._log_watch = StepWatch(), LogWatch(self.node)
         self._restoring = Restoring(config.data)
         self._pages = HugePages()
         self._migration, self._migrated = Migration(), False
@@ -208,6 +209,9 @@ class Driver:
             self._told = progress
 
     def _from_log(self, link: Link[log.ToStore], message: log.ToStore) -> None:
+        self._log_watch.hear()
+        if isinstance(message, log.Echo):
+            return
         if isinstance(message, log.IndexIs | log.LogStatus):  # They need not wait for the entries before them.
             self._guarded(self.node.on_log, message)
         else:
@@ -265,6 +269,7 @@ class Driver:
         if now < self._chores_at + CHORES_EVERY_S:
             return
         self._tell_revoked()
+        self._log_watch.ask()
         self._chores_at = now
         with lasting():
             node.world.judge(0)  # Or else a whole storm's keys would be collected in one step.

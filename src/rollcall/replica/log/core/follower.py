@@ -126,7 +126,7 @@ class Follower:
         self._answer |= not records
         if done == len(records):
             return None
-        if (ref := records[done].ref) and self._spread.coming(ref):
+        if (ref := records[done].ref) and self._spread.coming_to_follow(ref, self.leader):
             stamp = records[done - 1].stamp if done else append.after_stamp
             return replace(append, after=reached, after_stamp=stamp, records=records[done:])
         self._reject(append.attempt, reached)  # The leader will send it again, whole if need be.

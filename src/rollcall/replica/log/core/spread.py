@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from itertools import chain, islice
 from statistics import median_high
 
-from rollcall.replica.log.core.member import Member
+from rollcall.replica.log.core.member import NEVER, Member
 from rollcall.replica.log.core.messages import Have, Payload, Ref, Served, Want
 from rollcall.replica.log.core.pool import Known
 
@@ -27,6 +27,8 @@ class _Source:
     new: list[bytes] = field(default_factory=list)
     got_bytes: float = 0.0
     waited: float = 0.0
+    answered_at: float = 0.0  # Or when it last owed nothing.
+    failed_at: float = NEVER  # When it was last given up on.
 
 
 class Spread:
@@ -41,6 +43,10 @@ class Spread:
         self._pool.need(ref)
         return any(map(self._member.hears, self._pool.holders(ref)))
 
+    def coming_to_follow(self, ref: Ref, leader: int) -> bool:
+        """A follower has another way: if it refuses the entry, a leader that let go of the payload sends it whole."""
+        return self.coming(ref) and any(n == leader or self._delivers(n) for n in self._pool.holders(ref))
+
     def tick(self) -> None:
         now = self._member.now
         passed, self._ticked_at = now - self._ticked_at, now
@@ -49,6 +55,8 @@ class Spread:
         for source in self._sources.values():
             source.got_bytes *= fading
             source.waited = source.waited * fading + passed * bool(source.asked)
+            if not source.asked:
+                source.answered_at = now
 
     def heartbeat(self) -> None:
         """An empty `Want` is answered behind all the others, which shows what was lost and repeats nothing else."""
@@ -64,6 +72,10 @@ class Spread:
                 others = (digest for digest, (known, _) in source.asked.items() if known.holders - {number})
                 self._release(source, list(others))
             elif source.asked:
+                if self._is_overdue(source):
+                    source.failed_at = member.now
+                    elsewhere = [d for d, (known, _) in source.asked.items() if any(map(self._delivers, known.holders))]
+                    self._release(source, elsewhere)
                 member.send(number, Want(source.wants, []))
 
     def part_with(self, number: int) -> None:
@@ -80,10 +92,12 @@ class Spread:
             case Want():
                 self._serve(sender, body)
             case Payload():
+                source.answered_at = now
                 source.got_bytes += len(body.data)
                 self._release(source, [body.digest])
                 pool.receive(body.digest, body.data, now)
             case Served():
+                source.answered_at = now
                 for digest in body.lacking:
                     pool.lacks(sender, digest)
                 self._release(source, [digest for digest, (_, want) in source.asked.items() if want <= body.number])
@@ -127,8 +141,10 @@ class Spread:
         usual = median_high([rate for number, rate in rates.items() if sources[number].waited > _FIRST_GUESS] or [0])
         credit = {number: self._credit(number, rate, usual) for number, rate in rates.items()}
         free = {number for number in rates if sources[number].asked_bytes < credit[number]}
+        sound = {number for number in rates if self._delivers(number)}
         for known in self._choices(free):
-            if not (holders := sorted(known.holders & rates.keys() - {self._spared(known, rates)})):
+            able = known.holders & sound or known.holders & rates.keys()
+            if not (holders := sorted(able - {self._spared(known, sound)})):
                 continue
             number = min(holders, key=lambda n: (sources[n].asked_bytes + known.size) / rates[n])
             if number in free:  # Otherwise waiting for the busy one is quicker.
@@ -159,6 +175,22 @@ class Spread:
     def _is_lively(self, number: int) -> bool:
         """A replica that misses a few heartbeats is not waited for if another will do."""
         return self._member.hears(number, self._member.tuning.quiet)
+
+    def _is_overdue(self, source: _Source) -> bool:
+        """Its heartbeats show neither that it hears requests, nor that anything large gets through."""
+        tuning = self._member.tuning
+        allowed_s = tuning.silence + source.asked_bytes / tuning.least_bytes_per_s
+        return self._member.now > source.answered_at + allowed_s
+
+    def _delivers(self, number: int) -> bool:
+        """One that does not is asked only for what no other holds."""
+        member, hello = self._member, self._member.peers[number].hello
+        deaf = hello is not None and member.id in hello.unheard
+        return (
+            member.hears(number)
+            and not deaf
+            and member.now > self._sources[number].failed_at + member.tuning.slow_lasts
+        )
 
     def _credit(self, number: int, rate: float, usual: float) -> float:
         """What the path holds, and a queue that lasts through pauses. Only a source far slower than most gets less.
