@@ -14,7 +14,8 @@ lost if `a + f >= f + 1`. So `a` must be 0, unless a majority stayed up.
 
 **Cost.** Five replicas that lose power, of which one never returns, now wait for an operator. The way out needs no override: start
 a replacement with an empty disk. That disk is the first bad one of the two allowed, so it is as safe as the old rule was, and it is
-now the operator who says that the disk is lost. A new cluster of five waits for all five too. Three replicas always did.
+now the operator who says that the disk is lost. So do five of which one is dead and two restart at once.
+A new cluster of five waits for all five too. Three replicas always did.
 
 A fifth replica that cannot write [still counts](bug-sick-replica-stopped-the-rest.md). One that hears nobody cannot, and is named.
 

@@ -186,11 +186,8 @@ class Spread:
         """One that does not is asked only for what no other holds."""
         member, hello = self._member, self._member.peers[number].hello
         deaf = hello is not None and member.id in hello.unheard
-        return (
-            member.hears(number)
-            and not deaf
-            and member.now > self._sources[number].failed_at + member.tuning.slow_lasts
-        )
+        failed = member.now < self._sources[number].failed_at + member.tuning.slow_lasts
+        return self._is_lively(number) and not deaf and not failed
 
     def _credit(self, number: int, rate: float, usual: float) -> float:
         """What the path holds, and a queue that lasts through pauses. Only a source far slower than most gets less.
