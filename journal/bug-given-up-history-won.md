@@ -16,6 +16,8 @@ An override's minute also stood still while its process was paused. It now runs 
 remembers its overrides. A replica votes for a longer log that lacks its own last override only if a majority holds that log's
 overrides. Where clock and majority disagree, a running majority goes on, and a cold start waits for the operator. What is left
 takes a wrong clock *and* the return of a disk that was given up as lost, or a third override that names both histories.
+The first is **still open**, and has a test that is expected to fail. Its disks look just like those of a later override whose
+absent replica returns, so the only cure is to make that case wait for an operator too.
 
 **Tests.** `tests/log/test_given_up.py`. Each fails without its fix.
 

@@ -78,6 +78,7 @@ def two_overrides(off_s):
     assert cluster.clock.run(5, lambda: a.store.status.serving and b.store.status.serving)
     for _ in range(2):
         elect_again(cluster, [a, b])
+    b.lost_disk = b.folder.copy()
     give_up(cluster, a, b, kept)
     set_clocks(cluster, dict(zip(machines, off_s, strict=True)))
     c.node.override()
@@ -113,6 +114,14 @@ def test_a_cold_start_waits_for_an_operator_if_clock_and_majority_disagree_on_th
     cluster.clock.run(1)
     b.node.override()
     assert recovers(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-given-up-history-won.md, under Wrong clocks")
+def test_a_first_override_by_a_fast_clock_does_not_win_when_the_lost_disk_returns_too():
+    cluster, (a, b, c) = two_overrides((3600, 0, 0))
+    for machine, folder in ((a, None), (b, b.lost_disk), (c, None)):
+        restart(machine, folder)
+    assert not cluster.clock.run(10, lambda: a.node.raft.leading or b.node.raft.leading)
 
 
 def test_an_override_is_refused_by_a_clock_that_was_never_set():
