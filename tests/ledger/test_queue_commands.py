@@ -8,7 +8,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.protocol import agent
 from rollcall.model.views import Decided
-from rollcall.replica.queries.queue import queue
+from rollcall.replica.queries.queue import page, queue
 from tests.ledger.desk import host_row, rows, vm
 from tests.ledger.test_grounds import VM, approved, binding, ending, finish, sent, start
 from tests.ledger.test_second_thoughts import BINDING, EXPORT, cloud
@@ -148,3 +148,15 @@ def test_a_subnet_that_has_lost_its_registrar_opens_once_it_is_sealed():
     assert "rollcall seal s" in desk.provision("early").problem.next_step
     desk.decide(requests.Seal(subnets=["s"]))
     assert desk.provision("late").proof == "sealed"
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_a_class_is_offered_a_plan_only_if_one_can_be_drafted(is_silent):
+    names = [f"v{n}" for n in range(11)]
+    desk = cloud(a=merged(*(vm(name, "a") for name in names)), b=merged(*(vm(name, "b", "stopped") for name in names)))
+    if is_silent:
+        desk.cut("a")
+    desk.now += 20
+    desk.roll_call()
+    (item,) = page(desk.world, requests.QueueQuery(item="like:stopped-duplicates")).items
+    assert any("plan conflicts" in line for line in item.commands) != is_silent

@@ -105,6 +105,11 @@ def _obstacle(world: World, steps: Steps, cause: conflicts.Cause, keep: str | No
     return ""
 
 
+def can_keep(world: World, steps: Steps, causes: list[conflicts.Cause], rule: str) -> bool:
+    """Whether a plan by this rule would end any of them."""
+    return any(not _obstacle(world, steps, cause, conflicts.kept_by(world, cause, rule)) for cause in causes)
+
+
 def _of_a_class(world: World, goal: Goal) -> Plan:
     rule, rows, hosts = _rule(goal), Lookups(world), set(goal.hosts)
     steps, chosen, covered, left_out = Steps(rows), list[Step](), 0, Counter[str]()

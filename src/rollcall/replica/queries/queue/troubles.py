@@ -12,7 +12,7 @@ from rollcall.replica.ledger.columns import PARENT_COLUMN
 from rollcall.replica.ledger.reported import JUDGED, Claim
 from rollcall.replica.ledger.troubles import PARENT_TABLE, Name, Place, places
 from rollcall.replica.ledger.world import World
-from rollcall.replica.queries import conflicts, readings
+from rollcall.replica.queries import conflicts, plans, readings
 from rollcall.replica.queries.conflicts import Cause
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.queue.items import Line, blocking, command, make_item, some
@@ -91,6 +91,7 @@ class Troubles:
     def _group(self, like: Like, causes: list[Cause]) -> QueueItem:
         title, rules = conflicts.CLASSES[like]
         rules = tuple(rule for rule in rules if self._world.state.backup or rule not in ("backup", "other"))
+        rules = tuple(rule for rule in rules if plans.can_keep(self._world, self._steps, causes, rule))
         evidence = [f"Such as: {self._item(cause).title}." for cause in causes[:3]]
         commands = [command("queue", "--like", like)]
         for rule in rules:
