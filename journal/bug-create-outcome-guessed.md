@@ -40,7 +40,8 @@ The first version always left a begun or forgotten create to the operator. The f
 empties their disks in the middle of creates, then hung. But libvirt's destination has a domain before the source loses it,
 and such a host now says so (`migrations=overlap`). There, after a restart, a roll call of every hypervisor that shows no trace
 of the VM ends the doubt, and the job goes on. A VM that was made and then removed unseen, all while its agent was down, would be
-made again.
+made again. And if the agent is killed with its programs between defining a domain and starting it, the answer is `created`, since
+the whole VM exists, but it stays stopped. Rollcall has no action that starts a VM.
 
 A new request id with a made VM's very terms is told `created` only while that VM reads `live` on its host. A refusal lists the
 binding and export that it leaves, and a later request for that VM id uses the binding.

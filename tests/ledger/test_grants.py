@@ -165,8 +165,28 @@ def test_a_vm_that_was_defined_but_has_never_run_is_not_created():
     request = desk.ask("web", host="a")
     order = sent(desk, "a")
     stopped = [tuple("stopped" if cell == "running" else cell for cell in order.rows["vms"][0])]
-    restart(desk, "a", order.rows | {"vms": stopped})
+    desk.report("a", order.rows | {"vms": stopped}, outcomes=[agent.Outcome(order.id, False, f"{UNCERTAIN}it broke")])
     assert_in_doubt(desk, request)
+
+
+def left_stopped_by_a_killed_agent():
+    desk = cloud()
+    request = desk.ask("web", host="a", ip=IP)
+    order = sent(desk, "a")
+    stopped = [tuple("stopped" if cell == "running" else cell for cell in order.rows["vms"][0])]
+    restart(desk, "a", order.rows | {"vms": stopped})
+    desk.run(2)
+    return desk, request
+
+
+def test_a_whole_vm_that_a_killed_agent_had_yet_to_start_exists():
+    assert said(*left_stopped_by_a_killed_agent()) == f"created {IP}"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rollcall has no action that starts a VM")
+def test_a_vm_that_a_killed_agent_had_yet_to_start_is_started():
+    desk, request = left_stopped_by_a_killed_agent()
+    assert [claim.row[6] for claim in desk.world.claims.current("vms", (request.vm,))] == ["running"]
 
 
 def test_a_port_that_came_and_went_does_not_outweigh_a_failure():

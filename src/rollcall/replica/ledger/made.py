@@ -34,9 +34,13 @@ def stands(world: World, vm: str, created: Created) -> bool:
 
 
 def whole(world: World, job: Job) -> tuple[str, str] | None:
-    """Its host and address, if it has run, and has had its port, address and volume."""
+    """Its host and address, if it has had its port, address and volume, and has run.
+
+    One that a killed agent left defined but not started exists all the same, and nothing is going to remove it.
+    """
     request, claims, port = job.request, world.claims, proofs.port_id(job.request.vm)
-    ran = [claim.source.host for claim in claims.find("vms", (request.vm,)) if claim.row[6] != "stopped"]
+    seen = claims.find("vms", (request.vm,))
+    ran = [each.source.host for each in seen if each.row[6] != "stopped" or (job.create_unheard and not each.ending)]
     # What a lost history chose is known only from the reports.
     host, wanted = (request.host, request.ip) if job.revived else (job.host, job.ip)
     ips = [claim.row[1] for claim in claims.children_of("ips", port) if wanted in ("", claim.row[1])]
