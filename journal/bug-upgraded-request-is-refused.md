@@ -12,4 +12,6 @@ The test, with its control, is `tests/outsider/test_upgraded_request_is_refused.
 `ledger/jobs.py`, `ask`, so records the other terms as the id's first, and `terms.check` comes before the look in
 `created`.
 
-Not fixed.
+**Fix.** Terms that made their VM under a release keep their outcome, whatever was refused under the same id since.
+
+**Cost.** Other terms under such an id get `vm-exists` and not `request-reused`, since the release kept no ids.

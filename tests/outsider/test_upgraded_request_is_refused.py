@@ -7,11 +7,10 @@ from tests.outsider.estate import random_id
 from tests.outsider.test_upgrade import SUBNETS, latest, old, upgrade  # noqa: F401
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-upgraded-request-is-refused.md")
 
 
 @latest
-@pytest.mark.parametrize("upgraded", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("upgraded", [True, False])
 def test_other_terms_do_not_take_its_outcome_away(tmp_path, old, upgraded):  # noqa: F811
     source = old if upgraded else None
     wish = {"request": "r", "vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "wide"}

@@ -30,7 +30,7 @@ _LOST, _ABANDONED = _UNDECIDED = "host-retired", "abandoned"  # The problems tha
 
 def outcome(state: State, request: Provision) -> Provisioned | None:
     terms.check(state, request)
-    if problem := state.refused.get(request.request):
+    if (problem := state.refused.get(request.request)) and not terms.predates_refusal(state, request):
         lost = problem.code in _UNDECIDED
         return Provisioned(vm=request.vm, outcome="uncertain" if lost else "refused", problem=problem)
     found = state.created.get(request.vm)

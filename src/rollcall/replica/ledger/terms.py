@@ -18,8 +18,15 @@ def is_reused(state: State, request: Provision | Decision) -> bool:
         first = state.decided_terms.get(request.id)
     else:
         id = request.request
-        first = state.open_terms.get(id) or state.created_terms.get(id) or state.refused_terms.get(id)
+        refused = None if predates_refusal(state, request) else state.refused_terms.get(id)
+        first = state.open_terms.get(id) or state.created_terms.get(id) or refused
     return first is not None and first != digest(request)
+
+
+def predates_refusal(state: State, request: Provision) -> bool:
+    """These terms made their VM under a release that kept no request ids. Other terms under this id came later."""
+    made, refused = state.created.get(request.vm), state.refused_terms.get(request.request)
+    return bool(made and refused and not made.by_request and refused != made.terms == digest(request))
 
 
 def _mark(id: str, kind: int) -> tuple[int, bytes]:
