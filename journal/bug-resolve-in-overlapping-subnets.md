@@ -9,4 +9,6 @@ address in t. Another port takes that address in s. The queue's own `resolve ip 
 **Cause.** The kept side includes the binding under t's id. `Grounds._to_duplicate` wants a conflict on the key of every kept row,
 and a key that has only this binding has none.
 
-Not fixed. Test: tests/outsider/test_resolve_in_overlapping_subnets.py.
+**Fix.** The conflict is over only if none of the kept rows is in it. It costs nothing.
+
+Test: tests/outsider/test_resolve_in_overlapping_subnets.py.

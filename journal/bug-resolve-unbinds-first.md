@@ -9,4 +9,6 @@ has the address ... Draft the plan again", and every new draft is the same. With
 **Cause.** `Steps.removals` keeps the claims in the order in which the ledger got them. `Grounds._to_duplicate` objects to an
 `unbind` while that port has the address. Plans of a class use the same steps, and end at their first lapse.
 
-Not fixed. Test: tests/outsider/test_resolve_unbinds_first.py.
+**Fix.** Each `unassign` comes before any `unbind`. It costs nothing.
+
+Test: tests/outsider/test_resolve_unbinds_first.py.

@@ -10,4 +10,7 @@ docs/evidence.md says: "An export is neither offered nor removed while its clien
 **Cause.** `Grounds.objection` asks `unsure.unseen_users` only if `_tidies`, that is for `plan leftovers`. `Steps.unexports`
 counts only current attachments as staying. `plan detach` and `resolve` go through the same code.
 
-Not fixed. Test: tests/outsider/test_unexport_under_unsure_guest.py.
+**Fix.** No plan drafts or sends an `unexport` while its client is unsure of any attachments. The export then stays until
+`plan leftovers` can take it.
+
+Test: tests/outsider/test_unexport_under_unsure_guest.py.

@@ -336,3 +336,13 @@ def test_a_target_that_is_open_to_all_is_left_over_if_no_hypervisor_has_its_volu
     answer(desk)
     assert sent(desk) == [("st", "unexport")] * (user == "none")
     assert user == "none" or refusal(desk, LEFTOVERS) == "nothing-to-do"
+
+
+@pytest.mark.parametrize("goal", [resolving(VM, "a"), LEFTOVERS], ids=["duplicate", "leftover"])
+def test_a_step_that_waits_at_a_busy_agent_is_taken_back_when_its_grounds_go(goal):
+    desk = cloud(a=vm("v", "a"), b=vm("v", "b"), sw=BINDING)
+    start(desk, approved(desk, goal))
+    answer(desk)
+    assert sent(desk)
+    desk.report("a", vm("new", "a", ip="10.0.0.5"), vm("v", "a"), why="deleted")
+    assert not sent(desk)

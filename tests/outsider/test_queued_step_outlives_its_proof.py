@@ -5,8 +5,6 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import random_id, row
 from tests.outsider.small_cloud import CONTROL, SUBNET, roll_call, setting_up, state
@@ -39,9 +37,6 @@ def provide(cloud, host, pool):
     until((cloud.folder / "begun").exists)
 
 
-@pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-queued-step-outlives-its-proof.md"
-)
 def test_the_last_copy_is_not_deleted_long_after_the_store_has_called_it_live(tmp_path):
     with ThreadPoolExecutor(CREATES) as pool, Slow(tmp_path) as cloud:
         kept, busy = f"a{cloud.port}", f"b{cloud.port}"

@@ -1,7 +1,5 @@
 """The port that is to keep an address has it in one subnet, and is bound to it in another on the same network."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, guest, provision, rebuilt, setting_up
@@ -10,9 +8,6 @@ IP = "10.1.0.5"
 SUBNETS = [row("subnets", "s", "n", "10.1.0.0/24", "", ""), row("subnets", "t", "n", "10.1.0.0/25", "", "sw")]
 
 
-@pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-resolve-in-overlapping-subnets.md"
-)
 def test_a_conflict_that_stands_is_not_called_over(tmp_path):
     subnet = "t" if CONTROL else "s"
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": SUBNETS[1:]})}

@@ -1,7 +1,5 @@
 """Two ports have an address, and the registrar binds it to the one that is to lose it."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, guest, rebuilt, roll_call, setting_up
@@ -10,7 +8,6 @@ SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
 IP = "10.1.0.5"
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-resolve-unbinds-first.md")
 def test_a_conflict_is_resolved_whichever_of_the_losers_rows_came_first(tmp_path):
     machines = {"a": ("hypervisor", guest("keeper", "a", IP)), "b": ("hypervisor", {})}
     machines["sw"] = ("switch", {"subnets": [SUBNET]})

@@ -6,7 +6,6 @@ from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, in_backup, rebuilt, roll_call, setting_up, state
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-unexport-under-unsure-guest.md")
 @pytest.mark.parametrize("since", ["before the draft", "after the approval"])
 def test_an_export_stays_while_a_running_vm_may_use_it(tmp_path, since):
     going, staying = guest("going", "a", "10.1.0.5", volume="v"), guest("staying", "a", "10.1.0.6", volume="v")

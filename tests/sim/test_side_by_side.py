@@ -23,16 +23,18 @@ LEFTOVERS = rows(
 
 
 class Tidying(chaos.Chaos):
+    def _decide(self):
+        super()._decide()
+        for _ in range(3):
+            self._sometime(lambda: self.calm or self.sim.operator.plan(requests.Goal(goal="leftovers")))
+
+
+class Eager(Tidying):
     def run(self):
         """Leftovers are offered only while every host answers, which a few tries at random seldom meet."""
         for tenths in range(5, 10 * self.profile.seconds, 5):
             self.clock.after(tenths / 10, lambda: self.calm or self.sim.operator.plan(requests.Goal(goal="leftovers")))
         return super().run()
-
-    def _decide(self):
-        super()._decide()
-        for _ in range(3):
-            self._sometime(lambda: self.calm or self.sim.operator.plan(requests.Goal(goal="leftovers")))
 
 
 def check_plans(sim):
@@ -43,8 +45,9 @@ def check_plans(sim):
     assert sum(plan.done for plan in plans()) <= sum(acts(sim).values())
 
 
+@pytest.mark.parametrize("workload", [Tidying, Eager])
 @pytest.mark.parametrize("batch", range(2))
-def test_every_promise_holds_and_every_plan_ends(monkeypatch, batch):
+def test_every_promise_holds_and_every_plan_ends(monkeypatch, batch, workload):
     busy, advance, drawn = [0], runs.advance, estates.drawn
 
     def with_leftovers(*shape):
@@ -58,5 +61,5 @@ def test_every_promise_holds_and_every_plan_ends(monkeypatch, batch):
         runs, "advance", lambda world, run: (advance(world, run), busy.append(len({*run.under_way.values()})))
     )
     for seed in range(batch * 12, (batch + 1) * 12):
-        check_plans(Tidying(seed, chaos.PROFILES["medium"]).run())
+        check_plans(workload(seed, chaos.PROFILES["medium"]).run())
     assert max(busy) > 1

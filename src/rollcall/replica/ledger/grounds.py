@@ -118,20 +118,21 @@ class Grounds:
         for row in _rows(step.rows, table):
             if user := check(step, row):
                 return f"{user} what it would {step.action}"
-            if self._tidies and (blind := unsure.unseen_users(self._world, table, row)):
+            if (self._tidies or table == "exports") and (blind := unsure.unseen_users(self._world, table, row)):
                 return f"{blind[0]} cannot see whether it uses what it would {step.action}"
         return ""
 
     def _to_duplicate(self, step: Approval, repeated: bool) -> str:
-        world = self._world
+        world, is_over = self._world, not repeated
         for table, row in _kept(step):
             key = world.claims.names.own(table, row_key(table, row))
             if not _among(row, [claim.row for claim in world.claims.current(table, key)]):
                 return _GONE
             if self._may_yet_go(table, row):
                 return "a step of another plan may yet remove the side that was to stay"
-            if not repeated and self._trouble(table, key) != "conflict":
-                return "the conflict is over"
+            is_over = is_over and self._trouble(table, key) != "conflict"  # Its binding may be in another subnet.
+        if is_over:
+            return "the conflict is over"
         for subnet, ip, port, *_ in _rows(step.rows, "ips") if step.action == "unbind" else ():
             claims = world.claims.current("ips", (subnet, ip))
             if any(c.role == "claim" and c.row[2] == port for c in claims) or self._trouble("ports", (port,)):

@@ -68,12 +68,23 @@ def carry_on(world: World) -> None:
 
 
 def _recall(world: World, run: Run) -> None:
-    """An agent that has gone quiet would act on an old proof when it wakes. A new session drops what it has not begun,
-    and those steps are proven and sent again."""
+    """A step may wait long at an agent that is busy or paused. If that has gone quiet, or the step's grounds no longer
+    hold, a new session drops what it has not begun. Those steps are then proven again."""
+    state = world.state
+    is_news = state.changed_index == state.index or len(run.under_way) == 1
+    grounds = Grounds(world, _step(run, 0))
+
+    def is_stale(source: Source, step: Approval) -> bool:
+        if source.quiet:
+            return True
+        witnesses = grounds.witnesses(step)
+        return bool((step.kept and witnesses.windows.missing) or grounds.objection(step, witnesses, repeated=True))
+
     for host in dict.fromkeys(run.under_way.values()):
         for source in world.topology.sources.get(host, ()):
-            held = (task.order.approval for task in source.tasks if task.session == source.session)
-            if source.quiet and any(needs_proof(contents(signed, Approval)) for signed in held if signed):
+            own = (task for task in source.tasks if task.plan == run.progress.plan and task.session == source.session)
+            steps = (contents(task.order.approval, Approval) for task in own if task.order.approval)
+            if (is_news or source.quiet) and any(needs_proof(step) and is_stale(source, step) for step in steps):
                 sessions.grant(world, source)
 
 

@@ -8,7 +8,7 @@ from rollcall.model.errors import Refused
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.model.views import Step
-from rollcall.replica.ledger import verdicts
+from rollcall.replica.ledger import unsure, verdicts
 from rollcall.replica.ledger.columns import PARENT_COLUMN
 from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.state import Source
@@ -90,6 +90,7 @@ class Steps:
             if freed and not leftovers.follows_clients(self._rows, volume):
                 exports = [export for export in self._rows.current("exports", (volume,)) if export.source.reachable]
                 exports = [export for export in exports if not freed.isdisjoint(named(export.row[2]))]
+                exports = [export for export in exports if not unsure.unseen_users(self._world, "exports", export.row)]
                 found += [("unexport", export) for export in sorted(exports, key=lambda export: export.row)]
         return found
 
@@ -110,6 +111,7 @@ class Steps:
             if hosts := verdicts.judge(self._world, "ports", (port,)).waiting_for:
                 message = f"The registrar binds it to port {port}, which may have it on {hosts[0]}."
                 raise Refused(message, code="host-unreachable", next_step="See what `rollcall queue` says of that.")
+        losers.sort(key=lambda claim: claim.role != "claim")  # A port is unbound only once it has lost the address.
         return [("unassign" if claim.role == "claim" else "unbind", claim) for claim in losers]
 
     def _check_kept(self, sides: conflicts.Sides, keep: str) -> None:
