@@ -1,0 +1,13 @@
+# A dump made with `--ignore-table-data` passes for whole, and that table's rows are dropped in silence
+
+**Found by** an independent tester (a model), part: the fixes to the OpenStack repair and to reading backups.
+
+**How it showed.** `mariadb-dump --ignore-table-data=neutron.ipallocations`, then `rollcall backup convert`: it succeeded with no
+note, and the backup had only the gateways of its 18 addresses. With `--ignore-table` the same loss is refused.
+
+**Cause.** `databases._refuse_gaps` asks only for a table's definition. An empty table has its `Dumping data` comment and its
+`LOCK TABLES`, and this one has neither while the others do.
+
+In tests/openstack/test_second_look.py: test_a_dump_made_with_ignore_table_data_is_refused.
+
+Not fixed.
