@@ -1,7 +1,5 @@
 """Under the hybrid firewall, a port's allowed addresses are in the table that guards against ARP spoofing."""
 
-import pytest
-
 from rollcall.agent.machines.network.ovs import Plug, Switch, SwitchView
 
 MAC = "fa:16:3e:58:aa:2d"
@@ -11,7 +9,6 @@ FLOWS = """
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-address-pairs-not-restored.md")
 def test_a_range_is_read_under_the_hybrid_firewall(monkeypatch):
     monkeypatch.setattr(Switch, "_flows", lambda _, bridge, table: FLOWS if table == 24 else "")
     plug = Plug("qvo1", "br-int", False, 3, 7, "port", "vm", MAC, "network", {})

@@ -17,7 +17,11 @@ UNFINISHED_MARK = "unfinished-conversion.txt"
 MAX_EPOCH = 2**62 - 1
 _EXPECTED = ", ".join(f"{table}.csv" for table in TABLES)
 # What lies beside a backup and cannot be a part of it: descriptions, checksums and logs.
-_ASIDE = re.compile(r"(readme|notes|(md5|sha\d+)sums)(\.txt)?|.*\.(md|log|md5|sha\d+|sig|asc)")
+_ASIDE = re.compile(
+    r"readme|notes(\.txt)?|readme.*\.(txt|html|pdf)|.*\.(md|rst|adoc|sig|asc)"
+    r"|(.*[._-])?((check|ck|b2|md5|sha\d*)sums?|md5|sha\d+)(\.txt)?"
+    r"|(.*[._-])?log([.-][\d-]+)?(\.txt|\.gz)?"
+)
 
 
 @dataclass(slots=True)

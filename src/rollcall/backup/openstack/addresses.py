@@ -122,8 +122,11 @@ class Addresses:
             self.work.script.add(f"DROP TEMPORARY TABLE {self.sql.table(OFFSETS)}")
 
     def _is_proven(self, subnet: Subnet) -> bool:
-        space = self.work.evidence.subnets.get(subnet.space)
-        return bool(space["proof"]) if space else not self.work.evidence.has_blind_spot
+        evidence = self.work.evidence
+        if not (space := evidence.subnets.get(subnet.space)):
+            return not evidence.has_blind_spot
+        # The store's roll call did not wait for a hypervisor that was left out.
+        return bool(space["proof"]) and not (space["proof"] in ("roll-call", "attested") and evidence.left_out)
 
     def _held_without_a_port(self) -> dict[str, set[str]]:
         found = defaultdict(set)

@@ -10,8 +10,9 @@ from rollcall.model.tables import ANY_SUBNET
 class Assignments:
     def __init__(self, work: Work, addresses: Addresses) -> None:
         self.work, self.addresses, self.sql = work, addresses, addresses.sql
-        pairs = work.databases.one("neutron").rows(schema.AddressPair)
-        self._pairs = {(pair.port_id, pair.ip_address) for pair in pairs}
+        self._pairs: dict[tuple[str, str], set[str]] = {}  # The MACs with which a port may use an address.
+        for pair in work.databases.one("neutron").rows(schema.AddressPair):
+            self._pairs.setdefault((pair.port_id, pair.ip_address), set()).add(pair.mac_address.lower())
         self._leased = {  # A DHCP server knows the network of a MAC even while its VM is stopped.
             (address.mac, address.ip): work.evidence.subnets.get(address.subnet, Fact())["network"]
             for address in work.evidence.addresses
@@ -37,11 +38,12 @@ class Assignments:
             if is_own and self.addresses.give(row, ip, take=False):
                 continue
             if where == "flows":
-                self._allow(row, ip, mac)
+                self._allow(row, ip, _shown(fact, mac))
             elif is_own:
                 self._doubt(row, fact, f"lacks {ip}, which {self._rival(row, ip)}")
         for entry in fact["allowed_ranges"].split():
-            self._allow(row, *entry.split(","))
+            cidr, mac = entry.split(",")
+            self._allow(row, cidr, _shown(fact, mac))
         if fact["vm"]:
             self._drop_stale(row, fact, before, {each.ip for each in claimed} | {ip for ip, _, _ in _unclaimed(fact)})
         return self._own(row) != before
@@ -62,7 +64,7 @@ class Assignments:
         if is_given:
             return
         if is_enforced := is_in_use and not is_hearsay:
-            self._allow(row, ip, row.mac_address)
+            self._allow(row, ip, "")
         if address.disputed or not is_enforced:
             why = f"lacks {ip}, which {'is in conflict' if address.disputed else self._rival(row, ip)}"
             self._doubt(row, fact, why)
@@ -95,12 +97,18 @@ class Assignments:
             self.work.note(Topic.LOST, f"Port {row.id} {why}.")
 
     def _allow(self, row: schema.Port, ip: str, mac: str) -> None:
-        """The address or range is in use, so the firewall must go on letting it pass."""
-        spellings = {(row.id, ip), (row.id, f"{ip}/32"), (row.id, f"{ip}/128")}
-        if ip not in self._own(row) and self._pairs.isdisjoint(spellings):
-            pair = {"port_id": row.id, "mac_address": mac, "ip_address": ip}
+        """The address or range is in use, so the firewall must go on letting it pass. With no `mac`, any will do."""
+        macs = {each for end in ("", "/32", "/128") for each in self._pairs.get((row.id, ip + end), ())}
+        if ip not in self._own(row) and not (mac in macs if mac else macs):
+            own = self.work.evidence.ports.get(row.id, Fact())["mac"] or row.mac_address
+            pair = {"port_id": row.id, "mac_address": mac or own, "ip_address": ip}
             self.sql.insert("allowedaddresspairs", pair, unless=pair)
             self.work.note(Topic.LOST, f"Port {row.id} may use {ip}, but is not known to own it.")
+
+
+def _shown(port: Fact, mac: str) -> str:
+    """The hybrid firewall shows neither its rules nor a pair's MAC, for which the agent then gives the port's own."""
+    return mac if port["firewall"] or mac != port["mac"] else ""
 
 
 def _unclaimed(port: Fact) -> list[list[str]]:

@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from rollcall.backup.openstack import schema, understood
 from rollcall.backup.openstack.evidence import Fact
-from rollcall.backup.openstack.instances import GONE, NEW, root_disk
+from rollcall.backup.openstack.instances import GONE, NEW, disks, root_disk
 from rollcall.backup.openstack.sql import NOW, Columns
 from rollcall.backup.openstack.work import Doubt, Server, Topic, Work, derived_id
 from rollcall.model.ids import UUID
@@ -24,6 +24,7 @@ class Attachments:
             self._records[record.volume_id, record.instance_uuid].append(record)
         devices = (row for cell in work.databases.all("nova") for row in cell.current(schema.BlockDevice))
         self._devices = {(row.volume_id, row.instance_uuid): row for row in devices if row.volume_id}
+        self._vms = {row.uuid for cell in work.databases.all("nova") for row in cell.current(schema.Instance)}
         self.attached: set[str] = set()  # The volumes that have an attachment after the repair.
         self.changed: set[str] = set()
         self.held: set[str] = set()  # The volumes whose record may not be true after the repair.
@@ -44,8 +45,15 @@ class Attachments:
     def _keep(self, volume: str, vm: str, *, is_seen: bool) -> None:
         if any(record.attach_status == "attached" for record in self._records.get((volume, vm), ())):
             self.attached.add(volume)
-        if not is_seen and self._is_anothers(volume):
+        if is_seen or not self._is_anothers(volume):
+            return
+        if vm in self._vms or vm in self.work.servers:
             self.work.doubt(vm, Doubt.UNKNOWN, f"its record has volume {volume}, which another VM uses")
+            self.held.add(volume)
+        elif vm:  # nova cannot start a VM that it lacks.
+            self.work.note(Topic.LOST, f"Volume {volume} has a leftover attachment to VM {vm}, which nova lacks.")
+        else:
+            self.work.note(Topic.LOST, f"Volume {volume} is used by a VM, but has an attachment outside nova too.")
             self.held.add(volume)
 
     def _is_anothers(self, volume: str) -> bool:
@@ -103,7 +111,9 @@ class Attachments:
         device, records = self._devices.get(key), self._records.get(key, [])
         # A dump taken during a migration has a record for each host.
         kept = next((each for each in records if device and each.id == device.attachment_id), None)
-        is_whole = kept is not None and kept.attach_status == "attached" and not _is_attached_anew(fact, device, kept)
+        mode = _mode(fact, server.fact) or (kept.attach_mode.replace("null", "") if kept else "")
+        is_anew = kept is not None and _is_attached_anew(fact, mode, device, kept)
+        is_whole = kept is not None and kept.attach_status == "attached" and not is_anew
         if kept and is_whole and len(records) == 1 and kept.attached_host == server.host:
             return
         if device and volume not in self.volumes:
@@ -120,11 +130,10 @@ class Attachments:
         if kept and is_whole:
             self.sql.update("volume_attachment", {"id": kept.id}, _on_host(fact, server))
         else:
-            self._add(fact, server, device)
+            self._add(fact, server, device, mode or "rw")
 
-    def _add(self, fact: Fact, server: Server, device: schema.BlockDevice | None) -> None:
+    def _add(self, fact: Fact, server: Server, device: schema.BlockDevice | None, mode: str) -> None:
         volume, vm = fact["volume"], fact["vm"]
-        mode = _mode(fact)
         # The domain does not show encryption that the host undoes itself, with dm-crypt.
         is_encrypted = bool(fact["encryption"]) or self._is_encrypted(volume)
         data = _connection(fact) | {"access_mode": mode, "encrypted": is_encrypted}
@@ -146,16 +155,19 @@ class Attachments:
         shared = {"multiattach": True} if fact["shareable"] == "true" else {}
         info = {"driver_volume_type": fact["protocol"], "data": data, "serial": volume, "volume_id": volume, **shared}
         link: Columns = {"attachment_id": attachment, "connection_info": info, "device_name": f"/dev/{fact['device']}"}
+        drive = {"device_type": "cdrom"} if _is_cdrom(fact, server.fact) else {}
         nova = self.work.writer(server.cell)
         if device:
-            nova.update("block_device_mapping", {"id": int(device.id)}, {**link, "disk_bus": fact["bus"] or None})
+            changes = {**link, **drive, "disk_bus": fact["bus"] or None}
+            nova.update("block_device_mapping", {"id": int(device.id)}, changes)
             return
         size = self.work.evidence.volumes.get(volume, Fact())["size_gb"]
         row = {**NEW, "uuid": derived_id("device", attachment), "instance_uuid": vm, "volume_id": volume, **link}
         kind = {"source_type": "volume", "destination_type": "volume", "device_type": "disk", "disk_bus": fact["bus"]}
         # `delete_on_termination` is lost. Keeping a volume too long is the mistake that can be mended.
         rest = {"boot_index": 0 if is_root(fact, server.fact) else None, "delete_on_termination": 0, "no_device": 0}
-        nova.insert("block_device_mapping", {**row, **kind, **rest, "volume_size": int(size) if size else None})
+        row |= {**kind, **drive, **rest, "volume_size": int(size) if size else None}
+        nova.insert("block_device_mapping", row)
 
 
 def is_root(attachment: Fact, vm: Fact) -> bool:
@@ -163,14 +175,21 @@ def is_root(attachment: Fact, vm: Fact) -> bool:
     return root is not None and root.volume == attachment["volume"]
 
 
-def _mode(attachment: Fact) -> str:
+def _is_cdrom(attachment: Fact, vm: Fact) -> bool:
+    return any(disk.device == attachment["device"] and disk.kind == "cdrom" for disk in disks(vm))
+
+
+def _mode(attachment: Fact, vm: Fact) -> str:
+    """Empty for a CD-ROM, which libvirt marks read-only however it was attached."""
+    if _is_cdrom(attachment, vm):
+        return ""
     return "ro" if attachment["readonly"] == "true" else "rw"
 
 
-def _is_attached_anew(fact: Fact, device: schema.BlockDevice | None, record: schema.Attachment) -> bool:
+def _is_attached_anew(fact: Fact, mode: str, device: schema.BlockDevice | None, record: schema.Attachment) -> bool:
     """Whether the domain has the volume in another way than the dump says. What either leaves open is no change."""
     name, bus = (device.device_name.removeprefix("/dev/"), device.disk_bus) if device else ("", "")
-    pairs = (name, fact["device"]), (bus, fact["bus"]), (record.attach_mode.replace("null", ""), _mode(fact))
+    pairs = (name, fact["device"]), (bus, fact["bus"]), (record.attach_mode.replace("null", ""), mode)
     return any(old and new and old != new for old, new in pairs)
 
 

@@ -8,13 +8,13 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 from typing import NamedTuple
 
 from rollcall.backup.folder import UNFINISHED_MARK
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.databases import Databases, unpack
+from rollcall.backup.openstack.databases import Database, Databases, unpack
 from rollcall.backup.openstack.workers import map_in_processes
 from rollcall.common.disk import sync
 from rollcall.model.addresses import canonical_ip
@@ -131,8 +131,14 @@ def _refuse_missing_cells(databases: Databases) -> None:
         mappings = [row for row in api.rows(schema.InstanceMapping) if row.queued_for_delete != "1"]
         lacking = {row.cell_id for row in mappings} - {row.cell_id for row in mappings if row.instance_uuid in dumped}
         real = [cell for cell in api.rows(schema.CellMapping) if cell.uuid != schema.CELL0]
-        if len(real) > 1 and (missing := [cell.uuid for cell in real if cell.id in lacking]):
+        if len(real) == 1:  # Its mappings may all be stale, so only its hypervisors show that it is there.
+            lacking = {real[0].id} if len(cells) == 1 and _may_be_cell0(cells[0]) else set()
+        if missing := [cell.uuid for cell in real if cell.id in lacking]:
             raise BadInput(f"the dumps lack the database of cell {missing[0]}", next_step="Give a dump of each cell.")
+
+
+def _may_be_cell0(cell: Database) -> bool:
+    return not any(chain(cell.column(schema.ComputeNode, "host"), cell.column(schema.Instance, "host")))
 
 
 def _pieces(rows: Iterable[Row]) -> Iterator[_Piece]:
@@ -181,6 +187,8 @@ class _Cloud:
         foreign = sorted(host for host, node in self.nodes.items() if node.hypervisor_type not in LIBVIRT_TYPES)
         self.notes = [f"{host} does not run QEMU: it is left out, with its instances." for host in foreign]
         self.agents = {host: rename.get(host, host) for host in sorted(self.roles.keys() - {*skip, *foreign})}
+        if self.cells and all(map(_may_be_cell0, self.cells)):
+            self.notes.append("nova's databases name no hypervisor. If the cloud has any, the dumps lack their cell.")
         if OVN_HOST in self.agents and "ovn" in self.roles[OVN_HOST]:
             self.notes.append(
                 f"This cloud uses OVN, so an agent with an `ovn` source is expected as {self.agents[OVN_HOST]}: only "

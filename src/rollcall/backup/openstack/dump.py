@@ -28,10 +28,13 @@ _REMARK = rf"(?:{_TOOL}|(?:Warning|WARNING|Info|nohup): |Defaulted container )[^
 _COMMENTS = re.compile(rf"(?:\s++|--[^\n]*+|/\*M?!999999[^\n]*+|{_REMARK})*+")
 # With --force the tool goes on after an error, and ends as usual. Tablespaces are no part of the data.
 _FAILURE = re.compile(rf"^{_TOOL}(?:Error|Got err|Couldn't|\[ERROR)(?![^\n]*tablespaces)", re.MULTILINE)
-_OTHER_SQL = re.compile(r"/\*|(?:SET|DROP|CREATE|ALTER|LOCK|UNLOCK|COMMIT|START|STOP|CHANGE|FLUSH|\Z)", re.IGNORECASE)
+_OF_SYSTEM = "(?:SELECT|GRANT|REVOKE|INSTALL|UNINSTALL|TRUNCATE) "  # mariadb-dump --system writes these.
+_OTHER_SQL = re.compile(rf"/\*|{_OF_SYSTEM}|(?i:SET|DROP|CREATE|ALTER|LOCK|UNLOCK|COMMIT|START|STOP|CHANGE|FLUSH)|\Z")
 _FILLING = re.compile(r"(?:LOCK TABLES|/\*!40000 ALTER TABLE) `(.+)` (?:WRITE|DISABLE KEYS)")
 _FILLED = re.compile(r"UNLOCK TABLES|/\*!40000 ALTER TABLE `.+` ENABLE KEYS")
-_BURIED = re.compile(r"(?:(?:INSERT|REPLACE)[ A-Z]* INTO|CREATE TABLE|USE) `")
+# Older tools write a stand-in table for each view, in a comment for version 5.0.1.
+_BURIED = re.compile(r"(?:(?:INSERT|REPLACE)[ A-Z]* INTO|(?<!/\*!50001 )CREATE TABLE|USE) `")
+_ANNOUNCED = re.compile(r"^-- Dumping data for table `(.+)`$", re.MULTILINE)
 _BANNER = re.compile(r"^-- (?:MySQL|MariaDB) dump ", re.MULTILINE)
 _BANNER_DATABASE = re.compile(r"^-- Host: \S* +Database: (.+)$", re.MULTILINE)
 _OPENING, _CLOSING = "/*!40101 SET @OLD_SQL_MODE=", "/*!40101 SET SQL_MODE=@OLD_SQL_MODE"
@@ -149,6 +152,8 @@ class _Reader:
         self.awaits_last_comment = False
         self.in_routine = False
         self.filling = ""  # The table whose rows have been announced, and not yet closed.
+        self.announces = False  # Whether this dump announces the rows of a table, even of an empty one.
+        self.unfilled: set[tuple[str, str]] = set()  # The wanted tables of which only the definition has come.
 
     def read(self, text: io.TextIOWrapper) -> Iterator[Statement]:
         rest = text.read(CHUNK)
@@ -177,6 +182,8 @@ class _Reader:
             self.awaits_last_comment = True
         if named := _BANNER_DATABASE.search(comments):
             self.database = named[1]
+        for table in _ANNOUNCED.findall(comments):
+            self._announce(table)
         return len(comments)
 
     def _statement(self, piece: str) -> Iterator[Statement]:
@@ -191,6 +198,7 @@ class _Reader:
             self._fill("")
             self.columns[self.database, create[1]] = columns = _COLUMN.findall(piece, create.end())
             if self._is_wanted(create[1], columns):
+                self.unfilled.add((self.database, create[1]))
                 yield Statement(self.database, create[1], (self.path, self.line))
         elif use := _USE.match(piece, start):
             self._fill("")
@@ -200,8 +208,7 @@ class _Reader:
                 raise _cut_off(self.path)
             self.is_open = True
         elif piece.startswith(_CLOSING, start):
-            self._fill("")
-            self.is_open = False
+            self._close()
         else:
             self._other(piece, start)
 
@@ -213,6 +220,7 @@ class _Reader:
             raise self._bad("this line is neither SQL nor a known warning; remove it if it is harmless", piece[:start])
         if filling := _FILLING.match(piece, start):
             self._fill(filling[1])
+            self._announce(filling[1])
         elif _FILLED.match(piece, start):
             self.filling = ""
 
@@ -226,6 +234,20 @@ class _Reader:
             )
         self.filling = table
 
+    def _announce(self, table: str) -> None:
+        self.announces = True
+        self.unfilled.discard((self.database, table))
+
+    def _close(self) -> None:
+        self._fill("")
+        if self.announces and self.unfilled:
+            raise BadInput(
+                f"{self.path} defines the table {min(self.unfilled)[1]}, but leaves out its rows",
+                next_step="Give a dump that was made without --ignore-table-data.",
+            )
+        self.is_open = self.announces = False
+        self.unfilled.clear()
+
     def _is_wanted(self, table: str, columns: Sequence[str]) -> bool:
         return table in self.wanted and self.wanted[table].required.issubset(columns)
 
@@ -233,6 +255,7 @@ class _Reader:
         table, piece = insert[1], insert.string
         if table not in self.wanted:
             return
+        self.unfilled.discard((self.database, table))
         columns = re.findall(_NAME, insert[2]) if insert[2] else self.columns.get((self.database, table))
         if not columns:
             raise self._bad(f"nothing names the columns of {table}: the dump lacks its CREATE TABLE")

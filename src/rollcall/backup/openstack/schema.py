@@ -1,6 +1,7 @@
 """The columns that we read of OpenStack's tables. One with a default may be missing from a dump.
 
-Nothing that can hold a password is listed, but for `CellMapping.database_connection`, which reaches no output.
+Nothing that can hold a password is listed, but for `CellMapping.database_connection` and
+`Attachment.connection_info`, which reach no output.
 """
 
 from typing import ClassVar
@@ -287,6 +288,7 @@ class AddressPair(Record, frozen=True):
     table = "allowedaddresspairs"
     port_id: str
     ip_address: str
+    mac_address: str = ""
 
 
 class DefaultSecurityGroup(Record, frozen=True):
@@ -353,6 +355,7 @@ class Attachment(SoftDeleted, frozen=True):
     id: str = ""
     attached_host: str = ""
     attach_mode: str = ""
+    connection_info: str = ""
 
 
 class VolumeType(SoftDeleted, frozen=True):

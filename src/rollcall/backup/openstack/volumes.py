@@ -32,7 +32,8 @@ class Volumes:
         self._uses_encryption = any(row.encryption_key_id for row in every)
         self._withheld = {row.volume_id: row.value for row in self.cinder.current(schema.VolumeNote) if row.key == MARK}
         self._services = {row.host: row for row in self.cinder.current(schema.Service) if row.binary == "cinder-volume"}
-        self._backends = Backends((row, self._fact(row)) for row in self.rows.values())
+        records = self.cinder.current(schema.Attachment)
+        self._backends = Backends(((row, self._fact(row)) for row in self.rows.values()), records)
         self._misplaced = {row.id for row in self.rows.values() if self._backends.is_misplaced(row, self._fact(row))}
 
     def repair(self) -> None:

@@ -88,6 +88,11 @@ class Work:
         return fact.live and table not in fact["unsure"].split()
 
 
+def is_derived(row_id: str) -> bool:
+    """Whether a repair made the row. OpenStack's own UUIDs are of version 4."""
+    return row_id[14:15] == "5"
+
+
 def derived_id(*parts: str) -> str:
     """A UUID for a row whose own is lost. The same input gives the same script, so two can be compared."""
     return str(uuid.uuid5(uuid.NAMESPACE_OID, "\0".join(("rollcall", *parts))))

@@ -101,11 +101,11 @@ class Switch:
             plugs = [plug for plug in view.plugs if plug.bridge == bridge and plug.port and plug.number is not None]
             egress = self._flows(bridge, _EGRESS_TABLE)
             if has_firewall := f"table={_EGRESS_TABLE}," in egress:
-                allowed = allowed_by_port(egress)
+                allowed, ranges = allowed_by_port(egress), ranges_by_port(egress)
                 rules, filtered = self._rules(bridge, allowed), set(map(int, re.findall(r"\bin_port=(\d+)", egress)))
             else:
-                allowed, rules, filtered = answered_by_port(self._flows(bridge, _ARP_SPOOF_TABLE), plugs), {}, set()
-            ranges = ranges_by_port(egress)
+                guards, rules, filtered = self._flows(bridge, _ARP_SPOOF_TABLE), {}, set()
+                allowed, ranges = answered_by_port(guards, plugs), answered_ranges_by_port(guards, plugs)
             for plug in plugs:
                 number = plug.number or 0
                 plug.ranges = " ".join(sorted(ranges.get(number, ())))
@@ -136,6 +136,15 @@ def answered_by_port(flows: str, plugs: list[Plug]) -> dict[int, set[tuple[str, 
     for number, source in _ANSWERS_FOR.findall(flows):
         allowed[int(number)] |= {(macs.get(int(number), ""), ip) for ip in addresses_in([source])}
     return dict(allowed)
+
+
+def answered_ranges_by_port(flows: str, plugs: list[Plug]) -> dict[int, set[str]]:
+    macs = {plug.number: plug.mac for plug in plugs}
+    ranges = defaultdict(set)
+    for number, source in _ANSWERS_FOR.findall(flows):
+        if "/" in source and not source.startswith("fe80:"):
+            ranges[int(number)].add(f"{source},{macs.get(int(number), '')}")
+    return dict(ranges)
 
 
 def allowed_by_port(flows: str) -> dict[int, set[tuple[str, str]]]:
