@@ -14,4 +14,11 @@ drop such traffic when it starts anew in step 9 (promise 1); it was not run.
 In tests/openstack/test_second_look.py: test_an_allowed_address_keeps_its_new_mac, and
 test_a_range_is_read_under_the_hybrid_firewall in tests/machines/test_hybrid_ranges.py.
 
-Not fixed.
+**Fix.** (1) A pair of the dump covers an address only with the same MAC. (2) Ranges are read from table 24 too. On the real
+programs both pairs are now written.
+
+**A trap.** The hybrid firewall shows no pair's MAC, and the agent gives the port's own. Comparing that would add a pair to every
+unchanged port that has a VRRP MAC. So where a port's rules cannot be read, its own MAC matches any.
+
+**Cost.** The old pair stays beside the new one, since the repair removes nothing for not being seen.
+[A part is still open.](bug-hybrid-firewall-hides-pairs.md)

@@ -16,4 +16,16 @@ came about. The dump's `connection_info` names the pool of each attached volume,
 In tests/openstack/test_second_look.py: test_moved_volumes_are_held_though_most_of_their_backend_has_moved,
 test_a_volume_that_has_not_moved_is_not_held_though_two_backends_share_its_pool.
 
-Not fixed.
+**Fix.** A backend's pool is the one that cinder's connections name. Where none does, and its volumes lie in pools of several
+names, it has no known pool and all of them are held. A volume in `error` or `creating` with no image no longer counts against
+a shared pool. On the real programs just the two moved volumes are now held, and on the unchanged cloud nothing is.
+
+**A trap.** The repair itself writes a connection for a volume that was attached since the dump, with the pool in which it was
+found. A second repair would take that for the backend's pool, and lift the hold. Such rows are known by their UUID of version 5,
+and do not count: test_a_connection_that_a_repair_wrote_does_not_name_a_backends_pool.
+
+**Cost.** If one volume has left a backend that had no attached RBD volume, its other volumes are held too, until that one's `host`
+is corrected. `connection_info` is now read, and may hold a login; only the pool's name is taken from it.
+
+**What no evidence shows.** If no connection names a backend's pool and all of its volumes have moved to one other pool, that looks
+just like an unchanged cloud with two backends in one pool, and nothing is held.

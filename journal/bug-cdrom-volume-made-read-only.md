@@ -12,4 +12,8 @@ changed is restored exactly, however unusual.
 
 In tests/openstack/test_second_look.py: test_a_volume_in_a_cdrom_drive_is_not_made_read_only.
 
-Not fixed.
+**Fix.** A CD-ROM shows no mode, so the dump's stays, and a new attachment gets `rw`, cinder's default. A mapping that the repair
+writes for such a drive now has the `device_type` `cdrom`; it had `disk`
+(test_a_new_volume_in_a_cdrom_drive_is_mapped_as_one). On the real programs the unchanged cloud's attachment now stays as it is.
+
+**Cost.** A read-only flag that was set since the dump on a volume in a CD-ROM drive is lost: no machine shows it.

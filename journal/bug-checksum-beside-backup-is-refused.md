@@ -9,4 +9,5 @@
 
 In tests/openstack/test_second_look.py: test_a_readme_a_log_or_a_checksum_may_lie_beside_a_backup.
 
-Not fixed.
+**Fix.** The pattern takes the usual names of checksums, of READMEs and of rotated logs. A dump under such a name is still known
+by its content, and the files that are not read are still listed in a note.

@@ -11,4 +11,4 @@ that of public dumps. MariaDB 10.11 writes views otherwise, and is read.
 
 In tests/openstack/test_second_look.py: test_a_dump_with_a_views_stand_in_table_is_read.
 
-Not fixed.
+**Fix.** A `CREATE TABLE` right after `/*!50001` is a view's stand-in, and no buried statement. The fix has no cost.

@@ -9,4 +9,8 @@
 
 In tests/openstack/test_second_look.py: test_a_dump_with_users_and_grants_is_read.
 
-Not fixed.
+**Fix.** The statements of `--system` are known: `SELECT`, `GRANT`, `REVOKE`, `INSTALL`, `UNINSTALL`, `TRUNCATE` and `USE mysql`,
+in capitals only, so that fewer messages can pass for them. The real dump is now read.
+
+**Wrong guess.** `SELECT` and `GRANT` passed the test, but the real dump was still refused, at a `USE mysql` without quotes. The
+test now has that line too.

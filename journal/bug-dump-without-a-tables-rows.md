@@ -10,4 +10,8 @@ note, and the backup had only the gateways of its 18 addresses. With `--ignore-t
 
 In tests/openstack/test_second_look.py: test_a_dump_made_with_ignore_table_data_is_refused.
 
-Not fixed.
+**Fix.** If a dump announces any table's rows (by the comment, `LOCK TABLES` or `DISABLE KEYS`), each table that Rollcall needs must
+be announced or have rows. The tester's dump is now refused, and the whole one is read.
+
+**What no evidence shows.** With `--skip-comments`, `--skip-add-locks` and `--skip-disable-keys` together, a table whose rows were
+left out looks just like an empty one.

@@ -11,4 +11,8 @@ database, which silences the note that there is none.
 
 In tests/openstack/test_second_look.py: test_a_dump_with_cell0_but_without_the_only_real_cell_is_refused.
 
-Not fixed.
+**Fix.** cell0 never has a hypervisor or a placed VM. If nova_api names one real cell, and the only nova database in the dumps has
+neither, the dumps are refused. Without nova_api nothing says that a cell exists, so a note says that no hypervisor is named. The
+tester's dump is now refused. The repair refused it already.
+
+**Cost.** A cloud that never had a hypervisor must be dumped with its cell0.

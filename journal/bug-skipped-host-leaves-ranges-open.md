@@ -12,4 +12,10 @@ host. `Evidence.left_out` counts only for a subnet that the export lacks.
 
 In tests/openstack/test_second_look.py: test_a_range_is_withheld_though_a_roll_call_without_the_skipped_host_proves_it_free.
 
-Not fixed.
+**Fix.** While a hypervisor is left out, the repair takes neither `roll-call` nor `attested` for a proof: the store asked only
+the hosts that it knows. `registrar` and `sealed` still count, as they do beside a silent host. On the real programs
+198.51.100.20 is now taken.
+
+**Cost.** With `--skip` of a hypervisor, neutron gives out nothing in a subnet whose only proof is a roll call.
+
+**Wrong guess.** The first version named only `roll-call`, and passed the tester's test. `attested` is the same roll call.

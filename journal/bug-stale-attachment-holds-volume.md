@@ -12,4 +12,6 @@ it again.
 
 In tests/openstack/test_second_look.py: test_a_leftover_record_of_a_vm_that_nova_lacks_does_not_hold_a_volume_in_use.
 
-Not fixed.
+**Fix.** nova cannot start a VM that it lacks, so such a record makes no second writer. The report names it, and the volume is not
+held. An attachment that names no VM may be a bare host's: that volume is still held, and the report now says why. On the real
+programs the volume now stays `in-use`. The fix has no cost.

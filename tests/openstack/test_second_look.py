@@ -153,4 +153,5 @@ def test_a_readme_a_log_or_a_checksum_may_lie_beside_a_backup(tmp_path, name):
 
 def test_a_dump_with_users_and_grants_is_read(tmp_path):
     users = "SELECT COALESCE(CURRENT_ROLE(),'NONE') into @current_role;\nGRANT USAGE ON *.* TO `nova`@`localhost`;\n"
+    users += "USE mysql;\n"
     assert not refusal(converted, tmp_path, edited(r"(?=/\*!40103 SET TIME_ZONE=@OLD)", users))

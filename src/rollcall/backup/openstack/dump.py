@@ -28,7 +28,7 @@ _REMARK = rf"(?:{_TOOL}|(?:Warning|WARNING|Info|nohup): |Defaulted container )[^
 _COMMENTS = re.compile(rf"(?:\s++|--[^\n]*+|/\*M?!999999[^\n]*+|{_REMARK})*+")
 # With --force the tool goes on after an error, and ends as usual. Tablespaces are no part of the data.
 _FAILURE = re.compile(rf"^{_TOOL}(?:Error|Got err|Couldn't|\[ERROR)(?![^\n]*tablespaces)", re.MULTILINE)
-_OF_SYSTEM = "(?:SELECT|GRANT|REVOKE|INSTALL|UNINSTALL|TRUNCATE) "  # mariadb-dump --system writes these.
+_OF_SYSTEM = "(?:SELECT|GRANT|REVOKE|INSTALL|UNINSTALL|TRUNCATE) |USE mysql$"  # mariadb-dump --system writes these.
 _OTHER_SQL = re.compile(rf"/\*|{_OF_SYSTEM}|(?i:SET|DROP|CREATE|ALTER|LOCK|UNLOCK|COMMIT|START|STOP|CHANGE|FLUSH)|\Z")
 _FILLING = re.compile(r"(?:LOCK TABLES|/\*!40000 ALTER TABLE) `(.+)` (?:WRITE|DISABLE KEYS)")
 _FILLED = re.compile(r"UNLOCK TABLES|/\*!40000 ALTER TABLE `.+` ENABLE KEYS")
