@@ -69,3 +69,7 @@ An old disk cannot be told from one that never saw the order. So one case is lef
 the VM has meanwhile left with no record and is on no host when all are asked. Such a VM also reads `absent`.
 
 A request id sent again with other terms already kept its first outcome in 0.4.0: `tests/ledger/test_requests.py`.
+
+Two fault tests on real processes, the storms and `test_a_create_that_outlives_its_agent...`, required every provision to end with no human,
+although they empty agents' disks. `Cloud.end_provisions` now abandons one only if its host's agent was killed, says that it has no record,
+and made nothing. Any other doubt still fails them.

@@ -16,3 +16,7 @@ The agent's own stamp would need no new field. But it shows only a change of del
 
 The first limit tried was 8 s, but an existing fault test requires that a host which is steadily 8 s late is reachable. That leaves no margin: with simulated clocks, and
 delays that jump from 8 s to 9 to 11 s, a change stayed hidden for up to 9.95 s. A scan's own time and the commit come on top.
+
+**Two estates changed.** `slow_15` and `slow_host_in_reach` expected a host that is steadily 15 or 12 s late to count as answering, which the promise
+of 10 s forbids. They now require that it reads `unknown`, blocks its subnet, and recovers by itself. `slow_host_in_reach` keeps its old
+expectation at 8 s. We first blamed the limit for overdue agents, and raising that changed nothing.

@@ -3,6 +3,7 @@
 import pytest
 
 from rollcall.model.protocol import agent
+from rollcall.replica.control.laggards import OVERDUE_S
 from rollcall.replica.control.planner import is_settled
 from rollcall.replica.ledger import jobs
 from rollcall.replica.queries.queue import queue
@@ -10,6 +11,7 @@ from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_second_thoughts import EXPORT, cloud
 
 SUBNET = rows(subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24", "racks": "r1", "registrar": "sw"}])
+LATE_S = int(OVERDUE_S) + 5
 NODE = rows(hosts=[host_row("st", "r2")], volumes=[{"volume": "d", "host": "st"}])
 
 
@@ -38,7 +40,7 @@ def test_a_node_that_never_finishes_a_roll_call_counts_as_silent_until_it_does(s
     desk = rebuilding()
     if sickness != "no report":
         desk.report("st", NODE)
-    for _ in range(20):
+    for _ in range(LATE_S):
         without(desk, "st", lambda: desk.run(1))
         if sickness == "always a new baseline":
             desk.connect("st")
@@ -59,7 +61,7 @@ def test_a_node_that_is_only_slow_gets_longer_the_next_time():
     desk.run(2)
     for expected in (["blind"], []):
         desk.roll_call("a", "sw")
-        without(desk, "st", lambda: desk.run(20))
+        without(desk, "st", lambda: desk.run(LATE_S))
         assert named(desk) == expected
         desk.run(7)
 

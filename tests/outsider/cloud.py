@@ -6,6 +6,7 @@ import json
 import math
 import os
 import random
+import re
 import signal
 import ssl
 import subprocess
@@ -152,6 +153,25 @@ class Cloud:
     def acts(self):
         return [act for cells in self.hosts for act in read_lines(self.folder / f"{cells['host']}.json.acts")]
 
+    def end_provisions(self, killed):
+        """Waits until none is open. One may be left to the operator only if its host's agent is among the `killed`,
+        says that it cannot know, and made nothing."""
+
+        def has_none():
+            status, queue = self.get(0, "queue")
+            for item in (item for item in queue if status == 200 and item["cause"] == "uncertain-provisions"):
+                for vm, host in filter(None, map(_unknowable, item["evidence"])):
+                    assert host in killed, item
+                    if vm not in {act["rows"]["vms"][0]["vm"] for act in self.acts() if act["action"] == "create"}:
+                        self.cli("abandon", vm)
+            return self.get(0, "status")[1].get("provisioning") == 0
+
+        try:
+            until(has_none)
+        except AssertionError as error:
+            error.add_note(f"The queue: {self.get(0, 'queue')}")
+            raise
+
     def only(self, replica):
         """A client's config that names one replica."""
         path = self.site / f"clients/operate/only-{replica}.toml"
@@ -188,6 +208,13 @@ class Cloud:
         return [
             f"{name}: {text[text.index('Traceback') :][:3000]}" for name, text in logs.items() if "Traceback" in text
         ]
+
+
+def _unknowable(line):
+    """The VM and the host, from the queue's line about a create that an agent has no record of."""
+    lost = re.fullmatch(r"VM (\S+): the agent on (\S+) has lost its record of the order\.", line)
+    begun = re.fullmatch(r"VM (\S+): on (\S+), its agent began the create, and has no record of how that ended\.", line)
+    return (found := lost or begun) and found.groups()
 
 
 def _has_ended(process):

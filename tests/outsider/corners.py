@@ -326,9 +326,18 @@ def further_columns_everywhere(e):
 
 def slow_host_in_reach(e):
     small(e)
-    e.fault(1, "slow", "c", seconds=12)
+    e.fault(1, "slow", "c", seconds=8)
     e.provision(16, "created", "n", "wide", host="a")
     e.fault(32, "slow", "c", seconds=0)
+
+
+def too_slow_host_in_reach(e):
+    """Its word is older than the 10 s that are promised, so it counts as silent."""
+    small(e)
+    e.fault(1, "slow", "c", seconds=12)
+    e.provision(16, "refused", "n", "wide", host="a")
+    e.fault(32, "slow", "c", seconds=0)
+    e.provision(55, "created", "later", "wide", host="a")
 
 
 def released_while_an_unbound_address_moves(e):

@@ -198,10 +198,14 @@ def slow_5_later(e):
 
 
 def slow_15(e):
+    """What so late a host says is older than the 10 s that are promised, so it counts only once its link is better."""
     small(e)
     e.fault(0, "slow", "c", seconds=15)
     e.read(5, "unknown", vm="v2")
     e.provision(5, "created", "n1", "s1")
+    e.read(34, "unknown", vm="v2")
+    e.fault(35, "slow", "c", seconds=0)
+    e.read(60, "live", "c", vm="v2")
     e.ends("vms", "v2", "live")
     e.checks.append(("settled before the slow agent", lambda r: r.timings["settled_s"] >= 15))
 

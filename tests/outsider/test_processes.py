@@ -71,7 +71,7 @@ def test_a_create_that_outlives_its_agent_is_neither_refused_nor_repeated(tmp_pa
                     shutil.rmtree(tmp_path / f"agents/{host}/state", ignore_errors=True)
                 cloud.start_agent(host)
             load.goes_on()
-        until(lambda: cloud.get(0, "status")[1]["provisioning"] == 0)
+        cloud.end_provisions(killed=set("ab"))
         load.provisions += [(wish, cloud.post(0, "provision", **wish)[1]) for wish, a in load.provisions if "vm" in a]
         load.judge()
 

@@ -14,7 +14,7 @@ from rollcall.replica.ledger.state import Source
 from rollcall.replica.ledger.world import World
 
 LOOK_EVERY_S = 1.0
-OVERDUE_S = 15.0
+OVERDUE_S = 20.0
 CALM_S = 5.0  # While most hosts lag, or some keep catching up, it is the store that is slow,
 LONGEST_S = 120.0  # but that excuses nobody for longer than this.
 
@@ -61,9 +61,10 @@ class Laggards:
             has_answered = source.covered and source.round > lag.round
             if waited > CALM_S and (has_answered or (source.reachable and not lag.has_reported)):
                 self._caught_up_at = now
-            lag.has_reported |= source.reachable
             if has_answered and waited > OVERDUE_S:
                 self._allowed_s[id] = min(2 * waited, LONGEST_S)
+            if source.reachable and not lag.has_reported:  # Its answer needs another scan, which takes as long.
+                lag.since, lag.has_reported = now, True
             if has_answered or not source.gateway or source.quiet or source.lapse:
                 del self._lags[id]
 
