@@ -26,3 +26,10 @@ def test_an_address_with_no_source_needs_a_request_with_no_outcome(tmp_path, out
     sample.provision(7, {"vm": "x", "subnet": "local"}, outcome)
     sample.export["ips"].append("local,10.0.0.77,,,false,unknown,unconfirmed,")
     assert is_objected_to(sample, tmp_path, "10.0.0.77") == broken
+
+
+def test_one_such_request_excuses_one_address(tmp_path):
+    sample = Sample()
+    sample.provision(7, {"vm": "x", "subnet": "local"}, "uncertain")
+    sample.export["ips"] += [f"local,10.0.0.{n},,,false,unknown,unconfirmed," for n in (77, 78)]
+    assert is_objected_to(sample, tmp_path, "10.0.0.7")

@@ -194,13 +194,22 @@ class Export:
         if (row["state"], row["reason"]) != ("unknown", "unconfirmed"):
             return False
         if not row["source"]:
-            return not allowed.sure and self.rules.is_pending("ips", (key[0], ""), self.view)
+            return not allowed.sure and self._has_request_for_each(key[0])
         port = row["port"]
         is_listed = row["source"] == "backup" and any(old["port"] == port for old in allowed.backup)
         is_shared = any(old["shared"] == "true" for old in allowed.backup)
         is_unheard = all(life.row["port"] != port for life in allowed.sure)
         is_further = is_listed and is_shared and any(other["source"].startswith("agent:") for other in rows)
         return is_further and is_unheard and "unconfirmed" in self.rules.allowed("ports", (port,), self.view).reasons
+
+    def _has_request_for_each(self, subnet: str) -> bool:
+        """One with no outcome named no address, and each of the subnet's sourceless rows has such a request."""
+        rules, found = self.rules, self.files.export["ips"]
+        asked = [key for table, key in rules.pending if table == "ips" and key[0] == subnet]
+        requests = {key[1]: rules.count_pending("ips", key, self.view) for key in asked}
+        blank, code = found.words["source"].codes[""], found.words["subnet"].codes[subnet]
+        rows = np.count_nonzero((found.columns["source"] == blank) & (found.columns["subnet"] == code))
+        return bool(requests.get("")) and int(rows) <= sum(requests.values())
 
     def _judge_count(self, table: str, key: Key, allowed: Allowed, rows: list[Row]) -> list[Finding]:
         if not rows:

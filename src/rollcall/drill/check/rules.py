@@ -91,7 +91,10 @@ class Rules:
         return Promise.OUTPUT, "that is not a state"
 
     def is_pending(self, table: str, key: Key, view: View) -> bool:
-        return any(start <= view.done and view.horizon <= end for start, end in self.pending.get((table, key), ()))
+        return bool(self.count_pending(table, key, view))
+
+    def count_pending(self, table: str, key: Key, view: View) -> int:
+        return sum(start <= view.done and view.horizon <= end for start, end in self.pending.get((table, key), ()))
 
     def _work_out(self, table: str, key: Key, view: View) -> Allowed:
         lives = self.truth.lives(table, key)
