@@ -12,4 +12,8 @@ See tests/outsider/test_override_on_slow_links.py, which passes without the trig
 **Cause.** `Raft.tick` begins a new trial campaign every 0.15 to 0.3 s, and `_count` takes only votes for that campaign's term.
 An ordinary retry has the same term, so late votes count. `overrides.next_term` follows the clock, so each retry has another.
 
-Not fixed.
+**Fix.** A trial asks for the next term, as any other does. The override's term is chosen only when the real campaign begins.
+
+**Test.** `test_an_override_works_on_links_that_are_slower_than_its_retries` in tests/log/test_restarts_go_on.py, and the tester's.
+
+**Cost.** None. The simulation had missed it because its clocks of the day stand still, so every retry had the same term.

@@ -14,4 +14,13 @@ See tests/outsider/test_override_outruns_clock.py, which passes without the repe
 **Cause.** `overrides.next_term` is at least `member.term + 1000`, which is 250 s of the clock. So each override within that time
 of another gets further ahead. By the code, so does each real campaign that fails under one override. A later override must come within that lead.
 
-Not fixed.
+**Fix.** The term is the clock's, or the next one. It skips 1000 only if the known term is over 10 s ahead of every clock, which
+shows that some clock is or was wrong.
+
+**Test.** `test_overrides_in_quick_succession_do_not_outrank_a_later_one` in tests/log/test_restarts_go_on.py, and the tester's.
+
+**Cost.** After an override by a fast clock, one that is given just as the right clocks reach that term has no margin over
+elections that it has not seen. There the rule for votes decides, as under "Wrong clocks" in bug-given-up-history-won.md.
+
+**Rejected.** Keeping the skip always: no term can both be 1000 above the last and follow the clock. Skipping as soon as the
+term is ahead at all: a rival candidate's clock is heard a heartbeat late, so right clocks would skip too.

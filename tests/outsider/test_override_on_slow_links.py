@@ -6,8 +6,6 @@ import socket
 import threading
 import time
 
-import pytest
-
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.outsider.test_override import override
@@ -65,7 +63,6 @@ class SlowLinks(contextlib.ExitStack):
                 sink.sendall(data)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-override-never-wins-on-slow-links.md")
 def test_an_override_works_when_a_round_trip_takes_700_ms(tmp_path):
     """In the control the third replica returns instead, over the same links."""
     with Cloud(tmp_path) as cloud, SlowLinks(cloud) as links:

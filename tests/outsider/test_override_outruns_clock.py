@@ -3,14 +3,10 @@
 import contextlib
 import shutil
 
-import pytest
-
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.outsider.test_override import override
 from tests.outsider.test_sick_disk_blocks_restart import goes_on, view
-
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-override-outruns-clock.md")
 
 
 def run_by_override(cloud, replicas, why):

@@ -24,10 +24,6 @@ int fsync(int descriptor) {
 """
 
 
-def known(slug):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bug-{slug}.md")
-
-
 def decides(cloud, replica, **what):
     return cloud.post(replica, "decide", id=uuid.uuid4().hex, what=what or {"act": "rollcall"})[0] == 200
 
@@ -50,7 +46,6 @@ def start_full(cloud, replica):
         process.rlimit(resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
 
 
-@known("full-laggard-blocks-cold-start")
 @pytest.mark.parametrize("replicas", [3, 5])
 def test_a_cold_start_goes_on_with_a_full_disk_that_missed_a_snapshot(tmp_path, replicas):
     """In the control the disk is just as full, but the others have taken no snapshot."""
@@ -78,7 +73,6 @@ def test_a_cold_start_goes_on_with_a_full_disk_that_missed_a_snapshot(tmp_path, 
             raise AssertionError(f"{[view(cloud, n) for n in cloud.replicas]}; override: {cloud.log('cli')[-200:]}")
 
 
-@known("hung-longest-log-blocks-rejoin")
 def test_two_restarted_replicas_go_on_beside_a_former_leader_whose_disk_hangs(tmp_path, monkeypatch):
     """In the control its disk is full instead."""
     (tmp_path / "hang.c").write_text(HANG)

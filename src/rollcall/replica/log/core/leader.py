@@ -167,16 +167,21 @@ class Leader:
         return {n: member.standing if n == member.id else member.peers[n].standing for n in numbers}
 
     def _advance_commit(self) -> None:
-        """An entry is committed once a majority's disks have it, and a quorum has it at least in memory."""
+        """An entry is committed once a majority's disks have it, and a quorum has it at least in memory.
+
+        One that cannot take the entries that end a cold start need only have answered in this term. It then helps no
+        earlier leader, and every later quorum includes one of that majority, or one that has rejoined since.
+        """
         member, need = self.member, quorum.majority(self.member.size)
         synced = sorted([member.log.synced, *(progress.synced for progress in self.followers.values())], reverse=True)
         if len(synced) < need or (saved := synced[need - 1]) <= member.commit:
             return
         received = {number: min(progress.received, saved) for number, progress in self.followers.items()}
         received[member.id] = saved
-        if self.is_opening:
-            holders = self._standings([number for number, index in received.items() if index >= self._cold_until])
-            if member.cold_quorum(holders, self._override):
+        if self.is_opening and saved >= self._cold_until:
+            holders = [number for number, index in received.items() if index >= self._cold_until]
+            excused = [number for number, progress in self.followers.items() if progress.only_answers()]
+            if member.cold_quorum(self._standings([*holders, *excused]), self._override):
                 member.commit = self._cold_until
         for index in sorted(set(received.values()), reverse=True):
             if index <= member.commit or index < self._first:

@@ -12,6 +12,7 @@ from rollcall.replica.log.core.member import Member
 _SKIPPED = 1000
 _FIRST_DAY = 1_735_689_600  # 1 January 2025.
 _TERMS_PER_S = 4
+_SKEW = 10 * _TERMS_PER_S  # Another candidate's clock may be this far ahead of the last that was heard of it.
 _LAST_TERM = 0xF000_0000  # In 2056. A stamp has 32 bits for the term.
 
 
@@ -37,4 +38,8 @@ def may_yield_to(member: Member, theirs: tuple[int, ...]) -> bool:
 
 
 def next_term(member: Member) -> int:
-    return max(member.term + _SKIPPED, *(_term_at(hello.unix_time) for hello in [member.hello(), *member.hellos()]))
+    """Runs ahead of the clocks only where they are plainly wrong, since a later override must be able to pass it."""
+    now = max(_term_at(hello.unix_time) for hello in [member.hello(), *member.hellos()])
+    if now and member.term <= now + _SKEW:
+        return max(now, member.term + 1)
+    return member.term + _SKIPPED

@@ -33,12 +33,12 @@ class Progress:
         self.transfer: Transfer | None = None
         self._term = member.term
         self._attempt = 0  # One lost append makes all behind it fail. Only the first refusal is acted on.
-        self._probing = False
+        self._probing = self._has_answered = False
         self._stream_from = after
         self._moved_at = self.awaited_at = member.now  # When more last arrived there; when its disk last had work.
 
     def on_ack(self, ack: Ack) -> None:
-        self.acked_at, self.store = self.member.now, ack.store
+        self.acked_at, self.store, self._has_answered = self.member.now, ack.store, True
         if ack.received > self.received:
             self.received, self._moved_at = ack.received, self.member.now
         self.synced = max(self.synced, ack.synced)
@@ -84,6 +84,10 @@ class Progress:
         else:
             on_the_way = member.log.bytes_between(self.received or self._stream_from, self.sent)
         return member.now > self._moved_at + member.tuning.hung + on_the_way / member.tuning.least_bytes_per_s
+
+    def only_answers(self) -> bool:
+        """Whether it follows in this term, but its disk or its link keeps it from catching up."""
+        return self._has_answered and (self.follower in self.member.stuck() or self.is_stalled())
 
     def probe(self) -> None:
         """An empty message behind all the others. Its refusal shows that something was lost, and resends no more."""

@@ -88,7 +88,7 @@ class Raft:
             self._wait(member.tuning.retry)
             if self._may_campaign():
                 override = member.overridden() and not self._warm_possible()
-                self._start(Campaign(overrides.next_term(member) if override else member.term + 1, True, override))
+                self._start(Campaign(member.term + 1, True, override))  # Retries share a term, so late votes count.
 
     def lose(self, number: int) -> None:
         """A hint that a peer has died. If it is wrong, the others refuse the pre-vote and nothing changes."""
@@ -275,9 +275,9 @@ class Raft:
         return settled and all(hello.last <= member.log.position for hello in member.hellos())
 
     def _must_lend_its_log(self) -> bool:
-        """A cold start needs the longest log. If that is on a full disk, it leads just until the others have a copy."""
+        """A cold start needs the longest log. If its disk cannot write, it leads until the others have a copy."""
         member = self.member
-        if not member.disk_full or member.size == 1 or self._warm_possible() or member.overridden():
+        if not member.disk_trouble or member.size == 1 or self._warm_possible() or member.overridden():
             return False
         hellos = member.hellos()
         able = [hello for hello in hellos if not hello.disk_trouble]
@@ -287,7 +287,7 @@ class Raft:
     def _start(self, campaign: Campaign) -> None:
         member = self.member
         own_vote = partial(self._count, member.id, member.standing, Vote(campaign.term, campaign.trial))
-        if member.disk_full and not campaign.trial:
+        if member.disk_trouble and not campaign.trial:
             campaign.votes[member.id] = member.standing
         if not campaign.trial:
             self._enter_term(campaign.term, member.id)
@@ -352,7 +352,8 @@ class Raft:
         if cold and (self._warm_possible() or not member.cold_quorum(campaign.votes, override)):
             return
         if campaign.trial:
-            self._start(Campaign(campaign.term, False, campaign.override))
+            term = overrides.next_term(member) if campaign.override else campaign.term
+            self._start(Campaign(term, False, campaign.override))
         elif not override or member.override_among() <= {*campaign.votes, *campaign.no_longer}:
             # An override's majority may be all bad disks, so it proves nothing of the logs outside it.
             self.campaign, self._fruitless = None, 0
