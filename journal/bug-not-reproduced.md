@@ -1,0 +1,17 @@
+# Faults that were seen, or read in the code, but not reproduced
+
+None has a test or a known cause. All were noted by models, in the project's own checks or by independent testers.
+
+| What | Where |
+| --- | --- |
+| Reads got no answer for up to 11 s after all five replicas restarted. Twice a restarted store of three took over 45 s to recover | Under load, on an overloaded machine |
+| Four needless `unknown`s | The namespace schedule `partitions`, seed 709272 |
+| A cold machine's first drill backed up and failed its verdict, twice | Before 0.4.0 was finished |
+| A store's memory rose 36 to 58 MiB in an hour | The hour of churn |
+| Four provisions that the evidence allowed were refused | 0.3.0 at ten times Larkspur |
+| A VM stayed `moving` after an aborted migration and a deletion in a dark rack | One load run |
+| The queue's item on traces offered `plan leftovers`, which had nothing to do | A fuzzed ledger |
+| A create that waits in an agent's queue may outlive its checks | Read in the code |
+| A returning replica's lease renewals skip the check of its history that reads get | Read in the code |
+| A `data/revoked` that is damaged at run time bars nobody until the store restarts | Read in the code |
+| A process whose stderr is a file on a hung disk waits for it | Read in the code |
