@@ -308,6 +308,26 @@ def test_a_request_that_was_open_in_a_restored_copy_is_never_refused(reported):
     assert said(desk, request) == f"created {IP}"
 
 
+def test_an_epoch_that_was_advanced_before_a_power_cut_puts_no_request_in_doubt():
+    desk = cloud("sw")
+    request = desk.ask("web", host="a", ip=IP)
+    advance(desk)
+    new_term(desk, "cold")
+    come_back(desk, "a", "b", "sw", "st")
+    desk.run(10)
+    assert said(desk, request) == f"created {IP}"
+
+
+def test_an_epoch_that_is_advanced_between_two_cold_starts_does():
+    desk = cloud("sw")
+    request = desk.ask("web", host="a", ip=IP)
+    new_term(desk, "cold")
+    advance(desk)
+    new_term(desk, "cold")
+    come_back(desk, "a", "b", "sw", "st")
+    assert_in_doubt(desk, request)
+
+
 def test_a_request_that_was_open_at_a_power_cut_goes_on():
     desk = cloud("sw")
     request = desk.ask("web", host="a", ip=IP)

@@ -31,6 +31,7 @@ class Agent(Process):
         self.actuator = ""  # Or: fails, or unsure (it raises, before or after doing the work).
         self.core, self.ends, self.zombies = None, {}, {}
         self.judged = []
+        self.heard = set()  # The ids of orders that have reached it.
         self.intercept = lambda message: message
         box.changed = self._machine_changed
 
@@ -48,6 +49,7 @@ class Agent(Process):
         self.flush()
 
     def kill(self, silently=False):
+        self.sim.excuses.died(self)
         for end in self.ends.values():
             end.close(silently)
         self.life, self.core, self.ends, self.zombies = None, None, {}, {}
@@ -55,6 +57,7 @@ class Agent(Process):
     def swap_disk(self, memory):
         self.disk = memory
         self.sim.promises.disk_replaced(self)
+        self.sim.excuses.disk_lost(self.host)
 
     def lose_events(self):
         self.sim.plane.forget(self.box, self._told if self.core else 0)
@@ -71,6 +74,7 @@ class Agent(Process):
     def hear(self, end, message):
         if isinstance(message, wire.Command):
             self.sim.promises.check_unused(message.order)
+            self.heard.add(message.order.id)
         if message is None:
             del self.ends[end.tag]
             self.core.disconnected(end.tag, self.now)
@@ -181,6 +185,8 @@ class Agent(Process):
         self.core.saved(self.now, "no space left" if self.disk_full else "")
 
     def _act(self, command, act):
+        if self.actuator == "unsure":
+            self.sim.excuses.broke_off(command.order)
         if not self.actuator or (self.actuator == "unsure" and self.random.random() < 0.5):
             self.sim.promises.acting(self, command, act)
             vm = command.order.resource if act.action in ("create", "delete", "stop") else ""

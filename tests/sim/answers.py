@@ -39,6 +39,10 @@ class Answers:
     def index(self):
         return self._witness.index
 
+    @property
+    def witness(self):
+        return self._witness
+
     def reader(self):
         return self._witness.reader()
 
@@ -49,6 +53,7 @@ class Answers:
         changed = self._witness.follow(committed)
         for order in self._witness.orders():
             self.issued_at.setdefault(order, self.sim.clock.now)
+        self.sim.excuses.follow()
         if changed and self.index >= self._hidden_until:
             self._audit(self.reader())
 

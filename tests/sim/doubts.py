@@ -1,8 +1,46 @@
-"""Once faults stop, the operator abandons those provisions in doubt that no evidence can ever settle."""
+"""Once faults stop, the operator abandons those provisions in doubt that no evidence can ever settle.
+
+Only a fault that struck that very create excuses one. Any other must end with no human.
+"""
 
 from contextlib import contextmanager
 
 from rollcall.model import requests
+
+
+class Excuses:
+    """What befell each create between the store's order and its saving of the outcome."""
+
+    def __init__(self, sim):
+        self.sim, self._struck, self._lost_sessions = sim, set(), set()
+
+    @property
+    def _store(self):
+        return self.sim.promises.answers.witness
+
+    def _open(self, host):
+        return [task for task in self._store.tasks(host) if task.order.action == "create"]
+
+    def died(self, agent):
+        """Its own disk tells that it never began one which had not arrived."""
+        self._struck |= {task.order.id for task in self._open(agent.host)} & agent.heard
+
+    def disk_lost(self, host):
+        """The store goes on ordering in the old session until it learns of the new one."""
+        self._struck |= {task.order.id for task in self._open(host)}
+        self._lost_sessions |= {(host, session) for session in self._store.sessions(host)}
+
+    def broke_off(self, order):
+        self._struck.add(order.id)
+
+    def follow(self):
+        for host, session in self._lost_sessions:
+            self._struck |= {task.order.id for task in self._open(host) if task.session == session}
+
+    def explain(self, vm):
+        job = self._store.job(vm)
+        restored = job.revived and job.request.name in self.sim.promises.orphans  # The store lost its disks.
+        return restored or any(order.id in self._struck for _, order in job.orders)
 
 
 @contextmanager
@@ -30,6 +68,8 @@ def _unconfirmable(sim, reader):
     """Never one whose VM runs as it was made: the store must confirm that unaided."""
     items = (item for item in reader.queue() if item.cause == "uncertain-provisions")
     for vm in (each.split()[2] for item in items for each in item.commands if each.startswith("rollcall abandon")):
+        if not sim.excuses.explain(vm):
+            continue
         life = sim.truth.lives.get(("vms", (vm,)))
         made = [tables for tables in sim.promises.made.values() if tables["vms"][0][0] == vm]
         if not any(_runs_whole(box, row, tables) for box, row in (life.holders if life else ()) for tables in made):

@@ -130,6 +130,18 @@ class Witness:
         """The ids of those that agents may be carrying out."""
         return [task.order.id for source in self._node.world.state.sources.values() for task in source.tasks]
 
+    def _sources(self, host):
+        return self._node.world.topology.sources.get(host, ())
+
+    def tasks(self, host):
+        return [task for source in self._sources(host) for task in source.tasks]
+
+    def sessions(self, host):
+        return [source.session for source in self._sources(host)]
+
+    def job(self, vm):
+        return self._node.world.state.jobs[vm]
+
     def memory(self):
         """All that it remembers besides rows, by field."""
         fields = asdict(self._node.world.state)

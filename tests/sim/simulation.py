@@ -38,6 +38,7 @@ class Simulation:
         racks = dict.fromkeys(f"rack:{box.rack}" for box in self.truth.boxes.values())
         self.scopes = ["cloud", *racks, *(f"subnet:{name}" for name in self.truth.subnets), "storage:st1"]
         self.promises, self.plane = Promises(self), Plane(self)
+        self.excuses = doubts.Excuses(self)
         self.clients, self.operator = Clients(self), Operator(self)
         self.replicas = []
         self.replicas += [Replica(self, number, replicas, TUNING) for number in range(replicas)]

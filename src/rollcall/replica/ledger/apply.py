@@ -45,7 +45,8 @@ def apply(world: World, entry: log.Entry) -> None:
             state.unvouched |= {source.id for source in state.sources.values() if source.reachable}
             state.cold = entry.index
             for job in state.jobs.values():
-                job.revived = True
+                if not job.revived:
+                    job.revived, job.revived_in = True, state.generation
             for name in list(state.gateways):
                 sessions.expire(world, name)
     elif holders := leases.decode(entry.data):

@@ -272,7 +272,7 @@ def _doubt(world: World, job: Job, why: str) -> None:
 def _doubts_history(world: World, job: Job) -> bool:
     """Puts the job in doubt if it may have been carried out in a history that the store has lost."""
     state = world.state
-    if job.revived and (state.rolled_back or job.generation != state.generation or made.has_trace(world, job)):
+    if job.revived and (state.rolled_back or job.revived_in != state.generation or made.has_trace(world, job)):
         _doubt(world, job, "the store may have been restored from a copy made while the request was under way")
     elif job.create_unheard and made.has_trace(world, job):
         _doubt(world, job, "an agent had no record of its create, but its port has been reported")

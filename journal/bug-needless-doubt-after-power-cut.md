@@ -1,0 +1,19 @@
+# A request that was open through an epoch advance and then a power cut needed an operator
+
+Found by the simulator (`short`, seed 5), once its operator had become strict.
+
+**How it showed.** The request stayed in doubt, "the store may have been restored", though no order had been sent and nothing was restored.
+
+**Cause.** A job that is open at a cold start goes into doubt if the generation changes, since an advance is how an operator goes on from a
+restored copy. But the generation was compared with that of the request, so an advance from before the cold start counted too.
+
+**Fix.** The job notes the generation at its first cold start. A later cold start does not renew it.
+
+**Tests.** `tests/ledger/test_grants.py`, the two that begin `test_an_epoch_that`.
+
+**Why it was hidden.** The simulator's operator abandoned any job in doubt whose VM did not run. A second reader (a model) showed that a
+patch which turned refusals into doubts then passed most seeds. Now `tests/sim/doubts.py` abandons only if, between the order and its saved
+outcome, the agent died with the order in hand, its disk was replaced, or the action broke off; or if the store really was restored
+meanwhile. `tests/sim/test_doubts.py` shows that the patch is caught, also beside a fault before, after or elsewhere.
+
+**Cost.** None. An advance after a cold start still puts the jobs that are open through both in doubt.
