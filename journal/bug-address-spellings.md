@@ -11,6 +11,6 @@ that awaited prefix delegation, which neutron stores as `::/64`, became its netw
 take such a row back, since the gateway refuses a row that is not canonical. The released rules shared `canonical_ip` with today's, so they now have
 their own copy of the old one. A range that begins at the unspecified address is the main one only if there is no other.
 
-**Test.** `tests/ledger/test_one_address.py`.
+**Test.** `tests/ledger/test_one_address.py`, and for the converter `tests/formats/test_spellings_and_words.py`.
 
 **Cost.** None. The agent's `exec` source respells, so no script needs a change.

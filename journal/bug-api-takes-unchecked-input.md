@@ -12,4 +12,7 @@ Found by an independent tester (a model), whose part was the clients.
 
 **Tests.** The last two in `tests/ledger/test_late_requests.py`, and `tests/api/test_requests.py`.
 
-**Cost.** A caller that sent stray parameters now gets 400. What 0.3.0 stored for a misspelt serial still matches nothing, so revoke it again.
+**Cost.** A caller that sent stray parameters now gets 400.
+
+**After an upgrade.** 0.3.0 stored `0xab1` as `xab1`, which matched nothing. The converter now respells each stored serial, so such a
+certificate stops working at the upgrade. Test: `tests/formats/test_spellings_and_words.py`.

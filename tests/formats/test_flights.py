@@ -11,7 +11,7 @@ from rollcall.replica.migrate.released.ledger import entries as released_entries
 from rollcall.replica.migrate.released.ledger.apply import apply
 from rollcall.replica.migrate.released.ledger.state import RULES
 from rollcall.replica.migrate.released.ledger.world import World
-from rollcall.replica.migrate.released.model.requests import Rebuild
+from rollcall.replica.migrate.released.model.requests import Decision, Rebuild
 from tests.formats.test_formats import agents_return
 from tests.ledger.desk import Desk, host_row, rows, vm
 
@@ -29,6 +29,8 @@ class ReleasedDesk(Desk):
         if isinstance(entry, entries.Begin):
             order = Rebuild(**{name: getattr(entry.order, name) for name in Rebuild.__struct_fields__})
             entry = released_entries.Begin(entry.id, entry.who, order, RULES)
+        if isinstance(entry, entries.Decide):
+            entry = released_entries.Decide(entry.who, Decision(id=entry.decision.id, what=entry.decision.what))
         self._append("data", released_entries.FORMAT + msgpack.encode((self.now, entry)))
 
 

@@ -68,7 +68,8 @@ def _state(old: OldWorld) -> dict[str, Any]:
     state = asdict(old.state) | {"has_settled": old.state.warm}
     state["map"] = {name: value for name, value in asdict(old.state.map).items() if name not in _DERIVED}
     state["releases"] = words.releases(old)
-    state["once_attested"] = list(old.state.attested)
+    state["once_attested"] = words.once_attested(old)
+    state["revoked"] = words.revoked(old)
     state["sources"] = {
         id: asdict(source) | {"lapse": (source.trouble_kind, source.trouble) if source.trouble_kind else None}
         for id, source in old.state.sources.items()

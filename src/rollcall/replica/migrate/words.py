@@ -1,5 +1,10 @@
 """What today's rules note when an operator decides, worked out for decisions that a released version took."""
 
+import re
+from contextlib import suppress
+
+from rollcall.model.errors import BadInput
+from rollcall.model.signed import canonical_serial
 from rollcall.replica.ledger.decisions import roster
 from rollcall.replica.ledger.rows import HostRow
 from rollcall.replica.ledger.state import Proof, Release
@@ -7,6 +12,7 @@ from rollcall.replica.ledger.world import World
 from rollcall.replica.migrate.released.ledger.world import World as OldWorld
 
 _WORDS = "Attested as off", "Readmitted"
+_HOSTS = re.compile(r"(?:Attested as off and isolated:|Readmitted) (.*?)( and [0-9]+ more)?")
 
 
 def releases(old: OldWorld) -> dict[str, Release]:
@@ -21,6 +27,25 @@ def releases(old: OldWorld) -> dict[str, Release]:
         subnet: Release(index, Proof() if first < index <= last else Proof(state.released_rounds.get(subnet, 0), index))
         for subnet, index in state.released_subnets.items()
     }
+
+
+def once_attested(old: OldWorld) -> list[str]:
+    """The audit log names 50 hosts at most. If it left out some that were readmitted, any unheard one may be such."""
+    hosts = set(old.state.attested)
+    for found in filter(None, (_HOSTS.fullmatch(each.what) for each in old.state.decisions)):
+        hosts.update(found[1].split(", "))
+        if found[2] and found[0].startswith("Readmitted"):
+            hosts |= old.topology.hosts.keys() - {each.host for each in old.state.sources.values() if each.counted}
+    return sorted(hosts)
+
+
+def revoked(old: OldWorld) -> list[str]:
+    """The old rules took any text for a serial, and dropped leading zeros, even that of `0x`."""
+    serials = set()
+    for text in old.state.revoked:
+        with suppress(BadInput):
+            serials.add(canonical_serial(text.removeprefix("x")))
+    return sorted(serials)
 
 
 def derive(world: World) -> None:
