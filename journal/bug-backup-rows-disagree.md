@@ -24,5 +24,8 @@ promises to take it.
 
 ## Cost
 
-A subnet that the backup puts on two networks gives out nothing until an agent or the operator states its pools. Reads and exports still show
-the first row's `multiattach`.
+A subnet that the backup puts on two networks gives out nothing until an agent or the operator states its pools.
+
+Reads and exports went on showing either row's `multiattach`, so an exported database could allow what the ledger refused. They now show
+a row that is not multi-attach, if there is one: `tests/export/test_contradictions.py`. Sorting only the row that fills in a report was not
+enough, since a volume that no agent reports shows the backup's first row.

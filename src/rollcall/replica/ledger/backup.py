@@ -97,8 +97,9 @@ class Backup:
         self.columns, self.telling, self.parts = columns, telling, parts
 
     def find(self, table: str, key: Key) -> list[Row]:
-        """Sorted, because the backup's parts may arrive in any order."""
-        return sorted(set(self.columns.find(table, key)))
+        """Sorted, because the backup's parts may arrive in any order. A volume's safer row comes first."""
+        found = sorted(set(self.columns.find(table, key)))
+        return sorted(found, key=lambda row: row[4] == "true") if table == "volumes" else found
 
     def by_parent(self, table: str) -> Index:
         return self.columns.children[table]

@@ -22,6 +22,7 @@ from rollcall.common import heap
 from rollcall.export.threads import map_ahead
 from rollcall.model.tables import COLUMNS, row_fields, unpack_attributes
 from rollcall.replica.ledger import proofs
+from rollcall.replica.ledger.chains import within
 from rollcall.replica.ledger.column import Numbers, view
 from rollcall.replica.ledger.reported import JUDGED
 from rollcall.replica.ledger.state import Provenance
@@ -78,6 +79,19 @@ def _slices(found: census.Survey) -> list[Callable[[], census.Census]]:
         *slices,
         *(partial(listed.only, slice(at, at + SLICE_ROWS)) for at in range(0, len(listed.label), SLICE_ROWS)),
     ]
+
+
+def _prefer_unshared(world: World, found: census.Survey) -> None:
+    """Of the backup's rows for a volume, the census takes any. It is multi-attach only if every one says so."""
+    listed = world.backup.columns
+    keys, shared = view(listed.keys["volumes"]), listed.scan("volumes", 4, "true")
+    rivals = np.setdiff1d(np.flatnonzero(within(keys, np.unique(keys[shared]))), shared)
+    if len(rivals):
+        safer = {row[0]: at for row, at in sorted(zip(listed.rows("volumes", rivals), rivals, strict=True))[::-1]}
+        taken = np.arange(len(keys))
+        taken[shared] = [safer.get(row[0], at) for row, at in zip(listed.rows("volumes", shared), shared, strict=True)]
+        for numbers in (found.backup, found.rest.backup):
+            numbers[numbers >= 0] = taken[numbers[numbers >= 0]]
 
 
 def _extras(world: World, part: census.Census) -> _Extras:
@@ -148,6 +162,8 @@ class _Resources:
         bare += _only_named(self._world, withheld.take_out(self._world, found))
         if table == "ips":
             holders.Shared(self._world, found).show_each()
+        if table == "volumes":
+            _prefer_unshared(self._world, found)
         slices = _slices(found)
         heap.trim()
         measured = list(map_ahead(lambda part: self._measure(part()), slices, THREADS))
