@@ -46,8 +46,9 @@ the whole VM exists, but it stays stopped. Rollcall has no action that starts a 
 A new request id with a made VM's very terms is told `created` only while that VM reads `live` on its host. A refusal lists the
 binding and export that it leaves, and a later request for that VM id uses the binding.
 
-Tests: `tests/agent/test_outcomes.py`, `tests/ledger/test_grants.py`. The simulator's operator abandons a job in doubt only if its
-VM does not run whole (`tests/sim/doubts.py`).
+Tests: `tests/agent/test_outcomes.py`, `tests/ledger/test_grants.py`. The simulator's operator abandons a job in doubt only if a
+fault struck that create and its VM does not run whole (`tests/sim/doubts.py`). `tests/sim/test_made_again.py` has the two cases in
+which a VM that came and went unseen is made again, as expected failures.
 
 ## Cost
 

@@ -27,4 +27,8 @@ run again with a link that passes that request and delays the decision, and the 
 **Tests.** `tests/ledger/test_late_requests.py`, `tests/client/test_late_decisions.py`.
 
 **Cost.** One status request before each decision. Of two decisions on one subject that are under way at once, the second is
-refused. `rebuild` retries by itself. A raw request with no `after` is as exposed as before.
+refused. `rebuild` retries by itself.
+
+**Still open** (`tests/ledger/test_late_limits.py`, expected to fail). A raw request with no `after` can land late: nothing in it tells it from
+a new one, and refusing it would break programs written for 0.3.0. And `rebuild --roster` is two entries, so the roster stays if the order
+never counts. One entry for both would need a long roster's slices to run inside the order, which has not been tried.

@@ -1,0 +1,39 @@
+"""A VM that is made and removed while its agent is down leaves no trace. One request must still make only one."""
+
+import pytest
+
+from rollcall.model.tables import pack_attributes
+from tests.sim.estates import bare
+from tests.sim.stage import acts, delete, rebuilt
+
+OVERLAP = pack_attributes({"migrations": "overlap"})
+LOOKS_UNBEGUN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a create that never ran")
+
+
+@pytest.mark.parametrize(
+    ("attributes", "is_old"),
+    [
+        pytest.param("", False, id="the agent remembers"),
+        pytest.param(OVERLAP, False, id="under libvirt", marks=LOOKS_UNBEGUN),
+        pytest.param("", True, id="with an old disk", marks=LOOKS_UNBEGUN),
+    ],
+)
+def test_a_vm_that_came_and_went_while_its_agent_was_down_is_not_made_again(attributes, is_old):
+    base = bare(3)
+    base["hosts"] = [(*row[:-1], attributes) if row[0] == "hv1" else row for row in base["hosts"]]
+    sim = rebuilt(base=base)
+    agent = sim.agents["hv1"]
+    sim.provision(host="hv1", subnet="wide")
+    sim.clock.run(1)
+    before, agent.disk_s, agent.scan_s = agent.disk, 0.1, 0.1
+    request = sim.clients.provision(host="hv1", subnet="wide")
+    sim.wait("the VM", lambda: sim.truth.holders("vms", request.vm), step=0.001)
+    agent.kill()
+    delete(sim, request.vm, "hv1")
+    agent.box.journal[:] = [each for each in agent.box.journal if each[0] != request.vm]
+    if is_old:
+        agent.swap_disk(before)
+    agent.start()
+    agent.act_s = 1000  # It may begin another, but not finish it.
+    sim.clock.run(10)
+    assert acts(sim)["create"] == 2
