@@ -16,4 +16,9 @@ patch which turned refusals into doubts then passed most seeds. Now `tests/sim/d
 outcome, the agent died with the order in hand, its disk was replaced, or the action broke off; or if the store really was restored
 meanwhile. `tests/sim/test_doubts.py` shows that the patch is caught, also beside a fault before, after or elsewhere.
 
-**Cost.** None. An advance after a cold start still puts the jobs that are open through both in doubt.
+**Cost.** None.
+
+**Still open.** An advance *after* a cold start puts the jobs that are open through both in doubt, though nothing was restored. Seed 14 of
+the eager workload in `tests/sim/test_side_by_side.py` showed it, so the simulator's operator still abandons in this one case too.
+A fix could end `revived` once every agent has accepted the history in the old generation. That has not been tried, and does not help if
+the advance comes first. Test, expected to fail: `test_a_request_goes_on_through_a_power_cut_and_then_an_advance`.

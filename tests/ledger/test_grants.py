@@ -328,6 +328,17 @@ def test_an_epoch_that_is_advanced_between_two_cold_starts_does():
     assert_in_doubt(desk, request)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store cannot tell this from a restore")
+def test_a_request_goes_on_through_a_power_cut_and_then_an_advance():
+    desk = cloud("sw")
+    request = desk.ask("web", host="a", ip=IP)
+    new_term(desk, "cold")
+    come_back(desk, "a", "b", "sw", "st")
+    advance(desk)
+    desk.run(10)
+    assert said(desk, request) == f"created {IP}"
+
+
 def test_a_request_that_was_open_at_a_power_cut_goes_on():
     desk = cloud("sw")
     request = desk.ask("web", host="a", ip=IP)
