@@ -18,7 +18,8 @@ meanwhile. `tests/sim/test_doubts.py` shows that the patch is caught, also besid
 
 **Cost.** None.
 
-**Still open.** An advance *after* a cold start puts the jobs that are open through both in doubt, though nothing was restored. Seed 14 of
-the eager workload in `tests/sim/test_side_by_side.py` showed it, so the simulator's operator still abandons in this one case too.
-A fix could end `revived` once every agent has accepted the history in the old generation. That has not been tried, and does not help if
-the advance comes first. Test, expected to fail: `test_a_request_goes_on_through_a_power_cut_and_then_an_advance`.
+**An advance after a cold start** did the same to the jobs that were open through both. Seed 14 of the eager workload in
+`tests/sim/test_side_by_side.py` showed it, and so did storm 3 on real processes. For a while the simulator's operator excused it. Now such
+a doubt ends once every hypervisor has answered with no trace of the VM, unless an agent had shown the store to be rolled back.
+`test_a_request_goes_on_through_a_power_cut_and_then_an_advance` shows it. The cost: if the store really was restored, the epoch was advanced before
+any agent objected, and the request's VM had been made and removed in the lost history, it is made again.

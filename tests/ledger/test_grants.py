@@ -324,11 +324,13 @@ def test_an_epoch_that_is_advanced_between_two_cold_starts_does():
     new_term(desk, "cold")
     advance(desk)
     new_term(desk, "cold")
-    come_back(desk, "a", "b", "sw", "st")
-    assert_in_doubt(desk, request)
+    come_back(desk, "a", "sw", "st")
+    assert_in_doubt(desk, request)  # Until every hypervisor has answered.
+    come_back(desk, "b")
+    desk.run(10)
+    assert said(desk, request) == f"created {IP}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store cannot tell this from a restore")
 def test_a_request_goes_on_through_a_power_cut_and_then_an_advance():
     desk = cloud("sw")
     request = desk.ask("web", host="a", ip=IP)

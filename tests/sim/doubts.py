@@ -1,7 +1,6 @@
 """Once faults stop, the operator abandons those provisions in doubt that no evidence can ever settle.
 
-Only a fault that struck that very create excuses one. Any other must end with no human, but for one that was open
-through a cold start and then an epoch advance.
+Only a fault that struck that very create excuses one. Any other must end with no human.
 """
 
 from contextlib import contextmanager
@@ -41,9 +40,7 @@ class Excuses:
     def explain(self, vm):
         job = self._store.job(vm)
         restored = job.revived and job.request.name in self.sim.promises.orphans  # The store lost its disks.
-        # An open bug: the store cannot tell this from a restore. See journal/bug-needless-doubt-after-power-cut.md.
-        advanced = job.revived and job.revived_in != self.sim.reader().status().generation
-        return restored or advanced or any(order.id in self._struck for _, order in job.orders)
+        return restored or any(order.id in self._struck for _, order in job.orders)
 
 
 @contextmanager

@@ -272,8 +272,11 @@ def _doubt(world: World, job: Job, why: str) -> None:
 def _doubts_history(world: World, job: Job) -> bool:
     """Puts the job in doubt if it may have been carried out in a history that the store has lost."""
     state = world.state
-    if job.revived and (state.rolled_back or job.revived_in != state.generation or made.has_trace(world, job)):
-        _doubt(world, job, "the store may have been restored from a copy made while the request was under way")
+    restored = "the store may have been restored from a copy made while the request was under way"
+    if job.revived and (state.rolled_back or job.rolled_back or made.has_trace(world, job)):
+        _doubt(world, job, restored)
+    elif job.revived and job.revived_in != state.generation:  # The advance may have come before any agent could object.
+        _doubt(world, job, f"{restored}, and {made.AWAITS_ANSWERS}")
     elif job.create_unheard and made.has_trace(world, job):
         _doubt(world, job, "an agent had no record of its create, but its port has been reported")
     return bool(job.doubt)
@@ -287,7 +290,7 @@ def confirm(world: World, vm: str) -> None:
         job.orders, (job.host, job.ip) = [], found
         _succeed(world, job)
     elif made.never_began(world, job):
-        job.doubt = ""
+        job.doubt, job.revived_in = "", world.state.generation
         _requeue(world, job)
 
 

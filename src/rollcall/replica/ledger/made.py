@@ -13,7 +13,7 @@ def has_trace(world: World, job: Job) -> bool:
 
 
 def never_began(world: World, job: Job) -> bool:
-    """Its agent has restarted since the create was sent, and no hypervisor has told of the VM."""
+    """Its agent or the store may have forgotten a create, but no hypervisor has told of the VM."""
     if not job.doubt.endswith(AWAITS_ANSWERS) or has_trace(world, job) or not world.state.reports_count:
         return False
     if world.claims.find("vms", (job.request.vm,)):

@@ -208,6 +208,7 @@ class Job(msgspec.Struct):
     revived: bool = False  # It was open at a cold start, so a history that is lost may have carried it out.
     create_unheard: bool = False  # A create was sent, of which its agent had no record. An old disk has none either.
     revived_in: int = 0  # The generation at the first cold start at which it was open.
+    rolled_back: bool = False  # It was revived in a store that then proved to be rolled back.
 
 
 class Choice(msgspec.Struct, array_like=True):

@@ -99,6 +99,8 @@ def _advance(world: World, signed: Signed) -> None:
     lateness.note(state, [lateness.EPOCH])
     if state.rolled_back:
         absences.forget_proofs(world)
+        for job in state.jobs.values():
+            job.rolled_back |= job.revived
     state.ordered, state.signed, state.rolled_back, state.has_settled = True, signed, "", False
     state.generation = state.highest_generation = generation.number
     state.sealed, state.untrusted_registrars, state.untrusted_reaches = {}, {}, {}
