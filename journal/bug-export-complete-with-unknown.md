@@ -1,0 +1,12 @@
+# An export called a subnet complete and had an unknown address in it
+
+**Found by** an independent tester (a model), part: the ledger's rules of evidence, leases, late requests and exports.
+
+**How it showed.** While a provision had no outcome, the export had its address as `unknown`, and its subnet and the cloud as
+`complete`. At the same log index `get` says `absent`. The load showed it in 21 scopes of exports. This breaks V17 and S32.
+
+**Cause.** `store/pending.py` adds the rows to the export alone. Scopes and verdicts do not know of them.
+
+**Test.** `tests/outsider/test_export_complete_with_unknown.py`. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
+
+Not fixed.

@@ -1,0 +1,14 @@
+# A VM that turned up again on its usurped host stayed moving once it was deleted
+
+**Found by** an independent tester (a model), part: the ledger's rules of evidence, leases, late requests and exports.
+
+**How it showed.** A copy of a paused agent connected without its VM, which rightly read `moving`. The copy was stopped, the
+first agent went on, and the VM read `live`. It was then seen to be deleted, but read `moving` and kept the cloud from
+`complete`, until `abandon`. A quick reboot whose VMs start after the agent should do the same, but was not tried. This breaks
+V18.
+
+**Cause.** The doubt is kept as a migration with no id, and `flights._ends` lets only a stay on another host end one.
+
+**Test.** `tests/outsider/test_usurped_host.py`. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
+
+Not fixed.

@@ -1,0 +1,33 @@
+"""See journal/bug-restart-drops-departed-rows.md."""
+
+import pytest
+
+from tests.outsider.cloud import until
+from tests.outsider.scripted import change, rebuilt, verdict
+from tests.outsider.small_cloud import CONTROL, SUBNET, guest, provision, roll_call, setting_up
+from tests.outsider.test_departures import start_gateway, stop_gateway
+
+IP = "10.1.0.5"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the baseline starts after the kept departure's rows")
+def test_a_vm_that_came_and_left_unsaved_keeps_its_address_after_its_agents_restart(tmp_path):
+    machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {})}
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["a"]) as cloud:
+        with setting_up():
+            stop_gateway(cloud)
+            change(cloud, "a", web := guest("web", "a", IP))
+            change(cloud, "a", {}, {"remove": web, "why": "migrated", "migration": "m1"})
+            kept = tmp_path / "agents/a/state/departures"
+            until(lambda: kept.exists() and IP.encode() in kept.read_bytes())
+            if not CONTROL:
+                cloud.kill("a")
+                cloud.start_agent("a")
+            start_gateway(cloud)
+            until(lambda: cloud.hosts_are("covered"))
+            roll_call(cloud)
+            assert verdict(cloud, "vm", "web") == "moving"
+            in_flight, outcome = verdict(cloud, "ip", IP, "s"), provision(cloud, ip=IP, host="a")["outcome"]
+            change(cloud, "b", arrived := guest("web", "b", IP), {"add": arrived, "migration": "m1"})
+            roll_call(cloud)
+        assert f"{in_flight} {outcome} {verdict(cloud, 'ip', IP, 's')}" == "moving refused live"
