@@ -12,4 +12,8 @@ told, so the flight carries no port, address or attachment.
 
 **Test.** `tests/outsider/test_restart_drops_departed_rows.py`. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
 
-Not fixed.
+**Fix.** In a baseline, `Inventory.resume` takes the difference of rows from the located version, but the departures from the
+first unsaved migration that is older than the process. The store already knows a repeat, as it must after a `Recall`. A machine's
+own history with no arrivals had the same gap. `tests/agent/test_resuming.py` shows that one.
+
+**Cost.** A restarted agent's first report repeats the rows of the migrations that its machine remembers.

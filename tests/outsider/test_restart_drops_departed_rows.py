@@ -1,7 +1,5 @@
 """See journal/bug-restart-drops-departed-rows.md."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, provision, roll_call, setting_up
@@ -10,7 +8,6 @@ from tests.outsider.test_departures import start_gateway, stop_gateway
 IP = "10.1.0.5"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the baseline starts after the kept departure's rows")
 def test_a_vm_that_came_and_left_unsaved_keeps_its_address_after_its_agents_restart(tmp_path):
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["a"]) as cloud:

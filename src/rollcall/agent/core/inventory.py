@@ -119,6 +119,17 @@ class Inventory:
         added, removed = self._net(version)
         return Difference(blocks.encode(added), blocks.encode(removed), self._departures(version, removed))
 
+    def resume(self, version: int) -> Difference:
+        """For a store whose digest is that of this version. A history from before this process may lack arrivals, so
+        the digest does not show that the store has heard of the migrations away that came before it."""
+        inherited = (at - 1 for at in self._departed_at if at > self.oldest and self._is_inherited(at))
+        added, removed = self._net(version)
+        departures = self._departures(min(version, next(inherited, version)), removed)
+        return Difference(blocks.encode(added), blocks.encode(removed), departures)
+
+    def _is_inherited(self, version: int) -> bool:
+        return self._steps[version - self.oldest - 1].first_told == 0
+
     def against(self, held: Tables) -> Difference:
         added, removed = self.rows.compare(held)
         return Difference(blocks.encode(added), blocks.encode(removed), self._departures(self.oldest, removed))

@@ -144,7 +144,7 @@ class Session:
         version = inventory.locate(self._base, self.version)
         if version not in (None, self.version) and self._base != self._in_doubt:
             version = inventory.locate(self._base, 0)  # The store may have been rolled back to the same rows.
-        return None if version is None else inventory.since(version)
+        return None if version is None else inventory.resume(version)
 
     def _report(
         self, difference: Difference, passages: list[Passage], round: int, inventory: Inventory, audit: Audit
