@@ -1,7 +1,5 @@
 """See journal/bug-registrars-guest-in-flight.md."""
 
-import pytest
-
 from tests.outsider.estate import row
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, decide, guest, provision, roll_call, setting_up
@@ -9,7 +7,6 @@ from tests.outsider.small_cloud import CONTROL, decide, guest, provision, roll_c
 IP = "10.1.0.5"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its one row becomes a binding, which no flight carries")
 def test_a_vm_that_migrates_off_its_registrar_keeps_its_address(tmp_path):
     registrar = "r" if CONTROL else "a"
     subnets = {"subnets": [row("subnets", "s", "n", "10.1.0.0/24", "", registrar)]}

@@ -30,7 +30,26 @@ class _Endings(dict[str, Ending]):
 
 def change_rows(world: World, saved: SavedReport) -> None:
     _change_rows(world, saved)
-    world.claims.recast_guests(world.state.sources[saved.origin.source])
+    world.claims.recast_guests(source := world.state.sources[saved.origin.source])
+    if world.claims.may_bind(source):
+        _end_guests_claims(world, source, saved)
+
+
+def _end_guests_claims(world: World, source: Source, saved: SavedReport) -> None:
+    """A registrar's row outlasts its own VM's port, as a binding. The claim that it also was ends with that port, and
+    a flight carries it like any other."""
+    claims, report, index = world.claims, saved.report, saved.origin.log_index
+    left = [*report.removed, *(block for departure in report.departures for block in departure.blocks)]
+    ended: dict[Ending, list[Row]] = {}
+    for port in dict.fromkeys(row[0] for row in blocks.decode(left, ("ports",)).get("ports", ())):
+        own = [claim for claim in claims.find("ports", (port,)) if claim.source is source]
+        endings = [c.ending for c in own if c.row[2] and c.ending and c.ending.log_index == index]
+        if endings and all(claim.ending for claim in own):
+            rows = dict.fromkeys(c.row for c in claims.bindings_to(port, since=index - 1) if c.source is source)
+            ended.setdefault(endings[-1], []).extend(rows)
+    for ending, addresses in ended.items():
+        if addresses:
+            claims.add_history(blocks.encode({"ips": addresses}), saved.origin, ending, as_claims=True)
 
 
 def _change_rows(world: World, saved: SavedReport) -> None:

@@ -90,7 +90,7 @@ class Claims(Reported):
         elif blocks:
             self._add(blocks, origin, CURRENT)
 
-    def _add(self, blocks: Sequence[bytes], origin: Provenance, status: int) -> None:
+    def _add(self, blocks: Sequence[bytes], origin: Provenance, status: int, as_claims: bool = False) -> None:
         if (expected := self._expected) and expected[0].blocks is not blocks:
             self._drop_expected(until=blocks)
         parcel = expected.popleft() if expected else self._intake.expect(blocks)
@@ -105,7 +105,7 @@ class Claims(Reported):
             if row.registrar == source.host:
                 self._registrars.add(source.id)
                 self._register(row.subnet)
-        binds = self._binds(source, facts.tallies) if source.id in self._registrars else None
+        binds = self._binds(source, facts.tallies) if source.id in self._registrars and not as_claims else None
         report, self.changed = self.notes.reports.add(origin), True
         while (noted := revealer.reveal(lot, parcel.number, source.id, report, status, binds)) == UNLABELLED:
             self._numbers(facts.tallies)
@@ -120,14 +120,19 @@ class Claims(Reported):
         return bytes([source.id in registrars.get(names[number], ()) for number in self._numbers(tallies)])
 
     def add_history(
-        self, blocks: Sequence[bytes], origin: Provenance, ending: Ending, only: Tables | None = None
+        self,
+        blocks: Sequence[bytes],
+        origin: Provenance,
+        ending: Ending,
+        only: Tables | None = None,
+        as_claims: bool = False,
     ) -> None:
-        """Of their rows, all but `only` are forgotten at once."""
+        """Of their rows, all but `only` are forgotten at once. With `as_claims`, no address is a binding."""
         if not blocks:
             return
         self._drop_expected(until=blocks)
         firsts = self.columns.seen[:]
-        self._add(blocks, origin, ENDED)
+        self._add(blocks, origin, ENDED, as_claims)
         for table, first, end in zip(COLUMNS, firsts, self.columns.seen, strict=False):
             if first == end:
                 continue
@@ -306,6 +311,9 @@ class Claims(Reported):
             else:
                 self.note_claims(rows[:1])
             self._touch_rows("ips", rows)
+
+    def may_bind(self, source: Source) -> bool:
+        return source.id in self._registrars
 
     def recast_guests(self, source: Source) -> None:
         """A registrar that runs VMs has one row for a binding and for its own VM's claim. It is a claim while that VM's
