@@ -10,4 +10,4 @@ are cabled to its switches.
 
 **Test.** `tests/outsider/test_late_attest_of_a_rack.py`. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
 
-Not fixed.
+**Fix.** Both ask `hosts.meant` which hosts a decision is about. It costs nothing.

@@ -2,13 +2,10 @@
 
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, SUBNET, decide, provision, rebuilt, roll_call, setting_up
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rack's subjects lack the hosts that only cables name")
 def test_a_late_attest_of_a_rack_does_not_undo_the_readmission_of_a_host_cabled_in_it(tmp_path):
     links = [{"host": "sw", "peer": peer} for peer in ("a", "new")]
     machines = {"a": ("hypervisor", {}), "sw": ("switch", {"links": links})}

@@ -18,6 +18,12 @@ def _chosen(world: World, what: requests.OnHosts) -> list[str]:
     if unknown or not (what.hosts or what.racks):
         message = f"Not known: {name_some(unknown)}." if unknown else "Name a host or a rack."
         raise Refused(message, code="no-such-host", next_step="See `rollcall hosts`.")
+    return meant(world, what)
+
+
+def meant(world: World, what: requests.OnHosts) -> list[str]:
+    """With a rack go the hosts that are known only from its cables."""
+    topology = world.topology
     named = topology.map.named_hosts
     in_racks = {host for rack in what.racks for host in topology.racks.get(rack, ())}
     cabled = [host for host in topology.racks.get("", ()) if named.get(host) and in_racks.issuperset(named[host])]

@@ -7,6 +7,7 @@ that was refused counts too: whoever readmits a host that is not attested does n
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.replica.ledger import terms
+from rollcall.replica.ledger.decisions import hosts
 from rollcall.replica.ledger.state import State, remember
 from rollcall.replica.ledger.world import World
 
@@ -40,8 +41,7 @@ def admit(world: World, decision: requests.Decision) -> None:
         return
     subjects, rivals = [terms.digest(decision).hex()], [EPOCH]
     if isinstance(what, requests.OnHosts):
-        hosts = {*what.hosts, *(host for rack in what.racks for host in world.topology.racks.get(rack, ()))}
-        subjects += [*(f"host {host}" for host in sorted(hosts)), *(f"rack {rack}" for rack in what.racks)]
+        subjects += [*(f"host {host}" for host in hosts.meant(world, what)), *(f"rack {rack}" for rack in what.racks)]
     if isinstance(what, requests.Roster):
         subjects, rivals = [_ROSTER], [*rivals, _RETIREMENT]
     if isinstance(what, requests.Retire):
