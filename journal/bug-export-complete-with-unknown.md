@@ -7,6 +7,8 @@
 
 **Cause.** `store/pending.py` adds the rows to the export alone. Scopes and verdicts do not know of them.
 
-**Test.** `tests/outsider/test_export_complete_with_unknown.py`. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
+**Test.** `tests/export/test_pending_scopes.py`, expected to fail.
+It replaces the finder's test on real processes, whose outcome depended on timing.
 
-Not fixed.
+**Not fixed**, and not tried. The export errs to the safe side. To open the scope in the export alone would make it disagree with
+`get` on one more thing, so the verdicts themselves have to learn of pending provisions.

@@ -10,4 +10,5 @@ restarted with its disk. The VM was later seen to be deleted on c, but read `mov
 
 **Test.** `tests/outsider/test_restart_drops_arrival.py`. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
 
-Not fixed.
+**Not fixed**, and not tried. Arrivals would have to be kept and numbered too. A replayed arrival whose VM left while no agent ran
+would also need its end, or the safe `moving` could become a wrong `absent`.

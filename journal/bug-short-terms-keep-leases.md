@@ -9,6 +9,7 @@ issue covers only the case in which every gateway is dead.
 **Cause.** `Leases._list` counts only the time from the first tick of a term to its last list. Neither the 1.7 s with no leader
 nor the end of a term counts, so short terms add almost nothing.
 
-**Test.** `tests/outsider/test_short_terms_keep_leases.py`. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
+**Test.** `tests/sim/test_short_terms.py`, expected to fail, with a control that passes.
+It replaces the finder's test on real processes, whose outcome depended on timing.
 
-Not fixed.
+**Not fixed**, and not tried. The time with no leader would have to be counted on a clock that no two leaders share.

@@ -9,6 +9,8 @@ V18.
 
 **Cause.** The doubt is kept as a migration with no id, and `flights._ends` lets only a stay on another host end one.
 
-**Test.** `tests/outsider/test_usurped_host.py`. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
+**Test.** `tests/ledger/test_usurped_host.py`, expected to fail.
+It replaces the finder's test on real processes, whose outcome depended on timing.
 
-Not fixed.
+**Not fixed.** Letting the same host end the flight was rejected on paper: the copy could then start and delete its own twin of the
+VM, and the paused machine's would read `absent`. The arrival has to be tied to the machine that was replaced.

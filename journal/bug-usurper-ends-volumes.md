@@ -8,6 +8,8 @@ Its volume, which was still there, read `absent`. So does a local volume of a hy
 **Cause.** Only `stays.take_untold` reads `Source.usurped`, so only VMs and ports are doubted. Every other row of the paused
 machine ends as after a restart.
 
-**Test.** `tests/outsider/test_usurped_host.py`. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
+**Test.** `tests/ledger/test_usurped_host.py`, expected to fail.
+It replaces the finder's test on real processes, whose outcome depended on timing.
 
-Not fixed.
+**Not fixed**, and not tried. Volumes have no flights, and `abandon` takes none. So a fix needs a doubt of their own, and a command
+that ends it.
