@@ -11,4 +11,6 @@ For a running VM, `domain._images_behind` skips only the nameless bases of such 
 Shown by `test_the_volume_under_a_stopped_vms_named_overlay_is_not_given_out` in tests/real/machines/test_unseen_users.py, which
 passes with `ROLLCALL_CONTROL=1`.
 
-Not fixed.
+**Fix.** Headers are followed unless the file's own name is a volume's.
+
+**Cost.** None.

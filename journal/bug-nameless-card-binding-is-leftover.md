@@ -13,4 +13,6 @@ address join the two: the port's row says `addresses=unknown`.
 Shown by `test_the_binding_of_a_running_vm_whose_card_has_no_id_is_no_leftover` in tests/real/machines/test_unseen_users.py, which
 passes with `ROLLCALL_CONTROL=1`.
 
-Not fixed.
+**Fix.** A nova VM's card with no id makes it unsure of `ports` again. Only other VMs say `port-ids`.
+
+**Cost.** Such a VM closes the subnets in its reach that have neither a registrar nor a seal.

@@ -11,7 +11,7 @@ each later one for every reachable host.
 **A wrong turn.** Deadlines in the agent would mend the first two, but not the third: that agent reports promptly, and each new
 baseline spoils everyone's cover. They would also make thousands blind when one busy disk slows all their saves.
 
-**Fix.** The leader watches who owes a baseline or an answer (`control/laggards.py`). After 20 s it logs that the agent is *overdue*.
+**Fix.** The leader watches who owes a baseline or an answer (`control/laggards.py`). After 15 s it logs that the agent is *overdue*.
 The host then reads `blind`, counts as silent, and is in the queue, until it answers a call that came after its baseline. This
 can only make answers `unknown`. The first version also called a lone late host overdue, and hosts that waited their turn in a slow
 storm: two tests of requests that outwait a busy store caught that. So while most hosts lag, or some keep catching up, the limit is

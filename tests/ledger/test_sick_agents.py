@@ -3,7 +3,6 @@
 import pytest
 
 from rollcall.model.protocol import agent
-from rollcall.replica.control.laggards import OVERDUE_S
 from rollcall.replica.control.planner import is_settled
 from rollcall.replica.ledger import jobs
 from rollcall.replica.queries.queue import queue
@@ -11,7 +10,6 @@ from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_second_thoughts import EXPORT, cloud
 
 SUBNET = rows(subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24", "racks": "r1", "registrar": "sw"}])
-LATE_S = int(OVERDUE_S) + 5
 NODE = rows(hosts=[host_row("st", "r2")], volumes=[{"volume": "d", "host": "st"}])
 
 
@@ -40,7 +38,7 @@ def test_a_node_that_never_finishes_a_roll_call_counts_as_silent_until_it_does(s
     desk = rebuilding()
     if sickness != "no report":
         desk.report("st", NODE)
-    for _ in range(LATE_S):
+    for _ in range(20):
         without(desk, "st", lambda: desk.run(1))
         if sickness == "always a new baseline":
             desk.connect("st")
@@ -61,7 +59,7 @@ def test_a_node_that_is_only_slow_gets_longer_the_next_time():
     desk.run(2)
     for expected in (["blind"], []):
         desk.roll_call("a", "sw")
-        without(desk, "st", lambda: desk.run(LATE_S))
+        without(desk, "st", lambda: desk.run(20))
         assert named(desk) == expected
         desk.run(7)
 
@@ -104,3 +102,13 @@ def test_the_export_of_a_shared_volume_quotes_its_row():
     desk.run(0.5, obey=False)
     (job,) = desk.world.state.jobs.values()
     assert [order.action for _, order in job.orders if "volumes" in order.rows] == ["export", "create"]
+
+
+def test_the_time_for_an_answer_begins_with_the_first_report():
+    desk = rebuilding()
+    without(desk, "st", lambda: desk.run(10))
+    desk.report("st", NODE)
+    without(desk, "st", lambda: desk.run(12))
+    assert named(desk) == []
+    without(desk, "st", lambda: desk.run(6))
+    assert named(desk) == ["blind"]

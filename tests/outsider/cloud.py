@@ -153,15 +153,15 @@ class Cloud:
     def acts(self):
         return [act for cells in self.hosts for act in read_lines(self.folder / f"{cells['host']}.json.acts")]
 
-    def end_provisions(self, killed):
-        """Waits until none is open. One may be left to the operator only if its host's agent is among the `killed`,
-        says that it cannot know, and made nothing."""
+    def end_provisions(self, disks):
+        """Waits until none is open. `disks` pairs each agent that was killed with what then became of its disk.
+        One may be left to the operator only if that explains why its agent cannot know, and it made nothing."""
 
         def has_none():
             status, queue = self.get(0, "queue")
             for item in (item for item in queue if status == 200 and item["cause"] == "uncertain-provisions"):
-                for vm, host in filter(None, map(_unknowable, item["evidence"])):
-                    assert host in killed, item
+                for vm, host, causes in filter(None, map(_unknowable, item["evidence"])):
+                    assert any((host, disk) in disks for disk in causes), item
                     if vm not in {act["rows"]["vms"][0]["vm"] for act in self.acts() if act["action"] == "create"}:
                         self.cli("abandon", vm)
             return self.get(0, "status")[1].get("provisioning") == 0
@@ -211,10 +211,10 @@ class Cloud:
 
 
 def _unknowable(line):
-    """The VM and the host, from the queue's line about a create that an agent has no record of."""
+    """The VM, the host and the disks that would explain it, from the queue's line about a create that an agent has no record of."""
     lost = re.fullmatch(r"VM (\S+): the agent on (\S+) has lost its record of the order\.", line)
     begun = re.fullmatch(r"VM (\S+): on (\S+), its agent began the create, and has no record of how that ended\.", line)
-    return (found := lost or begun) and found.groups()
+    return (found := lost or begun) and (*found.groups(), ("old", "empty") if lost else ("old", "keep"))
 
 
 def _has_ended(process):

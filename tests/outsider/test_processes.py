@@ -56,7 +56,7 @@ def test_agents_are_not_held_by_a_replica_whose_process_hangs_from_its_start(tmp
 
 
 def test_a_create_that_outlives_its_agent_is_neither_refused_nor_repeated(tmp_path):
-    dice = Random(5)
+    dice, disks = Random(5), set()
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas)
         cloud.add_agents({host: ("hypervisor", {}) for host in "ab"}, act_s=-1.5)
@@ -67,11 +67,12 @@ def test_a_create_that_outlives_its_agent_is_neither_refused_nor_repeated(tmp_pa
                 agent = cloud.running.pop(host := dice.choice("ab"))
                 agent.send_signal(dice.choice([signal.SIGKILL, signal.SIGTERM]))
                 agent.wait()
-                if dice.random() < 0.5:
+                if is_emptied := dice.random() < 0.5:
                     shutil.rmtree(tmp_path / f"agents/{host}/state", ignore_errors=True)
+                disks.add((host, "empty" if is_emptied else "keep"))
                 cloud.start_agent(host)
             load.goes_on()
-        cloud.end_provisions(killed=set("ab"))
+        cloud.end_provisions(disks)
         load.provisions += [(wish, cloud.post(0, "provision", **wish)[1]) for wish, a in load.provisions if "vm" in a]
         load.judge()
 

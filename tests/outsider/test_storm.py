@@ -107,7 +107,7 @@ def judge_exports(storm):
 
 def judge_the_end(storm):
     cloud = storm.cloud
-    cloud.end_provisions(killed={words[2] for words in storm.diary if words[1] == "restarted"})
+    cloud.end_provisions({words[2:] for words in storm.diary if words[1] == "restarted"})
     cloud.cli("call")
     exports = [cloud.export(number) for number in cloud.replicas]
     assert all(export == exports[0] for export in exports)

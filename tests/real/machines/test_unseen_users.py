@@ -8,12 +8,11 @@ from tests.real.lab.ceph import start_ceph
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import boot, virsh
 from tests.real.machines.test_agent import hypervisor
-from tests.real.machines.test_plain_libvirt import bug, provision, roll_call, state
+from tests.real.machines.test_plain_libvirt import provision, roll_call, state
 
 A, B = Guest(11), Guest(12)
 
 
-@bug("an overlay that has a volume's id of its own is not followed")
 def test_the_volume_under_a_stopped_vms_named_overlay_is_not_given_out(hv1, bare):
     start_ceph(bare)
     bare.run("rbd", "create", "--size", "1G", "volumes/volume-data")
@@ -34,7 +33,6 @@ def test_the_volume_under_a_stopped_vms_named_overlay_is_not_given_out(hv1, bare
         assert provision(site, volume="data").outcome == "refused"
 
 
-@bug("a card with no id makes nobody doubt a port that only the registrar knows")
 def test_the_binding_of_a_running_vm_whose_card_has_no_id_is_no_leftover(hv1, bare):
     """Nova lists a VM's ports only since version 23, and a Linux bridge does not know their ids."""
     virsh(hv1, "define", "/dev/stdin", input=A.xml(version="1.1" if CONTROL else "1.0"))

@@ -14,7 +14,7 @@ from rollcall.replica.ledger.state import Source
 from rollcall.replica.ledger.world import World
 
 LOOK_EVERY_S = 1.0
-OVERDUE_S = 20.0
+OVERDUE_S = 15.0
 CALM_S = 5.0  # While most hosts lag, or some keep catching up, it is the store that is slow,
 LONGEST_S = 120.0  # but that excuses nobody for longer than this.
 

@@ -120,7 +120,8 @@ class Describer:
         unplaced = sorted(domain.listed.keys() - {port for port, _, _ in cards})
         why, doubts = "", {}
         if nameless and not unplaced:  # Every card is reported, though not under the id that a backup may have for it.
-            doubts["port-ids"] = f"nothing tells which port card {next(iter(nameless.values())).mac} is"
+            table = "ports" if domain.manager == "nova" else "port-ids"  # Neutron may bind addresses to its true id.
+            doubts[table] = f"nothing tells which port card {next(iter(nameless.values())).mac} is"
         if unplaced:
             is_whole = len(unplaced) == len(nameless)  # Which card is which is not known, but all are there.
             why = "" if is_whole else f"nova's metadata lists port {unplaced[0]}, which matches no card"
