@@ -10,4 +10,7 @@ file, but names only trust in an old store as the price.
 **Cause.** The old memory's `creates_from` is earlier than the order's session, and its list lacks the order. `jobs._settle_order`
 takes that as proof that the create never ran. Nothing checks that the memory is at least as new as the order.
 
-Not fixed. Test: tests/outsider/test_old_memory_creates_twice.py.
+**Fix.** After an agent's restart a create is sent again only once every hypervisor has answered with no trace of the VM. What is left, and the cost,
+are in [bug-create-outcome-guessed](bug-create-outcome-guessed.md).
+
+Test: tests/outsider/test_old_memory_creates_twice.py.

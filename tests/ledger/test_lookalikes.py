@@ -96,3 +96,17 @@ def test_a_restart_needs_no_operator():
 @undecidable("once the first machine's connection has ended, a second says what the first would say after a reboot")
 def test_a_copy_of_a_disconnected_agent_does_not_prove_its_vms_gone():
     assert replaced(100, paused=False, place="elsewhere").read("vm", "web") != "absent"
+
+
+def test_a_process_in_the_same_place_is_a_restart_even_with_no_memory():
+    desk = cloud(vm("web", "hv1", ip=IP))
+    desk.cut("hv1")
+    for number, boot in ((1000, "first"), (1001, "second")):
+        desk.connections["hv1"] = number
+        desk.send(gateway.Opened(number, agent.Hello("hv1", boot, 1, 0, 0, "here"), "serial"))
+        if boot == "first":
+            desk.report("hv1")
+            desk.send(gateway.Quiet(number, True))
+    desk.report("hv1", removed=vm("web", "hv1", ip=IP))
+    desk.roll_call()
+    assert desk.read("vm", "web") == "absent"

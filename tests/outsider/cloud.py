@@ -211,7 +211,7 @@ class Cloud:
 
 
 def _unknowable(line):
-    """The VM, the host and the disks that would explain it, from the queue's line about a create that an agent has no record of."""
+    """From the queue's line about a create with no record: the VM, the host, and the disks that would explain it."""
     lost = re.fullmatch(r"VM (\S+): the agent on (\S+) has lost its record of the order\.", line)
     begun = re.fullmatch(r"VM (\S+): on (\S+), its agent began the create, and has no record of how that ended\.", line)
     return (found := lost or begun) and (*found.groups(), ("old", "empty") if lost else ("old", "keep"))

@@ -3,8 +3,6 @@
 import shutil
 import signal
 
-import pytest
-
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import random_id, row
 from tests.outsider.small_cloud import CONTROL, roll_call, setting_up
@@ -12,7 +10,6 @@ from tests.outsider.small_cloud import CONTROL, roll_call, setting_up
 SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-old-memory-creates-twice.md")
 def test_a_create_that_an_old_memory_lacks_is_not_run_again(tmp_path):
     with Cloud(tmp_path) as cloud:
         a, b = f"a{cloud.port}", f"b{cloud.port}"

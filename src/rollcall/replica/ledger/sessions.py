@@ -142,7 +142,7 @@ def _seat(world: World, connection: Connection, source: Source) -> None:
     _stop_waiting(world, connection)
     if old := connection_of(state, source):
         hello = connection.hello
-        if old.hello.boot != hello.boot and (old.hello.place != hello.place or not hello.generation):
+        if old.hello.boot != hello.boot and (old.hello.place != hello.place or not (hello.place or hello.generation)):
             source.usurped = state.index
         _forget(world, old, Standing(old.number, ended="a newer connection has replaced it"))
     connection.source = source.id
