@@ -14,3 +14,5 @@ passes with `ROLLCALL_CONTROL=1`.
 **Fix.** Headers are followed unless the file's own name is a volume's.
 
 **Cost.** None.
+
+**Not fixed** for a local file that is named `volume-UUID`: `overlays.bases` still skips it. The test's `name` case is expected to fail.

@@ -2,25 +2,29 @@
 
 import json
 
+import pytest
+
 from tests.machines.samples import NETWORK, SUBNET, Guest, some_uuid
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.lab.ceph import start_ceph
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import boot, virsh
 from tests.real.machines.test_agent import hypervisor
-from tests.real.machines.test_plain_libvirt import provision, roll_call, state
+from tests.real.machines.test_plain_libvirt import bug, provision, roll_call, state
 
 A, B = Guest(11), Guest(12)
 
 
-def test_the_volume_under_a_stopped_vms_named_overlay_is_not_given_out(hv1, bare):
+@pytest.mark.parametrize("by", ["serial", pytest.param("name", marks=bug("a file named as a volume is not followed"))])
+def test_the_volume_under_a_stopped_vms_named_overlay_is_not_given_out(hv1, bare, by):
+    top = f"/run/volume-{some_uuid('top')}" if by == "name" and not CONTROL else "/run/top"
     start_ceph(bare)
     bare.run("rbd", "create", "--size", "1G", "volumes/volume-data")
     server = [{"host": bare.address, "port": "6789"}]
     base = {"file": {"driver": "rbd", "pool": "volumes", "image": "volume-data", "server": server}}
-    hv1.run("qemu-img", "create", "-f", "qcow2", "-u", "-F", "raw", "-b", f"json:{json.dumps(base)}", "/run/top", "1G")
-    serial = "" if CONTROL else f"<serial>{some_uuid('top')}</serial>"
-    disk = f"<disk type='file'><driver type='qcow2'/><source file='/run/top'/><target dev='vdb'/>{serial}</disk>"
+    hv1.run("qemu-img", "create", "-f", "qcow2", "-u", "-F", "raw", "-b", f"json:{json.dumps(base)}", top, "1G")
+    serial = "" if CONTROL or by == "name" else f"<serial>{some_uuid('top')}</serial>"
+    disk = f"<disk type='file'><driver type='qcow2'/><source file='{top}'/><target dev='vdb'/>{serial}</disk>"
     boot(hv1, A, disks=disk)
     boot(hv1, B)
     volumes = {"protocol": "rbd", "source": "volumes/volume-{volume}", "servers": [f"{bare.address}:6789"]}
