@@ -12,3 +12,5 @@ It replaces the finder's test on real processes, whose outcome depended on timin
 
 **Not fixed**, and not tried. The export errs to the safe side. To open the scope in the export alone would make it disagree with
 `get` on one more thing, so the verdicts themselves have to learn of pending provisions.
+
+These rows also changed `test_an_export_is_of_one_moment_and_appears_whole_or_not_at_all`. It now counts them apart, and allows one for each caller.

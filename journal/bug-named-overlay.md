@@ -11,8 +11,6 @@ For a running VM, `domain._images_behind` skips only the nameless bases of such 
 Shown by `test_the_volume_under_a_stopped_vms_named_overlay_is_not_given_out` in tests/real/machines/test_unseen_users.py, which
 passes with `ROLLCALL_CONTROL=1`.
 
-**Fix.** Headers are followed unless the file's own name is a volume's.
+**Fix.** The header of every local qcow2 file is followed. A first fix still skipped files named `volume-UUID`, and the tester broke that too.
 
 **Cost.** None.
-
-**Not fixed** for a local file that is named `volume-UUID`: `overlays.bases` still skips it. The test's `name` case is expected to fail.

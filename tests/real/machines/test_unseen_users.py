@@ -10,12 +10,12 @@ from tests.real.lab.ceph import start_ceph
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import boot, virsh
 from tests.real.machines.test_agent import hypervisor
-from tests.real.machines.test_plain_libvirt import bug, provision, roll_call, state
+from tests.real.machines.test_plain_libvirt import provision, roll_call, state
 
 A, B = Guest(11), Guest(12)
 
 
-@pytest.mark.parametrize("by", ["serial", pytest.param("name", marks=bug("a file named as a volume is not followed"))])
+@pytest.mark.parametrize("by", ["serial", "name"])
 def test_the_volume_under_a_stopped_vms_named_overlay_is_not_given_out(hv1, bare, by):
     top = f"/run/volume-{some_uuid('top')}" if by == "name" and not CONTROL else "/run/top"
     start_ceph(bare)

@@ -15,7 +15,7 @@ _MAX_NAME_BYTES, _MAX_DEPTH = 1023, 200  # QEMU's limit, and libvirt's.
 def bases(disks: Iterable[Disk]) -> Iterator[Disk]:
     for top in disks:
         disk = top
-        for _ in range(_MAX_DEPTH if top.format == "qcow2" and not top.stored_as else 0):
+        for _ in range(_MAX_DEPTH if top.format == "qcow2" else 0):
             if not (disk.protocol == "file" and is_local_file(disk.source) and (name := _backing_name(disk.source))):
                 break
             is_path = ":" not in name.partition("/")[0]
