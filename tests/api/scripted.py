@@ -138,7 +138,8 @@ class Replicas:
             self.links[number] = link = StoreLink(number, 3)
             link.open(socket_address(self.configs[number].data, SOCKET))
             await link.wait_until_heard()
-            return await serve(Proxy(link), link, Board(1).take(0), self.configs[number])
+            certificate = tls.own_certificate(self.configs[number].credentials)
+            return await serve(Proxy(link), link, Board(1).take(0), self.configs[number], certificate)
 
         self._running[number] = self.run(start())
 

@@ -73,6 +73,11 @@ class Cluster:
             command = [*ROLLCALL, "server", "--config", self.site.server_config(number)]
             self.servers[number] = psutil.Popen(command, stderr=log, start_new_session=True)
 
+    def restart(self, number):
+        self.servers[number].terminate()
+        self.servers[number].wait()
+        self.start(number)
+
     def run(self, line, code=0):
         environment = os.environ | {"ROLLCALL_CONFIG": str(self.site.client_config()), "ROLLCALL_SITE": "site"}
         ran = subprocess.run(
@@ -234,3 +239,23 @@ def test_without_a_quorum_status_is_stale_and_reads_are_unavailable(cluster):
     for number in (1, 2):
         cluster.start(number)
     eventually(lambda: cluster.json("get vm web")["state"] == "live", 60)
+
+
+def test_doctor_warns_of_a_renewed_certificate_until_the_server_is_restarted(tmp_path):
+    cluster = Cluster(tmp_path)
+    credentials, address = cluster.site.server_config(0).parent / "credentials", cluster.site.replicas[0].api
+
+    def result():
+        ran = subprocess.run(
+            [*ROLLCALL, "doctor", "--json", "--config", cluster.site.client_config()], capture_output=True
+        )
+        found = {(each["check"], each["subject"]): each["result"] for each in json.loads(ran.stdout)}
+        return found.get(("certificate", address))
+
+    cluster.site.authority.issue(credentials, "replica", "0", days=10)
+    with cluster:
+        assert eventually(result, 60) == "warning"
+        cluster.site.authority.issue(credentials, "replica", "0")
+        assert eventually(result, 60) == "warning"
+        cluster.restart(0)
+        assert eventually(result, 60) == "ok"

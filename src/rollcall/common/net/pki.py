@@ -64,6 +64,10 @@ def certificate_expiry(credentials: Path) -> float:
     return load_certificate(credentials / "cert.pem").not_valid_after_utc.timestamp()
 
 
+def expiry(pem: bytes) -> float:
+    return x509.load_pem_x509_certificate(pem).not_valid_after_utc.timestamp()
+
+
 def load_certificate(path: Path) -> x509.Certificate:
     try:
         return x509.load_pem_x509_certificate(path.read_bytes())

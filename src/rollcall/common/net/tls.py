@@ -43,6 +43,14 @@ def context(credentials: Path, *, server: bool) -> ssl.SSLContext:
     return tls
 
 
+def own_certificate(credentials: Path) -> bytes:
+    """In PEM."""
+    try:
+        return (credentials / "cert.pem").read_bytes()
+    except OSError as error:
+        raise BadInput(f"cannot use the credentials in {credentials}: {error}") from error
+
+
 def peer(transport: "asyncio.BaseTransport") -> Identity:
     return identity(transport.get_extra_info("peercert") or {})
 

@@ -7,11 +7,12 @@ from rollcall.common.config import ServerConfig
 from rollcall.model.views import MachineView
 
 
-def look(config: ServerConfig) -> MachineView:
-    from rollcall.common.net.pki import certificate_expiry  # Slow to import, and a restart is on the clock.
+def look(config: ServerConfig, first_certificate: bytes) -> MachineView:
+    """A process keeps the certificate that it started with: the server's first, or after a restart the one on disk."""
+    from rollcall.common.net import pki  # Slow to import, and a restart is on the clock.
 
     disk = os.statvfs(config.data)
-    expires_at = certificate_expiry(config.credentials)
+    expires_at = min(pki.expiry(first_certificate), pki.certificate_expiry(config.credentials))
     return MachineView(
         time=time.time(),
         disk_free_bytes=disk.f_bavail * disk.f_frsize,

@@ -37,9 +37,9 @@ log = structlog.get_logger()
 
 
 class Api:
-    def __init__(self, service: Service, link: StoreLink, board: Board, config: ServerConfig) -> None:
+    def __init__(self, service: Service, link: StoreLink, board: Board, config: ServerConfig, first: bytes) -> None:
         self._service, self._board = service, board
-        self._machine = partial(machine.look, config)
+        self._machine = partial(machine.look, config, first)
         self.standing = Standing(link, board)
         self._revocations, self._reload_at = revocations.Revocations(config.credentials), 0.0
         relay = cast(Service, Proxy(link, undecoded=True))
@@ -167,9 +167,12 @@ class Serving:
             await listener.close()
 
 
-async def serve(service: Service, link: StoreLink, board: Board, config: ServerConfig) -> Serving:
-    """Listen on `listen_api`, and on `listen_health` if it is set. Returns once listening."""
-    api = Api(service, link, board, config)
+async def serve(service: Service, link: StoreLink, board: Board, config: ServerConfig, first: bytes) -> Serving:
+    """Listen on `listen_api`, and on `listen_health` if it is set. Returns once listening.
+
+    `first` is the certificate that the server started with, in PEM.
+    """
+    api = Api(service, link, board, config, first)
     context = tls.context(config.credentials, server=True)
     secure = Listener(api.application(), context, api.turn_away, shares_port=True)
     listeners = [await secure.start(config.listen_api)]

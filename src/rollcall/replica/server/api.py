@@ -20,17 +20,17 @@ from rollcall.replica.log import revoked
 from rollcall.replica.log.admin import socket_address
 
 
-async def _main(config: ServerConfig, board: Board) -> None:
+async def _main(config: ServerConfig, board: Board, first_certificate: bytes) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(2))  # More would only each keep a heap.
     link = StoreLink(config.replica, len(config.peers), revoked.read(config.data))
     link.open(socket_address(config.data, SOCKET))
     parts = Parts(cast(Service, Proxy(link)), socket_address(config.data))
     service = Checked(link, parts, tls.operator_public_key(config.credentials))
-    await serve(cast(Service, service), link, board, config)
+    await serve(cast(Service, service), link, board, config, first_certificate)
     gc.freeze()
     gc.set_threshold(5_000, 10, 100)
     await asyncio.Event().wait()
 
 
-def run(config: ServerConfig, board: Board, slot: int) -> None:
-    uvloop.run(_main(config, board.take(slot)))
+def run(config: ServerConfig, board: Board, slot: int, first_certificate: bytes) -> None:
+    uvloop.run(_main(config, board.take(slot), first_certificate))

@@ -33,8 +33,9 @@ def run_server(config: ServerConfig) -> None:
         _child("store", "rollcall.replica.store.process", config),
     ]
     children.append(_child("front", "rollcall.replica.front.process", config))
-    board = Board(config.api_processes)
-    children += [_child("api", "rollcall.replica.server.api", config, board, slot) for slot in range(board.processes)]
+    board, certificate = Board(config.api_processes), tls.own_certificate(config.credentials)
+    for slot in range(board.processes):
+        children.append(_child("api", "rollcall.replica.server.api", config, board, slot, certificate))
     children += _gateways(own_gateway(config))
     if config.listen_enroll:
         children.append(_child("enroll", "rollcall.replica.server.enrolment", config))
