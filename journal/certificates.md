@@ -47,6 +47,6 @@ agent, which it could do anyway by writing to the log.
 
 ## Join tokens
 
-A token is a document signed with the operator's key, holding the root certificate, an expiry and optionally a list of
-hosts. Replicas need no list of tokens and no quorum, so agents can enrol before the store is up. The price: a token
-cannot be withdrawn or made single-use, hence the default life of one hour.
+A token is a document signed with the operator's key, holding the root certificate, an expiry and a list of
+hosts. Replicas need no list of tokens. A token cannot be made single-use, hence the default life of one hour. At first
+enrolment needed no quorum either, which [revoking tokens](bug-keys-cannot-be-withdrawn.md) has ended.

@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 import zipfile
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -62,9 +62,8 @@ class Cloud:
         return eventually(found, 60)
 
 
-@pytest.fixture(scope="module")
-def cloud(tmp_path_factory):
-    cloud = Cloud(tmp_path_factory.mktemp("bundle"))
+@contextmanager
+def running(cloud):
     commands = [[*ROLLCALL, "server", "--config", cloud.site.server_config(number)] for number in range(3)]
     servers = [subprocess.Popen(command, stderr=subprocess.DEVNULL) for command in commands]
 
@@ -73,16 +72,32 @@ def cloud(tmp_path_factory):
             return cloud.client.status(allow_stale=False)
 
     try:
-        made = cloud.rollcall("enroll bundle --roster hosts.csv --template sources.toml --out agent.run")
-        assert made.returncode == 0, made.stderr
         eventually(serving, 60)
-        assert cloud.rollcall("rebuild").returncode == 0
-        yield cloud
+        yield
     finally:
-        for process in (*cloud.agents(), *servers):
-            process.terminate()
+        for server in servers:
+            server.terminate()
         for server in servers:
             server.wait()
+
+
+@contextmanager
+def with_bundle(folder):
+    cloud = Cloud(folder)
+    made = cloud.rollcall("enroll bundle --roster hosts.csv --template sources.toml --out agent.run")
+    assert made.returncode == 0, made.stderr
+    try:
+        yield cloud
+    finally:
+        for agent in cloud.agents():
+            agent.terminate()
+
+
+@pytest.fixture(scope="module")
+def cloud(tmp_path_factory):
+    with with_bundle(tmp_path_factory.mktemp("bundle")) as cloud, running(cloud):
+        assert cloud.rollcall("rebuild").returncode == 0
+        yield cloud
 
 
 def test_it_is_small_private_and_holds_no_key_or_heavy_library(cloud):
@@ -192,3 +207,41 @@ def test_the_playbook_starts_every_host_and_changes_nothing_the_second_time(clou
         assert ran.returncode == 0 and ran.stdout.count(f"changed={changed}") == 3, ran.stdout + ran.stderr
     for host in ("a1", "a2", "service"):
         cloud.sees("vm", f"on-{host}")
+
+
+def test_a_revoked_bundle_enrols_nobody(cloud):
+    made = cloud.rollcall("enroll bundle --add late hypervisor r1 --template sources.toml --out leaked.run")
+    assert made.returncode == cloud.rollcall("revoke --token leaked.run").returncode == 0
+    assert "revoked" in cloud.install("--dir leaked --host late", "leaked.run").stderr and not cloud.agents("leaked")
+
+
+def test_a_leaked_signing_key_is_replaced_by_the_steps_that_the_command_prints(tmp_path):
+    def succeeds(line):
+        ran = cloud.rollcall(line)
+        assert ran.returncode == 0, ran.stderr
+
+    def host():
+        return json.loads(cloud.rollcall("hosts --json --config new/client.toml").stdout or "[{}]")[0]
+
+    with with_bundle(tmp_path) as cloud:
+        with running(cloud):
+            succeeds("rebuild")
+            assert cloud.install("--dir d --host h1").returncode == 0
+            cloud.sees("vm", "on-h1")
+        succeeds("enroll signing-key")
+        for number in range(3):
+            shutil.copy(
+                tmp_path / "rollcall-site/authority/operator.pub",
+                cloud.site.server_config(number).parent / "credentials",
+            )
+        succeeds("enroll client new --role operate --signing-key --out new")
+        with running(cloud):
+            assert "did not sign" in cloud.rollcall("epoch advance").stderr
+            assert "did not sign" in cloud.install("--dir d --host h2").stderr
+            succeeds("epoch renew --config new/client.toml")
+            succeeds("enroll bundle --roster hosts.csv --template sources.toml --out new.run")
+            assert "Started: h1" in cloud.install("--dir d --host h1", "new.run").stdout
+            trusted = (tmp_path / "d/hosts/h1/credentials/operator.pub").read_text()
+            assert trusted == (tmp_path / "new/credentials/operator.pub").read_text()
+            succeeds("epoch advance --config new/client.toml")
+            eventually(lambda: host().get("status") == "covered", 60)

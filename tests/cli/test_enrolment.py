@@ -9,13 +9,16 @@ import pytest
 from rollcall.client.enrolment import make_token, read_token
 from rollcall.common import config
 from rollcall.common.net import pki
+from rollcall.common.net.revocations import Revocations
+from rollcall.model.errors import Unavailable
+from rollcall.model.signed import Revocation, sign
 from rollcall.replica.server import enrolment
 from tests.api.scripted import eventually
 
 
 @pytest.fixture
 def token(replicas, cli):
-    listener = replicas.run(enrolment.serve(replicas.configs[1]))  # The other two are down.
+    listener = replicas.run(enrolment.serve(replicas.configs[1], replicas.links[1]))  # The other two are down.
     text = cli("enroll token --host h1 --host operate/x").out
     Path("token").write_text(text)
     yield text
@@ -47,11 +50,12 @@ def test_joining_again_keeps_the_agents_settings(cli, token):
     ("change", "signer", "code", "cause"),
     [
         ({"hosts": ["h2"]}, "operator", 4, "wrong-host"),
+        ({"hosts": []}, "operator", 4, "wrong-host"),
         ({"expires_at": time.time() - 1}, "operator", 4, "expired-token"),
         ({"hosts": []}, "stranger", 4, "bad-token"),
         ({"root": pki.Authority.create("other").root.pem.decode()}, "operator", 5, "certificate verify failed"),
     ],
-    ids=["another host", "expired", "forged", "another CA"],
+    ids=["another host", "no host", "expired", "forged", "another CA"],
 )
 def test_a_bad_token_gives_nothing(replicas, cli, token, change, signer, code, cause):
     authority = replicas.site.authority if signer == "operator" else pki.Authority.create()
@@ -97,7 +101,32 @@ def test_init_keeps_secrets_private_and_off_the_replicas(cli):
     assert files == {path: path.read_bytes() for path in Path("new").rglob("*") if path.is_file()}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-keys-cannot-be-withdrawn.md")
 def test_a_token_that_names_no_host_enrols_no_stranger(cli, token):
     Path("token").write_text(cli("enroll token").out)
     assert cli("enroll join --token-file token --out agent --host stranger").code != 0
+    assert "--host or --roster" in cli("enroll token").err
+
+
+def test_a_replica_that_may_have_missed_a_revocation_enrols_nobody(replicas, cli, token, monkeypatch):
+    monkeypatch.setattr(enrolment, "QUORUM_WAIT_S", 0.3)
+    replicas.script(read=Unavailable("no quorum"))
+    ran = cli("enroll join --token-file token --out agent --host h1")
+    assert ran.code == 5 and "whether the token is revoked" in ran.err and not Path("agent").exists()
+
+
+def test_a_revocation_that_a_replica_learns_by_catching_up_counts(replicas, cli, token):
+    async def catch_up(_):
+        replicas.services[1].revoked_serials.add(read_token(token, None).serial)
+
+    replicas.script(read=catch_up)
+    ran = cli("enroll join --token-file token --out agent --host h1")
+    assert ran.code == 4 and "revoked-token" in ran.err and not Path("agent").exists()
+
+
+def test_a_revoked_server_stays_revoked_under_a_new_signing_key(replicas, cli, tmp_path):
+    authority, credentials = replicas.site.authority, tmp_path / "credentials"
+    authority.issue(credentials, "agent", "h1")
+    assert Revocations(credentials).learn([sign(Revocation(["ab"]), authority.operator_key)])
+    (credentials / "operator.pub").write_text(pki.Authority.create().operator_public)
+    assert not Revocations(credentials).learn([sign(Revocation(["cd"]), authority.operator_key)])
+    assert Revocations(credentials).serials == {"ab"}

@@ -212,6 +212,10 @@ def test_a_revoked_client_is_refused_by_every_replica_and_audited(cluster):
 def test_a_join_token_works_against_a_running_server(cluster):
     (cluster.folder / "token").write_text(cluster.run("enroll token --host new"))
     assert cluster.json("enroll join --token-file token --host new --out new")["role"] == "agent"
+    (cluster.folder / "other").write_text(cluster.run("enroll token --host new"))
+    cluster.run("revoke --token token")
+    assert cluster.json("enroll join --token-file token --out new", code=4)["code"] == "revoked-token"
+    cluster.run("enroll join --token-file other --out new")
 
 
 @pytest.mark.parametrize("number", [signal.SIGSTOP, signal.SIGKILL])

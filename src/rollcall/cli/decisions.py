@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
+import msgspec
 import typer
 
 from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, print_json, say
@@ -216,25 +217,45 @@ def renew(why: WhyOption = "", config: ConfigOption = None, json: JsonOption = F
     _sign_epoch(connect(config), why, json, advance=False)
 
 
+def _token_serial(path: Path) -> str:
+    import zipfile
+
+    from rollcall.agent.bundle.manifest import Manifest
+    from rollcall.client.enrolment import read_token
+
+    try:
+        if zipfile.is_zipfile(path):
+            with zipfile.ZipFile(path) as bundle:
+                token = msgspec.json.decode(bundle.read("manifest.json"), type=Manifest).token
+        else:
+            token = path.read_text("utf-8-sig", errors="replace")
+    except (OSError, KeyError, zipfile.BadZipFile, msgspec.DecodeError) as error:
+        raise BadInput(f"cannot read a join token from {path}: {error}") from error
+    return read_token(token, None).serial
+
+
 def revoke(
     serials: Annotated[list[str] | None, typer.Argument(metavar="[SERIAL]...", help="In hexadecimal.")] = None,
     certificates: Annotated[
         list[Path] | None, typer.Option("--cert", metavar="FILE", help="A cert.pem. Repeatable.")
     ] = None,
+    tokens: Annotated[
+        list[Path] | None, typer.Option("--token", metavar="FILE", help="A join token or a bundle. Repeatable.")
+    ] = None,
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Refuse certificates from now on, on open connections too. It cannot be undone."""
+    """Refuse certificates or join tokens from now on, on open connections too. It cannot be undone."""
     from rollcall.client.rebuild import operator_key
     from rollcall.common.net import pki
 
     bare = [*map(canonical_serial, serials or ())]  # Any of these may be a server's.
     holders = [pki.identity(pki.load_certificate(path)) for path in certificates or ()]
-    named = bare + [holder.serial for holder in holders]
+    named = bare + [holder.serial for holder in holders] + [*map(_token_serial, tokens or ())]
     servers = bare + [holder.serial for holder in holders if holder.role in ("replica", "gateway")]
     if not named:
-        raise BadInput("name at least one serial or --cert")
+        raise BadInput("name at least one serial, --cert or --token")
     client = connect(config)
     if pki.identity(pki.load_certificate(client.config.credentials / "cert.pem")).serial in named:
         next_step = "Make another with `rollcall enroll client`, and revoke this one with that."

@@ -34,6 +34,8 @@ def _hosts(named: list[str] | None, roster: Path | None) -> list[str]:
         from rollcall.client.rebuild import read_roster
 
         hosts += [row["host"] for row in read_roster(roster).hosts]
+    if not hosts:
+        raise BadInput("name the hosts with --host or --roster")
     return list(dict.fromkeys(hosts))
 
 
@@ -75,7 +77,7 @@ def token(
     gateways: Gateways = None,
     site: SiteOption = DEFAULT_SITE,
 ) -> None:
-    """Print a join token. Until it expires, its holder can enrol as any host, or as one of those named here."""
+    """Print a join token. Until it expires or is revoked, its holder can enrol as any of the hosts named here."""
     say(_token(site, _hosts(hosts, roster), hours, gateways))
 
 
@@ -149,8 +151,6 @@ def agents(
     from rollcall.client.enrolment import folder_name
 
     cluster, names = Site.load(site), _hosts(hosts, roster)
-    if not names:
-        raise BadInput("name the hosts with --host or --roster")
     folders = {host: out / folder_name(host) for host in names}
     for folder in folders.values():
         require_empty(folder)
@@ -177,6 +177,17 @@ def client(
         raise BadInput("only the role operate may have the signing key")
     require_empty(out)
     _report(Site.load(site).write_client(out, role, name, signs=signing_key), json)
+
+
+@app.command()
+def signing_key(site: SiteOption = DEFAULT_SITE) -> None:
+    """Replace a signing key that has leaked. The old one counts on each machine until that has the new public half."""
+    folder = Site.load(site).directory / "authority"
+    pki.replace_operator_key(folder)
+    say(f"Wrote a new signing key to {folder}. Now:")
+    say(f"1. Copy {folder / 'operator.pub'} into the credentials of every replica, gateway and client. Restart them.")
+    say("2. Make a client with `rollcall enroll client --signing-key`. With it, run `rollcall epoch renew`.")
+    say("3. Run a new bundle on every host, or copy that file to its credentials and restart its agent.")
 
 
 @app.command()

@@ -1,10 +1,11 @@
 """Join tokens, and an agent's side of enrolment.
 
-A token is a document signed with the operator's key, so replicas keep no list of tokens. It carries the root
+A token is a document signed with the operator's key, so replicas list only those that are revoked. It carries the root
 certificate: the agent trusts no server but ours, even on first contact.
 """
 
 import base64
+import hashlib
 import random
 import ssl
 import time
@@ -28,8 +29,10 @@ from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.tls import Identity
 from rollcall.model.errors import BadInput, Forbidden, Unavailable
 from rollcall.model.requests import Id, Request
+from rollcall.model.signed import canonical_serial
 
 TIMEOUT_S = 15
+MAKE_ANOTHER = "Make a new one with `rollcall enroll bundle` or `rollcall enroll token`."
 
 
 class Ticket(msgspec.Struct, frozen=True, tag="join/1"):
@@ -39,8 +42,13 @@ class Ticket(msgspec.Struct, frozen=True, tag="join/1"):
     operator: str  # The operator's public key, in hexadecimal.
     servers: list[str]  # Where to enrol.
     gateways: list[str]
-    hosts: list[str]  # Empty: any.
+    hosts: list[str]
     expires_at: float
+
+    @property
+    def serial(self) -> str:
+        """It is revoked under this, like a certificate."""
+        return canonical_serial(hashlib.sha256(msgspec.json.encode(self)).hexdigest()[:32])
 
 
 class Application(Request, frozen=True, kw_only=True):
@@ -70,8 +78,7 @@ def read_token(token: str, key: Ed25519PublicKey | None) -> Ticket:
     except (ValueError, msgspec.DecodeError) as error:
         raise BadInput("this is not a whole join token", code="bad-token") from error
     if key and time.time() > ticket.expires_at:
-        next_step = "Make a new one with `rollcall enroll bundle` or `rollcall enroll token`."
-        raise Forbidden("the join token has expired", code="expired-token", next_step=next_step)
+        raise Forbidden("the join token has expired", code="expired-token", next_step=MAKE_ANOTHER)
     return ticket
 
 
@@ -116,7 +123,9 @@ def _apply(ticket: Ticket, application: Application, credentials: Path) -> Enrol
         except (OSError, HTTPException) as error:
             troubles.append(f"{server}: {error}")
             continue
-        if reply.status != 200:
-            raise reply.error()
-        return msgspec.json.decode(reply.body, type=Enrolled)
+        if reply.status == 200:
+            return msgspec.json.decode(reply.body, type=Enrolled)
+        if not isinstance(refusal := reply.error(), Unavailable):
+            raise refusal
+        troubles.append(f"{server}: {refusal.message}")
     raise Unavailable("no replica could enrol this host", evidence=troubles)

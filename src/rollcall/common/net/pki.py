@@ -20,6 +20,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.x509.oid import NameOID
 
+from rollcall.common import disk
 from rollcall.common.net import tls
 from rollcall.common.net.tls import Identity
 from rollcall.model.errors import BadInput
@@ -165,6 +166,20 @@ def write_credentials(
     write_private(folder / "key.pem", key_pem(key))
 
 
+def public_hex(key: Ed25519PrivateKey) -> str:
+    return key.public_key().public_bytes_raw().hex()
+
+
+def replace_operator_key(authority: Path) -> None:
+    """Its public half is written beside it, to be handed out."""
+    key, fresh = Ed25519PrivateKey.generate(), authority / "operator.new"
+    write_private(fresh, key_pem(key))
+    disk.sync(fresh)
+    fresh.replace(authority / "operator.key")
+    disk.sync(authority)
+    (authority / "operator.pub").write_text(public_hex(key), "ascii")
+
+
 @dataclass(frozen=True)
 class Authority:
     """Every secret that the operator keeps."""
@@ -191,7 +206,7 @@ class Authority:
 
     @cached_property
     def operator_public(self) -> str:
-        return self.operator_key.public_key().public_bytes_raw().hex()
+        return public_hex(self.operator_key)
 
     def issue(
         self, folder: Path, role: str, name: str, *, days: float = CERTIFICATE_DAYS, hosts: Iterable[str] = ()

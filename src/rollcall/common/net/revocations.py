@@ -17,7 +17,7 @@ import msgspec
 from rollcall.common import disk
 from rollcall.common.net import tls
 from rollcall.model.errors import Forbidden
-from rollcall.model.signed import Revocation, Signed, verify
+from rollcall.model.signed import Revocation, Signed, contents, verify
 
 HEADER = "Rollcall-Revocations"  # On the API's answers: how many documents the replica has,
 DIGEST_HEADER = "Rollcall-Revocations-Digest"  # and which. A restored store may have as many as a client, but others.
@@ -45,7 +45,8 @@ class Revocations:
         for path in self._folder.glob("*.json"):
             if path.name not in self._by_name:
                 with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-                    self._take(msgspec.json.decode(path.read_bytes(), type=Signed))
+                    document = msgspec.json.decode(path.read_bytes(), type=Signed)
+                    self._take(document, saved=path.name == _name(document))
 
     def learn(self, documents: Iterable[Signed]) -> bool:
         """Returns whether any was new. If it cannot be saved, it still counts until this process ends."""
@@ -62,11 +63,14 @@ class Revocations:
         if peer.serial in self.serials:
             raise ssl.SSLCertVerificationError(1, f"its certificate {peer.serial} is revoked")
 
-    def _take(self, document: Signed) -> bool:
+    def _take(self, document: Signed, *, saved: bool = False) -> bool:
+        """One that is `saved` was checked before, perhaps with a signing key that has been replaced since."""
         if (name := _name(document)) in self._by_name:
             return False
         try:
-            revocation = verify(document, Revocation, tls.operator_public_key(self._credentials))
+            if not saved:
+                verify(document, Revocation, tls.operator_public_key(self._credentials))
+            revocation = contents(document, Revocation)
         except Forbidden:
             return False
         self._by_name[name] = document

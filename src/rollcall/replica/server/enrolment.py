@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+from contextlib import suppress
 
 import structlog
 import uvloop
@@ -11,16 +12,21 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from rollcall.client.enrolment import Application, Enrolled, read_token
+from rollcall.client.enrolment import MAKE_ANOTHER, Application, Enrolled, read_token
 from rollcall.common.config import ServerConfig
 from rollcall.common.net import pki, tls
 from rollcall.model.commands import command
-from rollcall.model.errors import BadInput, Forbidden, RollcallError
+from rollcall.model.errors import BadInput, Forbidden, RollcallError, Unavailable
+from rollcall.model.protocol.api import SOCKET
+from rollcall.model.requests import Ref
 from rollcall.replica.api import http
 from rollcall.replica.api.listener import Listener
+from rollcall.replica.api.proxy import StoreLink
+from rollcall.replica.log.admin import socket_address
 
 MAX_BODY_BYTES = 4 << 20  # A token may list every host.
 AT_ONCE = 32  # Callers are strangers until their body is read, so this bounds what they can make us hold.
+QUORUM_WAIT_S = 10  # Hosts often enrol while the replicas start. Less than a joining host waits for an answer.
 log = structlog.get_logger()
 
 
@@ -35,30 +41,49 @@ def _requested_key(pem: str) -> ec.EllipticCurvePublicKey:
     raise BadInput("`csr` must be a certificate request signed by its own P-256 key")
 
 
-async def serve(config: ServerConfig) -> Listener:
+async def _catch_up(link: StoreLink, host: str) -> None:
+    """A read needs a quorum, and its answer brings every revocation that was saved before it."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(QUORUM_WAIT_S):
+            while True:
+                with suppress(Unavailable):
+                    await link.read(Ref(kind="host", id=host))
+                    return
+                await asyncio.sleep(0.1)
+    raise Unavailable("this replica has no quorum, so it cannot tell whether the token is revoked", code="no-quorum")
+
+
+async def serve(config: ServerConfig, link: StoreLink) -> Listener:
     issuer, operator = pki.Issuer.load(config.credentials, "agents"), tls.operator_public_key(config.credentials)
     room = asyncio.Semaphore(AT_ONCE)
 
-    def certify(application: Application) -> x509.Certificate:
+    def check(application: Application) -> str:
+        """Returns the token's serial."""
         ticket = read_token(application.token, operator)
-        if ticket.hosts and application.host not in ticket.hosts:
+        if application.host not in ticket.hosts:
             again = command("enroll", "token", "--host", application.host)
             raise Forbidden(
                 f"the join token is not for the host {application.host!r}",
                 code="wrong-host",
                 next_step=f"If that is its name and it is newer than the roster, make a token for it: {again}",
             )
-        return issuer.certify(tls.Identity("agent", application.host), _requested_key(application.csr))
+        return ticket.serial
 
     async def enroll(request: web.Request) -> web.Response:
         try:
             async with room:
                 application = await http.read_body(request, Application, MAX_BODY_BYTES)
-                certificate = certify(application)
+                token = check(application)
+                await _catch_up(link, application.host)
+                if token in link.revoked:
+                    raise Forbidden("the join token is revoked", code="revoked-token", next_step=MAKE_ANOTHER)
+                certificate = issuer.certify(tls.Identity("agent", application.host), _requested_key(application.csr))
         except RollcallError as error:
             log.warning("refused to enrol", peer=request.remote, reason=error.message)
             raise
-        log.info("enrolled", host=application.host, serial=f"{certificate.serial_number:x}", peer=request.remote)
+        log.info(
+            "enrolled", host=application.host, serial=f"{certificate.serial_number:x}", token=token, peer=request.remote
+        )
         return http.answer(Enrolled(certificate.public_bytes(Encoding.PEM).decode()))
 
     app = web.Application(middlewares=[http.problems])
@@ -70,7 +95,9 @@ async def serve(config: ServerConfig) -> Listener:
 
 def run(config: ServerConfig) -> None:
     async def for_ever() -> None:
-        await serve(config)
+        link = StoreLink(config.replica, len(config.peers))
+        link.open(socket_address(config.data, SOCKET))
+        await serve(config, link)
         await asyncio.Event().wait()
 
     uvloop.run(for_ever())
