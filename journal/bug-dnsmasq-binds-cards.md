@@ -10,10 +10,11 @@ address, it reads `live`.
 
 **Fix.** A binding that names a MAC counts as bound, so its address is `unknown` until everyone in its reach has answered.
 
-**Still open:** the second half. Nothing is given out, and the conflict shows once the other host answers. A binding and a claim are
-matched in C as rows come in, by the hash of the port; a claim's row has no MAC. Comparing in `verdicts.judge` alone was considered and
-dropped, since lists and scopes would then disagree with single reads. The way left is to give the kernel the MAC of each claim's port.
+It is also compared with the MAC of the port that claims the address (`ledger/cards.py`), and another MAC is a conflict. The kernel no longer passes
+a binding that has attributes but no port. A batch compares the MACs in bulk, and leaves only those that differ to the rules. A port whose row changes has
+its addresses judged again. Comparing in `verdicts.judge` alone was dropped, since lists and scopes would then disagree with single reads.
 
-**Test.** tests/ledger/test_bound_cards.py. Its second test is expected to fail.
+**Test.** tests/ledger/test_bound_cards.py.
 
-**Cost.** While a rack is dark, dnsmasq's entries that no host claims are `unknown`, and so cannot be counted as leftovers.
+**Cost.** While a rack is dark, dnsmasq's entries that no host claims are `unknown`, and so cannot be counted as leftovers. No plan ends a conflict with
+such an entry, which is neutron's. Each address that dnsmasq binds now goes through a batch, and each later report has its ports decoded once more.

@@ -11,6 +11,7 @@ from operator import attrgetter
 import numpy as np
 
 from rollcall.model.tables import Key
+from rollcall.replica.ledger import cards
 from rollcall.replica.ledger.chains import Flags, layers
 from rollcall.replica.ledger.claims import Claims
 from rollcall.replica.ledger.column import Hashes, Numbers, view
@@ -65,6 +66,8 @@ class Batch:
         wanted, alone = self._suspect(), rows.crowded
         if noted:
             wanted |= np.fromiter(map(noted.__contains__, keys), np.bool_, len(keys))
+        if self._table == "ips":
+            alone = alone | self._on_other_cards()
         if self._table == "ips" and len(lacking := np.flatnonzero(rows.unheld())):
             registered = np.zeros(len(keys), np.bool_)
             registered[lacking] = [bool(registrars.get(keys[place][0])) for place in lacking.tolist()]
@@ -77,6 +80,18 @@ class Batch:
             for kind, key in zip(self._traits(wanted).tolist(), compress(keys, wanted.tolist()), strict=True):
                 kinds.setdefault(kind, []).append(key)
         return list(kinds.values()), list(compress(keys, alone.tolist()))
+
+    def _on_other_cards(self) -> Flags:
+        """Addresses that may be bound to another card than a holder's."""
+        rows = self._rows
+        holding = np.flatnonzero(rows.claim & rows.current)
+        holders, holder = np.bincount(rows.at[holding], minlength=rows.count), np.zeros(rows.count, np.int64)
+        holder[rows.at[holding]] = rows.rows[holding]
+        bare = (rows.role == BINDING) & rows.current & (self._parents == np.uint64(BLANK))
+        if not len(bound := np.flatnonzero(bare & (holders[rows.at] > 0))):
+            return rows.any(bound)
+        at = rows.at[bound]
+        return rows.any(bound[(holders[at] > 1) | cards.may_be_strange(self._claims, rows.rows[bound], holder[at])])
 
     def _suspect(self) -> Flags:
         """Keys with two current claims, a binding to another port, a parent in trouble or in flight, or a claim that

@@ -9,7 +9,7 @@ from rollcall.model.machine import Why
 from rollcall.model.protocol.agent import Report
 from rollcall.model.tables import COLUMNS, Row, Tables
 from rollcall.model.travellers import Traveller, travellers
-from rollcall.replica.ledger import removals, stays
+from rollcall.replica.ledger import cards, removals, stays
 from rollcall.replica.ledger.absences import NO_PROOF
 from rollcall.replica.ledger.state import Ending, SavedReport, Source
 from rollcall.replica.ledger.world import World
@@ -29,8 +29,13 @@ class _Endings(dict[str, Ending]):
 
 
 def change_rows(world: World, saved: SavedReport) -> None:
+    source, report = world.state.sources[saved.origin.source], saved.report
+    known = world.claims.length("ips")
     _change_rows(world, saved)
-    world.claims.recast_guests(source := world.state.sources[saved.origin.source])
+    if world.topology.registrars and not saved.origin.first:
+        ports = blocks.decode([*report.removed, *report.added], ("ports",)).get("ports", ())
+        cards.changed(world.claims, source, {row[0] for row in ports}, known)
+    world.claims.recast_guests(source)
     if world.claims.may_bind(source):
         _end_guests_claims(world, source, saved)
 

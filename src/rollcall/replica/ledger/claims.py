@@ -173,7 +173,7 @@ class Claims(Reported):
         """Many reports' rows at once cost less than each one's by themselves."""
         for table, rows in self._touched_rows.items():
             if rows:
-                self._touch_rows(table, rows)
+                self.touch_rows(table, rows)
                 rows.clear()
 
     def _is_watched(self, table: str, hashed: int) -> bool:
@@ -255,7 +255,7 @@ class Claims(Reported):
         for table in COLUMNS:
             if len(rows := self.numbers_of(table, source)):
                 if table in JUDGED:  # A claim may have hidden another's migration.
-                    self._touch_rows(table, self._with_other_claims(table, rows))
+                    self.touch_rows(table, self._with_other_claims(table, rows))
                 self.end_all(table, source, rows, ending)
 
     def _with_other_claims(self, table: str, rows: Numbers) -> Numbers:
@@ -310,7 +310,7 @@ class Claims(Reported):
                 self.unclaimed.add((self.notes.subnet_numbers[subnet], source.id))
             else:
                 self.note_claims(rows[:1])
-            self._touch_rows("ips", rows)
+            self.touch_rows("ips", rows)
 
     def may_bind(self, source: Source) -> bool:
         return source.id in self._registrars
@@ -334,7 +334,7 @@ class Claims(Reported):
         for changed, role in ((claimed, CLAIM), (bound[np.isin(subnets, own)], BINDING)):
             if len(changed):
                 view(self.role)[changed] = role
-                self._touch_rows("ips", changed)
+                self.touch_rows("ips", changed)
         self.note_claims(claimed)
 
     def take_unbound(self, subnets: Set[str], most: int | None) -> list[Key]:
@@ -352,7 +352,7 @@ class Claims(Reported):
         view(self.role)[rows := rows[:most]] = CLAIM
         return self.columns.rows("ips", rows, 2) if len(rows) else []
 
-    def _touch_rows(self, table: str, rows: Numbers | list[int]) -> None:
+    def touch_rows(self, table: str, rows: Numbers | list[int]) -> None:
         self.changed = True
         self.touched[table].update(self.columns.rows(table, rows, len(INDEXED[table])))
 

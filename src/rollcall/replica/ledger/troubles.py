@@ -10,7 +10,7 @@ from operator import itemgetter
 from typing import Literal, NamedTuple
 
 from rollcall.model.tables import Key, Row, unpack_attributes
-from rollcall.replica.ledger import flights, latest
+from rollcall.replica.ledger import cards, flights, latest
 from rollcall.replica.ledger.backup import Backup
 from rollcall.replica.ledger.claims import Claims
 from rollcall.replica.ledger.columns import PARENT_COLUMN
@@ -188,7 +188,8 @@ class Troubles:
         bindings = [claim for claim in everything if claim.role == "binding"]
         ports = {claim.row[2] for claim in claims}
         named = ports | {binding.row[2] for binding in bindings if binding.row[2] and not binding.ending}
-        clash = bool(claims) and len(named) > 1 and not all(claim.row[4] == "true" for claim in claims)
+        several = len(named) > 1 or bool(cards.strange(self._claims, everything))
+        clash = several and not all(claim.row[4] == "true" for claim in claims)
         held = [claim for claim in everything if claim.role == "witness" and claim.ending]
         verdict = self._inherit("ips", keys, rows if claims else rows + held, claims, clash=clash)
         if any(claim.role == "witness" and (claim.row[2],) in self.flying["ports"] for claim in everything):

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from rollcall.model.tables import ANY_SUBNET, COLUMNS, KINDS, Key, Row, unpack_attributes
 from rollcall.model.views import State
-from rollcall.replica.ledger import absences, latest, traces, unplaced, unsure
+from rollcall.replica.ledger import absences, cards, latest, traces, unplaced, unsure
 from rollcall.replica.ledger.absences import last_mention as last_mention
 from rollcall.replica.ledger.cables import STORM
 from rollcall.replica.ledger.cover import Windows, join
@@ -230,18 +230,13 @@ def is_held(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> boo
     return bool(unsure.hosts_hiding(world, "ips", key) or traces.holder(*asked) or traces.awaited(*asked))
 
 
-def names_a_card(attributes: str) -> bool:
-    """dnsmasq knows a port only by its MAC."""
-    return "mac" in unpack_attributes(attributes)
-
-
 def _unclaimed_address(world: World, key: Key, rows: list[Claim], shown: list[Claim], backup: list[Row]) -> Verdict:
     """Two questions: has a port that had it taken it elsewhere, and has anyone taken it anew?"""
     subnet, held = world.topology.subnet(key[0]), is_held(world, key, rows, backup)
     if hosts := absences.unheard_holders(world, backup):
         because = f"no agent reports it, but the backup puts it on {hosts[0]}, which has not answered"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
-    bound = any(claim.row[2] or names_a_card(claim.row[-1]) for claim in rows if not claim.ending)
+    bound = any(claim.row[2] or cards.named(claim.row[-1]) for claim in rows if not claim.ending)
     loose = absences.loose_ends(world, key, rows, backup) if held else absences.Mention()
     registrar = subnet and not bound and trusted_registrar(world, subnet)
     because = "its registrar has not bound it to a port"

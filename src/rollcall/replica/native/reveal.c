@@ -52,7 +52,11 @@ static int agrees(const Layout *layout, size_t row, size_t other, int same_port)
     size_t claim = role[row] > role[other] ? other : row, record = row + other - claim;
     if (role[claim] != UNBOUND || role[record] < BINDING || table->status[row] || table->status[other]) return 0;
     if (role[record] == WITNESS) return 1;
-    if (!same_port && table->children.keys[record] != layout->blank) return 0;
+    if (table->children.keys[record] != layout->blank) {
+        if (!same_port) return 0;
+    } else if (*text_of(layout->strings, cells_of(table, record)[table->width - 1])) {
+        return 0; /* Its attributes may name a card. */
+    }
     role[claim] = CLAIM;
     return 1;
 }

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from rollcall.model.requests import Like
 from rollcall.model.tables import Key
-from rollcall.replica.ledger import verdicts
+from rollcall.replica.ledger import cards, verdicts
 from rollcall.replica.ledger.reported import JUDGED, Claim
 from rollcall.replica.ledger.world import World
 from rollcall.replica.queries.lookups import Lookups
@@ -59,13 +59,15 @@ def sides(rows: Lookups, table: str, key: Key) -> Sides:
         claims = [claim for claim in rows.current(table, key) if claim.role != "witness"] + rows.world.spaces.rivals(
             key
         )
-        claims = [claim for claim in claims if claim.role == "claim" or claim.row[2]]
-        column = 2 if len({claim.row[2] for claim in claims}) > 1 else verdicts.HOST_COLUMN[table]
+        strange = cards.strange(rows.world.claims, rows.current(table, key))
+        claims = [claim for claim in claims if claim.role == "claim" or claim.row[2] or claim in strange]
+        column = 2 if strange or len({claim.row[2] for claim in claims}) > 1 else verdicts.HOST_COLUMN[table]
     else:
         claims, column = rows.current(table, key), verdicts.HOST_COLUMN[table]
     found: Sides = {}
     for claim in claims:
-        found.setdefault(claim.row[column], []).append(claim)
+        card = cards.named(claim.row[-1]) if claim.role == "binding" else ""
+        found.setdefault(claim.row[column] or card, []).append(claim)
     return dict(sorted(found.items()))
 
 

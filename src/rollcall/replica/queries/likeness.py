@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.model.tables import Key, unpack_attributes
-from rollcall.replica.ledger import absences, suspects, traced, unplaced, unsure, verdicts
+from rollcall.replica.ledger import absences, cards, suspects, traced, unplaced, unsure, verdicts
 from rollcall.replica.ledger.chains import Flags, Layer, distinct, layers, within
 from rollcall.replica.ledger.column import Hashes, Numbers, view
 from rollcall.replica.ledger.columns import Columns
@@ -145,7 +145,8 @@ class Likeness:
             ids.append(ports)
             claimed &= role < BINDING
             if len(bare := np.flatnonzero((role >= BINDING) & (ports == np.uint64(BLANK)))):
-                self._traits.add(at[bare], _by_text(claims.columns, table, 5, rows[bare], verdicts.names_a_card))
+                named = _by_text(claims.columns, table, 5, rows[bare], lambda packed: bool(cards.named(packed)))
+                self._traits.add(at[bare], named)
         unclaimed[at[claimed]] = False
         self._traits.add(at, *traits, *(np.sign(a - b) for a, b in combinations((began, seen, end), 2)))
         return _Row(at, ids, [began, seen, end])

@@ -104,6 +104,11 @@ class Steps:
         if table != "ips":  # One step takes all the rows that a host has of a port.
             once = {(claim.source.id, row_key(_ACTIONS[_REMOVAL[table]][0], claim.row)): claim for claim in losers}
             return [(_REMOVAL[table], claim) for claim in once.values()]
+        for side, (claim, *_) in sides.items():
+            if claim.role == "binding" and not claim.row[2]:
+                message = f"{claim.source.host} binds it to the card {side}, and no plan removes such an entry."
+                next_step = "Restore any host that may have that card. If none has, delete its port in neutron."
+                raise Refused(message, code="by-hand", next_step=next_step)
         ports = {claim.row[2] for claim in sides[keep]}
         losers = [claim for claim in losers if claim.role == "claim" or claim.row[2] not in ports]
         holders = {claim.row[2] for claim in losers if claim.role == "claim"}

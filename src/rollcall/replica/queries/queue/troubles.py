@@ -7,7 +7,7 @@ from operator import itemgetter
 from rollcall.model.requests import Like
 from rollcall.model.tables import Key, Row
 from rollcall.model.views import QueueItem, ScopeView
-from rollcall.replica.ledger import flights, verdicts
+from rollcall.replica.ledger import cards, flights, verdicts
 from rollcall.replica.ledger.columns import PARENT_COLUMN
 from rollcall.replica.ledger.reported import JUDGED, Claim
 from rollcall.replica.ledger.troubles import PARENT_TABLE, Name, Place, places
@@ -189,7 +189,7 @@ def _describe(rows: Lookups, table: str, claim: Claim) -> str:
     if table == "vms":
         return f"{host} has it, {row[6] or 'in an unknown state'}."
     if table == "ips" and claim.role == "binding":
-        return f"The registrar {host} binds it to port {row[2]}."
+        return f"The registrar {host} binds it to {f'port {row[2]}' if row[2] else f'card {cards.named(row[-1])}'}."
     if table == "ips":
         vm = next((port.row[2] for port in rows.current("ports", (row[2],))), "")
         return f"{host} has it on port {row[2]}" + (f", of {_vm(rows, vm)}." if vm else ".")
