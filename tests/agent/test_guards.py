@@ -124,7 +124,7 @@ def test_epoch_a_new_session_waits_for_the_running_command_and_aborts_the_waitin
     world.store.generation = sign(Generation(101, "ours", TODAY), OPERATOR)
     world.store.grant()
     world.run()
-    assert len(agent.sent(Report)) == 1
+    assert [report.intent for report in agent.sent(Report)] == ["", "make"]
     agent.release()
     baseline = agent.sent(Report)[-1]
     assert baseline.sequence == 1 and [outcome.command for outcome in baseline.outcomes] == ["make"]
@@ -379,7 +379,7 @@ def test_continuity_an_agent_that_has_become_slow_keeps_its_lease():
     world.run(20)
     assert world.time < agent.core.lines[0].session.lease_until <= world.gateway.core.uplink.lease_until
     world.store.order(CREATE)
-    world.run()
+    world.run(agent.late_s + 0.2)  # Its intent has to reach the store.
     assert len(agent.did(Act)) == 1
 
 

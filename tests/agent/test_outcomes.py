@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from rollcall.agent.core import memory
-from rollcall.agent.core.effects import Act, Look, Send
+from rollcall.agent.core.effects import Act, Look, Save, Send
 from rollcall.model.actions import subject
 from rollcall.model.machine import UNCERTAIN, ActionFailed
-from rollcall.model.protocol.agent import Declined, Order, Position, Report
+from rollcall.model.protocol.agent import Declined, Order, Ping, Position, Report
 from rollcall.model.signed import Approval, sign
 from tests.agent.fakes import OPERATOR, TODAY, Machine, Store, flat, guest, row, vm
 from tests.agent.world import World
@@ -103,16 +103,35 @@ def test_a_restarted_agent_says_that_it_had_begun_a_create():
     assert baseline.creates_from <= session and not agent.core.fence.creates
 
 
-@pytest.mark.parametrize(("error", "told"), [(None, ["done"]), (ActionFailed("no"), [])])
+@pytest.mark.parametrize(("error", "told"), [(None, ["done"]), (ActionFailed("no"), ["failed"])])
 def test_a_restarted_agent_knows_an_outcome_that_the_store_never_heard(error, told):
     world, agent = started(Scripted([] if error else [({}, NEW)], error))
-    agent.holding = (Send,)
+    agent.holding = (Act,)
     world.store.order(MAKE)
+    world.run()
+    agent.holding = (Send,)
+    agent.finish(agent.held.pop())
     world.run()
     assert agent.machine.acts and not world.store.outcomes()
     agent.machine.rows -= flat(NEW)  # It leaves, and nothing records that.
     agent.machine.history.clear()
     assert [fate(each) for each in baseline_after_restart(world, agent).outcomes] == told
+
+
+def test_the_stores_leave_to_create_does_not_outlast_the_lease():
+    world, agent = started()
+    agent.holding = (Send,)
+    world.store.order(MAKE)
+    world.run()
+    agent.holding = (Look,)
+    agent.finish(agent.held.popleft())
+    world.run()
+    session = agent.core.lines[0].session
+    assert session.has_saved(2) and agent.held
+    session.lease_until = world.time  # As after a pause.
+    agent.hear(Ping(session.number, world.time, 6.0, 1, Position()))
+    agent.release()
+    assert [report.intent for report in agent.sent(Report)].count("make") == 2 and len(agent.machine.acts) == 1
 
 
 def test_of_several_creates_that_wait_a_crash_leaves_only_the_first_in_doubt():
@@ -138,10 +157,12 @@ def test_creates_whose_outcomes_are_unsaved_never_outgrow_the_page():
     orders = [Order(id, "create", id, guest(id, f"10.0.0.{n + 1}")) for n, id in enumerate(ids)]
     world.store.change(orders=[*orders, replace(MAKE, id="x" * memory.MAX_ID_BYTES)])
     world.run()
-    assert len(agent.machine.acts) == memory.MAX_CREATES
-    assert memory.decode(memory.encode(2, agent.disk)).memory == agent.disk
+    assert not agent.machine.acts
+    full = replace(agent.disk, creates=tuple((id, False) for id in ids[: memory.MAX_CREATES]))
+    assert memory.decode(memory.encode(2, full)).memory == full
     agent.release()
     world.run()
+    assert max(len(save.memory.creates) for save in agent.did(Save)) <= memory.MAX_CREATES
     assert len(agent.machine.acts) == len(ids) and agent.verdict("x" * memory.MAX_ID_BYTES) == "bad-order"
 
 

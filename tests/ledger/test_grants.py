@@ -160,6 +160,59 @@ def test_where_migrations_overlap_a_roll_call_shows_that_a_begun_create_made_not
     assert said(desk, request) == f"created {IP}"
 
 
+def ordered_of_an_agent_that_asks(**terms):
+    desk = cloud()
+    desk.report("a", intent="")
+    request = desk.ask("web", host="a", ip=IP, **terms)
+    if terms:
+        obey(desk, "st", sent(desk, "st"))
+    return desk, request, sent(desk, "a")
+
+
+@pytest.mark.parametrize(
+    ("host", "news", "code"),
+    [
+        ("b", vm("other", "b", ip=IP), "ip-taken"),
+        ("b", vm("other", "b", volume="v"), "volume-taken"),
+        ("b", vm(new_id("web"), "b"), "vm-exists"),
+        ("a", rows(vms=[{"vm": "big", "host": "a", "vcpus": "16", "power": "running"}]), "no-room"),
+    ],
+)
+def test_a_create_that_has_waited_gets_no_leave_to_begin_once_its_grant_has_gone(host, news, code):
+    desk, request, order = ordered_of_an_agent_that_asks(volume="v")
+    session = desk.source("a").session
+    desk.report(host, news, intent="")
+    desk.report("a", intent=order.id)
+    assert desk.source("a").session != session
+    desk.report("a", intent="")
+    desk.run(20, obey=False)
+    assert said(desk, request) == f"refused {code}"
+
+
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+def test_a_create_that_never_had_leave_goes_on_whatever_its_agent_remembers(disk):
+    desk, request, order = ordered_of_an_agent_that_asks()
+    begun = [agent.Outcome(order.id, False, f"{UNCERTAIN}it was begun")]
+    restart(desk, "a", **{"outcomes": begun} if disk == "kept" else {"creates_from": desk.world.state.index})
+    desk.run(2)
+    assert said(desk, request) == f"created {IP}"
+
+
+def test_a_create_that_had_leave_is_in_doubt_if_an_old_disk_knows_nothing_of_it():
+    desk, request, order = ordered_of_an_agent_that_asks()
+    desk.report("a", intent=order.id)
+    restart(desk, "a")
+    assert_in_doubt(desk, request)
+
+
+def test_a_create_that_had_leave_goes_on_if_its_restarted_agent_knows_that_it_made_nothing():
+    desk, request, order = ordered_of_an_agent_that_asks()
+    desk.report("a", intent=order.id)
+    restart(desk, "a", outcomes=[agent.Outcome(order.id, False, "failed")])
+    desk.run(2)
+    assert said(desk, request) == f"created {IP}"
+
+
 def test_a_vm_that_was_defined_but_has_never_run_is_not_created():
     desk = cloud()
     request = desk.ask("web", host="a")

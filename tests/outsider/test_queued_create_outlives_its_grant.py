@@ -4,8 +4,6 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import random_id
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up, state
@@ -18,7 +16,6 @@ def wish_for(name, ip):
     return {"request": name, "vm": random_id(name), "vcpus": 1, "ram_mb": 1, "subnet": "s", "ip": ip}
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="only a plan's steps are taken back")
 def test_no_vm_is_created_with_an_address_that_the_store_has_long_known_on_another_host(tmp_path):
     wishes = [*(wish_for(f"r{number}", f"10.1.0.{10 + number}") for number in range(CREATES)), wish_for("last", IP)]
 

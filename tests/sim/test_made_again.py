@@ -15,7 +15,7 @@ LOOKS_UNBEGUN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it
     [
         pytest.param("", False, id="the agent remembers"),
         pytest.param(OVERLAP, False, id="under libvirt", marks=LOOKS_UNBEGUN),
-        pytest.param("", True, id="with an old disk", marks=LOOKS_UNBEGUN),
+        pytest.param("", True, id="with an old disk"),
     ],
 )
 def test_a_vm_that_came_and_went_while_its_agent_was_down_is_not_made_again(attributes, is_old):

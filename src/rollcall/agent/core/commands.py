@@ -1,6 +1,7 @@
 """Commands from arrival to outcome. They run one at a time: fsync, scan, guards, act, scan.
 
 A create's intent is on disk before it runs, and its outcome follows. So a later process can say what became of it.
+The store must save the intent too. It then checks the grant again, and knows of the create whatever befalls this disk.
 """
 
 from dataclasses import dataclass
@@ -24,6 +25,7 @@ REMEMBERED_OUTCOMES = 16_384
 MAX_REASON = 500
 MAX_LAPSED_RENEWALS = 8  # They come once a second.
 _UNKNOWN = f"{UNCERTAIN}its agent began the create, and has no record of how that ended"
+_NOT_MADE = "failed: it made nothing"
 
 
 @dataclass(slots=True)
@@ -34,11 +36,15 @@ class _Job:
     revision: int  # The memory must be on disk up to here first.
     scanned: bool = False  # A scan has begun since it arrived.
     noted: bool = False  # Its intent is in the memory.
+    told_in: int = 0  # The report that takes its intent to the store,
+    gaps: int = 0  # and the session's `gaps` at that time.
     attempt: Attempt | None = None
 
     @property
-    def lacks_intent(self) -> bool:
-        return self.command.order.action == "create" and not self.noted
+    def lacks_leave(self) -> bool:
+        """The store's leave does not outlast the lease: after a pause it may be any age."""
+        has_leave = self.told_in and self.gaps == self.session.gaps and self.session.has_saved(self.told_in)
+        return self.command.order.action == "create" and not has_leave
 
 
 class Commands:
@@ -61,14 +67,22 @@ class Commands:
     @property
     def needs_scan(self) -> bool:
         first = next(iter(self._waiting.values()), None)
-        return first is not None and first.revision <= self._fence.synced and not first.lacks_intent
+        return first is not None and first.revision <= self._fence.synced and not first.lacks_leave
 
-    def note_intent(self) -> None:
-        """Only for the create that is next, since a crash leaves each one that is noted in doubt."""
-        job = next(iter(self._waiting.values()), None)
-        if job and job.lacks_intent and not self._running and len(self._fence.creates) < MAX_CREATES:
-            self._fence.note_create(job.command.order.id, made=False)
-            job.noted, job.scanned, job.revision = True, False, self._fence.revision
+    def prepare_create(self, now: Now) -> None:
+        """Only the create that is next, since a crash leaves in doubt each one whose intent the store has."""
+        while not self._running and (job := next(iter(self._waiting.values()), None)) and job.lacks_leave:
+            if job.revision > self._fence.synced or not self._lapses(job, now):
+                self._ask_leave(job)
+                return
+
+    def _ask_leave(self, job: _Job) -> None:
+        id, session = job.command.order.id, job.session
+        if not job.noted and len(self._fence.creates.keys() - {id}) < MAX_CREATES:
+            self._fence.note_create(id, made=False)
+            job.noted, job.revision = True, self._fence.revision
+        elif job.noted and job.revision <= self._fence.synced and (not job.told_in or job.gaps != session.gaps):
+            session.intent, job.told_in, job.gaps, job.scanned = id, session.sequence + 1, session.gaps, False
 
     def told(self, outcomes: list[Outcome]) -> None:
         """The store has saved them."""
@@ -85,7 +99,8 @@ class Commands:
         running = self._running.command.order.id if self._running else None  # It ends before the baseline's scan.
         noted = {id: made for id, made in self._fence.creates.items() if id != running}
         session.outcomes = {
-            id: Outcome(id, made, "" if made else _UNKNOWN) for id, made in noted.items()
+            id: Outcome(id, bool(made), {True: "", False: _UNKNOWN, None: _NOT_MADE}[made])
+            for id, made in noted.items()
         } | self._untold
         session.creates_from, self._untold = (
             self._fence.memory.creates_from if self._fence.memory else session.number,
@@ -143,18 +158,15 @@ class Commands:
 
     def scan_begins(self) -> None:
         for job in self._waiting.values():
-            job.scanned = True
+            job.scanned = not job.lacks_leave
 
     def start_next(self, rows: Rows, now: Now) -> Act | None:
         """Judge waiting commands against the scan that has just ended, up to the first one that needs the actuator."""
         while self.needs_scan and (job := next(iter(self._waiting.values()))).scanned:
             order = job.command.order
-            del self._waiting[order.id]
-            # The lease may have run out, or the term risen, while it waited.
-            if objection := self._objection(job.session, job.command, now):
-                self._reject(job.session.link, job.sender, job.command, objection, now)
-                self._record(job, None)
+            if self._lapses(job, now):
                 continue
+            del self._waiting[order.id]
             try:
                 if is_creating(order):
                     given = check_creating(order, self._host, rows)
@@ -169,6 +181,14 @@ class Commands:
             self._effects.append(Judged(job.session.link, order, True, "already done"))
             self._conclude(job, Outcome(order.id, True))
         return None
+
+    def _lapses(self, job: _Job, now: Now) -> bool:
+        """Drops it if the lease has run out, or the term risen, while it waited."""
+        if objection := self._objection(job.session, job.command, now):
+            del self._waiting[job.command.order.id]
+            self._reject(job.session.link, job.sender, job.command, objection, now)
+            self._record(job, None)
+        return bool(objection)
 
     def acted(self, error: str, certain: bool) -> None:
         if (job := self._running) and (attempt := job.attempt):
@@ -241,10 +261,7 @@ class Commands:
         id = job.command.order.id
         if not job.noted or id not in self._fence.creates or (outcome and outcome.reason.startswith(UNCERTAIN)):
             return
-        if outcome and outcome.done:
-            self._fence.note_create(id, made=True)
-        else:
-            self._fence.forget_create(id)
+        self._fence.note_create(id, made=True if outcome and outcome.done else None)
         self._outcome_revision = self._fence.revision
 
     def _tell_again(self, session: Session, outcome: Outcome) -> None:

@@ -366,6 +366,7 @@ class AgentCore:
 
     def _proceed(self, now: Now) -> None:
         """Start whatever has become possible."""
+        self._commands.prepare_create(now)
         for line in self.lines.values():
             if line.session:
                 line.session.disk_trouble = self._disk_trouble
@@ -375,7 +376,6 @@ class AgentCore:
                 self._hello(line, now)
             elif line.session and (message := line.session.next_message(self.inventory, self._audit, now.steady)):
                 self._send(line, message)
-        self._commands.note_intent()
         self._save_if_due(now)
         if self._may_scan and (self._scan_at <= now.steady or self._commands.needs_scan):
             self._scan_at = inf

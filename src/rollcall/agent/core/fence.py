@@ -96,10 +96,10 @@ class Fence:
             self._remember(replace(memory, position=latest, term=max(term, memory.term)))
 
     @property
-    def creates(self) -> dict[str, bool]:
+    def creates(self) -> dict[str, bool | None]:
         return dict(self.memory.creates) if self.memory else {}
 
-    def note_create(self, order: str, made: bool) -> None:
+    def note_create(self, order: str, made: bool | None) -> None:
         if self.memory:
             self._remember(replace(self.memory, creates=tuple((self.creates | {order: made}).items())))
 

@@ -27,8 +27,8 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     store: str  # The one store that this generation is bound to.
     position: Position  # The latest that this store acknowledged.
     term: int = 0  # The highest heard from this store.
-    # The ids of creates that may have made a VM, until the store has saved their outcome; with True, that did.
-    creates: tuple[tuple[str, bool], ...] = ()
+    # The ids of creates until the store has saved their outcome. True: it made its VM. False: it may have. None: no.
+    creates: tuple[tuple[str, bool | None], ...] = ()
     creates_from: int = 0  # The first session for which that list is whole. 0: none.
 
 

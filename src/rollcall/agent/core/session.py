@@ -42,12 +42,14 @@ class Session:
         self.disk_trouble = self._told_unfit = ""
         self.is_slow = False  # It has given up on a command for want of a lease, and has had none since.
         self.lapsed_renewals = 0  # In a row, that had run out when they arrived.
+        self.gaps = 0  # How often the lease had run out before a renewal came.
         self.sequence = 0  # Of the last report built.
         # The store has heard of every step before this one. If it was rolled back, that is less than it acknowledged.
         self.version = acknowledged if welcome.heard is None else min(acknowledged, welcome.heard)
         self.unsaved: Unsaved | None = None
         self.called = 0
         self.outcomes: dict[str, Outcome] = {}  # Shown by the latest scan, and in no report yet.
+        self.intent = ""  # For the next report.
         self.creates_from = welcome.session
         self._base = welcome.digest
         self._in_doubt = in_doubt
@@ -73,6 +75,7 @@ class Session:
         return self.unfit != self._told_unfit
 
     def renew(self, until: float, now: float) -> None:
+        self.gaps += self.lease_until <= now
         self.lease_until = max(self.lease_until, until)
         self.lapsed_renewals = self.lapsed_renewals + 1 if self.lease_until <= now else 0
         self.is_slow &= self.lapsed_renewals > 0
@@ -86,6 +89,9 @@ class Session:
     def is_telling(self, command: str) -> bool:
         sent = self.unsaved.report.outcomes if self.unsaved else ()
         return command in self.outcomes or any(outcome.command == command for outcome in sent)
+
+    def has_saved(self, sequence: int) -> bool:
+        return self.sequence - bool(self.unsaved) >= sequence
 
     @property
     def awaits_held(self) -> bool:
@@ -116,7 +122,7 @@ class Session:
         if self._scanned_round is None or self.awaits_held:
             return None
         changed = inventory.legacy != self._legacy or self.owes_fitness
-        news = self.outcomes or changed or (audit.due_at <= now and self.obeys)
+        news = self.outcomes or self.intent or changed or (audit.due_at <= now and self.obeys)
         if self.sequence and self.version == inventory.version and not news:
             return self._answer(self._scanned_round)
         difference = inventory.since(self.version) if self.sequence else self._baseline(inventory)
@@ -168,8 +174,9 @@ class Session:
             passages,
             self.creates_from,
             self.unfit,
+            self.intent,
         )
-        self.unsaved = Unsaved(report, inventory.version)
+        self.unsaved, self.intent = Unsaved(report, inventory.version), ""
         size = len(msgspec.msgpack.encode(report))
         self._awaits_slot = size > SLOT_BYTES
         return Offer(self.number, size) if self._awaits_slot else report

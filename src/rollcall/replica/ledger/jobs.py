@@ -151,7 +151,8 @@ def _issue(world: World, job: Job) -> None:
     source = proofs.commandable(world, host, "host")
     if isinstance(source, Source) and world.state.reports_count and job.generation == world.state.generation:
         job.exported |= order.action == "export"
-        source.tasks.append(Task(order, source.session, vm=job.request.vm))
+        asks = order.action == "create" and source.tells_intents
+        source.tasks.append(Task(order, source.session, vm=job.request.vm, intent="awaited" if asks else ""))
         world.changed(source)
     else:
         _requeue(world, job)
@@ -214,9 +215,32 @@ def settle(world: World, source: Source, report: Report, restarted: bool) -> Non
                 outcome and (outcome.done or outcome.reason.startswith(UNCERTAIN))
             )
             job = world.state.jobs[task.vm]
+            if task.intent and task.session != source.session and _made_nothing(job, task, outcome):
+                _requeue(world, job)
+                continue
             if task.order.action == "create":
                 job.create_unheard = restarted
-            _settle_order(world, job, source, outcome if same else None, task.session < report.creates_from)
+            forgotten = task.session < report.creates_from or (restarted and task.intent == "saved" and not outcome)
+            _settle_order(world, job, source, outcome if same else None, forgotten)
+    for task in source.tasks:
+        if task.vm and task.order.id == report.intent and task.session == source.session:
+            _give_leave(world, source, task)
+
+
+def _made_nothing(job: Job, task: Task, outcome: Outcome | None) -> bool:
+    """Its agent never had leave to begin, or says that it failed. A history that is lost may have given leave."""
+    if job.revived or (outcome and outcome.done):
+        return False
+    return task.intent == "awaited" or (outcome is not None and not outcome.reason.startswith(UNCERTAIN))
+
+
+def _give_leave(world: World, source: Source, task: Task) -> None:
+    """A create may have waited long at its agent, which begins it on hearing that this report is saved. If the grant no
+    longer holds, a new session sees to it that it never hears so."""
+    if world.state.reports_count and proofs.still_holds(world, world.state.jobs[task.vm], host_is_asking=True):
+        task.intent = "saved"
+    else:
+        sessions.grant(world, source)
 
 
 def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | None, forgotten: bool) -> None:

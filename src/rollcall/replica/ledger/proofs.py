@@ -372,14 +372,15 @@ def check_host(world: World, subnet: Subnet, host: str, job: Job) -> Obstacle | 
     return None
 
 
-def still_holds(world: World, job: Job) -> bool:
-    """Before each further order: nothing that the store has heard since the grant stands against it."""
+def still_holds(world: World, job: Job, *, host_is_asking: bool = False) -> bool:
+    """Before each further order, and as a create begins: nothing heard since the grant stands against it."""
     if not (subnet := world.topology.subnet(job.request.subnet)) or not is_unnamed(world, subnet, job.ip, job):
         return False
     storage = storage_node(world, job) if job.request.volume else ""
     if isinstance(storage, Obstacle) and storage.call == ():
         return False
-    return not (check_vm_id(world, job.request.vm) or check_host(world, subnet, job.host, job))
+    obstacle = check_vm_id(world, job.request.vm) or check_host(world, subnet, job.host, job)
+    return not obstacle or (host_is_asking and obstacle.code == "host-unreachable")
 
 
 class Grant(NamedTuple):

@@ -27,6 +27,7 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.unfit, source.legacy = standing
+    source.tells_intents = report.intent is not None
     if report.sequence == 1:
         source.baseline = state.round_wanted = state.index
         state.unvouched.discard(source.id)

@@ -102,6 +102,7 @@ class Task(msgspec.Struct, array_like=True):
     session: int
     vm: str = ""  # Whose provisioning it serves,
     plan: str = ""  # or else which plan.
+    intent: Literal["", "awaited", "saved"] = ""  # Of a create whose agent asks before it begins.
 
 
 class Window(msgspec.Struct, array_like=True, gc=False):
@@ -157,6 +158,7 @@ class Source(msgspec.Struct):
     overdue: bool = False  # It counts as silent until it has answered a call that came after its baseline.
     unfit: str = ""  # Why it takes no commands, although it would obey.
     usurped: int = 0  # When a process that may be elsewhere last replaced one that was silent on an open connection.
+    tells_intents: bool = False  # Agents before 0.4.0 do not.
 
     @property
     def heard_version(self) -> int | None:
