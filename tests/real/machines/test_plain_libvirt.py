@@ -21,10 +21,6 @@ A, B = Guest(11), Guest(12)
 MAC = "52:54:00:00:00:07"
 
 
-def bug(reason):
-    return pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.fixture
 def front(hv1):
     """A libvirt network whose DHCP server keeps 10.1.0.77 for MAC."""
@@ -125,7 +121,6 @@ def test_the_volume_under_a_stopped_vms_overlay_is_not_given_out(hv1, bare):
         assert provision(site, volume="data").outcome == "refused"
 
 
-@bug("the note of a leftover outlasts the VM's return if the agent was down")
 def test_a_vm_that_came_back_while_the_agent_was_down_is_no_leftover(hv1, hv2):
     boot(hv1, A)
     with Site({hv1: hypervisor(), hv2: hypervisor()}) as site:

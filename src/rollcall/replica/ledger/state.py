@@ -158,7 +158,7 @@ class Source(msgspec.Struct):
     overdue: bool = False  # It counts as silent until it has answered a call that came after its baseline.
     unfit: str = ""  # Why it takes no commands, although it would obey.
     usurped: int = 0  # When a process that may be elsewhere last replaced one that was silent on an open connection.
-    tells_intents: bool = False  # Agents before 0.4.0 do not.
+    tells_intents: bool = False  # By its last report.
 
     @property
     def heard_version(self) -> int | None:

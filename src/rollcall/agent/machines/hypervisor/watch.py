@@ -11,7 +11,7 @@ from xml.etree.ElementTree import ParseError
 
 import libvirt
 
-from rollcall.agent.machines.hypervisor import leases, overlays, qemu
+from rollcall.agent.machines.hypervisor import leases, logbook, overlays, qemu
 from rollcall.agent.machines.hypervisor.domain import Domain, parse
 from rollcall.agent.machines.hypervisor.history import History, Trace
 from rollcall.agent.machines.hypervisor.jobs import Jobs
@@ -130,8 +130,7 @@ class Watch:
                 if state[0] == libvirt.VIR_DOMAIN_SHUTOFF and not handle.isPersistent():
                     continue  # A transient domain, just before it starts or just after it ends.
                 guest = guests.get(handle.UUIDString())
-                is_leftover = state == _MIGRATED or (state == _FORGOTTEN and handle.UUIDString() in self._leftovers)
-                domain = _read(handle, self._power(handle, state, guest), is_leftover)
+                domain = _read(handle, self._power(handle, state, guest), self._is_leftover(handle, state))
                 domain.destination = guest.destination() if guest and domain.power == "migrating-out" else ""
                 domains.append(domain)
             except libvirt.libvirtError as error:
@@ -142,6 +141,12 @@ class Watch:
                     starting.add(handle.UUIDString())
         self._powers = {domain.uuid: domain.power for domain in domains if domain.is_active}
         return domains, starting
+
+    def _is_leftover(self, handle: libvirt.virDomain, state: tuple[int, ...]) -> bool:
+        """The note may be out of date: the VM can have come back while no agent ran."""
+        if state == _FORGOTTEN and handle.UUIDString() in self._leftovers:
+            return logbook.last_run(handle.name()) in (None, "migrated")
+        return state == _MIGRATED
 
     def _power(self, handle: libvirt.virDomain, state: tuple[int, ...], guest: qemu.Guest | None) -> str:
         phase, reason = state
