@@ -50,6 +50,13 @@ Tests: `tests/agent/test_outcomes.py`, `tests/ledger/test_grants.py`. The simula
 fault struck that create and its VM does not run whole (`tests/sim/doubts.py`). `tests/sim/test_made_again.py` has the two cases in
 which a VM that came and went unseen is made again, as expected failures.
 
+### An old disk
+
+An agent whose `memory` went back to before a create looked like one that never got the order. Now the store
+[gives leave](bug-queued-create-outlives-its-grant.md) for each create, and so has its own record. With no leave the create never began,
+whatever the disk says, and the job goes on with no roll call and no human. With leave and no record, the disk is old, and that counts as a
+lost one. For that, the agent also keeps the id of a create that made nothing until the store has heard so.
+
 ## Cost
 
 - One more sync for each create, off its path. A create that queues behind another also waits for a sync and a scan of its own.
@@ -63,11 +70,8 @@ which a VM that came and went unseen is made again, as expected failures.
 | --- | --- |
 | Refuse every new request id for a VM that was made | Built. Four existing tests rely on a second id being told of the same VM, so it is told while that is true |
 | On every machine, end the doubt once the VM reads `absent` | No human, but a VM between hosts whose departure was lost reads so too. Its address would be given out |
-| Log the intent in the store, and not on the agent's disk | Exact with an old disk too, but every create waits for one more commit, and outcomes still die with the agent |
+| Log the intent in the store, and not on the agent's disk | Outcomes would die with the agent. Both are done |
 | Note every waiting create at once | No further sync, but one crash would leave them all in doubt, and they do not fit in a page |
-
-An old disk cannot be told from one that never saw the order. So one case is left: the disk goes back to before the create, and
-the VM has meanwhile left with no record and is on no host when all are asked. Such a VM also reads `absent`.
 
 A request id sent again with other terms already kept its first outcome in 0.4.0: `tests/ledger/test_requests.py`.
 

@@ -11,4 +11,24 @@ the address. It takes no fault, only someone who uses the address without asking
 
 Shown by tests/outsider/test_queued_create_outlives_its_grant.py, which passes with `ROLLCALL_CONTROL=1`.
 
-Not fixed.
+**Fix.** When a create's turn comes, the agent names it in a report (`intent`) and begins only once that report is saved. The store
+runs `still_holds` on that entry. If it fails, the session ends, so the agent never hears "saved", and the job goes back to the planner.
+An agent whose lease has run out since must ask again, so a pause cannot make the answer old. What is left is one scan.
+
+Recalling as for steps was not chosen. It checks every waiting create at each entry that changes rows, and each create is such an
+entry. Asking also gives the store a record of which creates have begun: see [the outcomes](bug-create-outcome-guessed.md).
+
+**Cost.** One more commit and one more trip to the gateway for each create, in turn on each host. A create that is turned back costs
+its host a baseline, and those behind it a new roll call.
+
+**Tests.** The one above, `test_a_create_that_has_waited_gets_no_leave_to_begin_once_its_grant_has_gone` in tests/ledger/test_grants.py,
+and `test_the_stores_leave_to_create_does_not_outlast_the_lease` in tests/agent/test_outcomes.py.
+
+Four tests of the agent assumed that a create needs no word from the store, and were changed:
+
+| Test | Change |
+| --- | --- |
+| `..._an_agent_that_has_become_slow_keeps_its_lease` | Its messages take 7 s, so it waits those 7 s for the act |
+| `..._a_new_session_waits_for_the_running_command...` | It expects the intent's report too |
+| `..._knows_an_outcome_that_the_store_never_heard` | Messages are held from the act on, not from the order. A failure is now told too |
+| `..._never_outgrow_the_page` | With messages held, no create runs, where 24 did. It checks a full page, and every save |

@@ -11,4 +11,8 @@ of any domain that is off for an unknown reason.
 Shown by `test_a_vm_that_came_back_while_the_agent_was_down_is_no_leftover` in tests/real/machines/test_plain_libvirt.py, which
 passes with `ROLLCALL_CONTROL=1`.
 
-Not fixed.
+**Fix.** libvirt's log of the domain outlasts libvirtd and the agent. The note is believed only if the last run in it ended by
+migrating, or it shows none. Noting the log's size or time was not chosen: a rotation would then turn a leftover into a VM at home.
+
+**Cost.** Each scan reads the end of the log, for noted leftovers only. If that log has been emptied since the return, the note is
+still believed, which is the safe side.
