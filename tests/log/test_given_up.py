@@ -2,6 +2,7 @@
 
 import socket
 import threading
+from itertools import product
 
 import pytest
 
@@ -116,12 +117,55 @@ def test_a_cold_start_waits_for_an_operator_if_clock_and_majority_disagree_on_th
     assert recovers(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-given-up-history-won.md, under Wrong clocks")
-def test_a_first_override_by_a_fast_clock_does_not_win_when_the_lost_disk_returns_too():
-    cluster, (a, b, c) = two_overrides((3600, 0, 0))
+@pytest.mark.parametrize("off_s", [(3600, 0, 0), (3600, 3600, 0)])
+def test_a_first_override_by_a_fast_clock_does_not_win_when_the_lost_disk_returns_too(off_s):
+    cluster, (a, b, c) = two_overrides(off_s)
     for machine, folder in ((a, None), (b, b.lost_disk), (c, None)):
         restart(machine, folder)
     assert not cluster.clock.run(10, lambda: a.node.raft.leading or b.node.raft.leading)
+    assert any(machine.store.status.waiting_for.startswith("an operator: the log of") for machine in (a, c))
+    for machine in (a, b):
+        restart(machine, FakeFolder())
+    cluster.clock.run(1)
+    c.node.override()
+    assert recovers(cluster)
+
+
+def first_history_returns(first_disk, second_disk, first_off_s):
+    """`a` and `b` override, and then `b` and `c`. All restart, `b` with its disk of the first override.
+
+    Each time `b` has an `empty` disk, or an `old` one from before both. Says whether the first history leads again.
+    """
+    cluster, machines, kept = leave_behind()
+    a, b, c = machines
+    old = b.folder.copy()
+    disks = {"empty": FakeFolder, "old": old.copy}
+    for other, absent, disk, off_s in ((a, c, first_disk, first_off_s), (c, a, second_disk, (0, 0, 0))):
+        b.lost_disk = b.folder.copy()
+        b.kill()
+        cluster.clock.run(0.1)
+        cluster.network.heal()
+        cluster.network.isolate(absent.number, range(3))
+        restart(other)
+        restart(b, disks[disk]())
+        cluster.clock.run(3)
+        cluster.forget_after(kept)
+        set_clocks(cluster, dict(zip(machines, off_s, strict=True)))
+        other.node.override()
+        assert cluster.clock.run(5, lambda: b.store.status.serving) and cluster.commit(other)
+    cluster.network.heal()
+    for machine, folder in ((a, None), (b, b.lost_disk), (c, None)):
+        restart(machine, folder)
+    return cluster.clock.run(10, lambda: a.node.raft.leading or b.node.raft.leading)
+
+
+@pytest.mark.parametrize("disks", list(product(["old", "empty"], repeat=2)), ids="-".join)
+@pytest.mark.parametrize("off_s", [(3600, 0, 0), (3600, 3600, 0)], ids=["one-fast", "shared-clock-set-back"])
+def test_nor_does_it_with_other_disks_in_the_overrides(request, disks, off_s):
+    if disks == ("empty", "old") and off_s[1]:
+        reason = "journal/bug-given-up-history-won.md, under What is left"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert not first_history_returns(*disks, off_s)
 
 
 def test_an_override_is_refused_by_a_clock_that_was_never_set():

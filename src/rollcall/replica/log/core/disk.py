@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from rollcall.model.protocol.log import Opaque
-from rollcall.replica.log.core.messages import Record, Snapshot
+from rollcall.replica.log.core.messages import Override, Record, Snapshot
 
 
 class State(msgspec.Struct, frozen=True):
@@ -21,7 +21,7 @@ class State(msgspec.Struct, frozen=True):
     term: int = 0
     vote: int | None = None
     empty: bool = False  # Stays set across restarts until a rejoin, since half a copy of the log vouches for nothing.
-    overrides: tuple[int, ...] = ()  # The stamps of those that this log went through, oldest first.
+    overrides: tuple[Override, ...] = ()  # Those that this log went through, oldest first.
 
 
 @dataclass(slots=True)

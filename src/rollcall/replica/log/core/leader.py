@@ -4,7 +4,7 @@ from collections import deque
 from typing import NamedTuple
 
 from rollcall.model.protocol.log import Opaque, Renewal
-from rollcall.replica.log.core import quorum
+from rollcall.replica.log.core import overrides, quorum
 from rollcall.replica.log.core.intake import Intake
 from rollcall.replica.log.core.leases import Leases
 from rollcall.replica.log.core.member import Member
@@ -32,7 +32,7 @@ class Leader:
         self.own_reads: list[ReadAt] = []
         self._stamp = member.term << STAMP_BITS | member.random.getrandbits(STAMP_BITS)
         if override:
-            member.save(overrides=(*member.state.overrides, self._stamp))
+            overrides.record(member, self._stamp)
         self._first = member.log.last + 1
         self._batch: list[Record] = []
         self._round = 0
@@ -150,8 +150,8 @@ class Leader:
             progress.flush()
             if self._beat_due or progress.told != (member.commit, member.released):
                 progress.told = (member.commit, member.released)
-                due, overrides = self._beat_due, member.state.overrides
-                beat = Beat(member.commit, self._round, progress.rejoin_at, due, member.released, overrides)
+                due, passed = self._beat_due, member.state.overrides
+                beat = Beat(member.commit, self._round, progress.rejoin_at, due, member.released, passed)
                 member.send(number, beat)
         self._beat_due = False
 

@@ -56,6 +56,12 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
     checksum: int
 
 
+class Override(msgspec.Struct, frozen=True, array_like=True):
+    stamp: int  # Of the term that it began.
+    clocks: dict[int, float]  # The replicas that took part, each with its own Unix time.
+    empty: tuple[int, ...]  # Those of them that had lost their disks.
+
+
 class _Body(msgspec.Struct, frozen=True, array_like=True, tag=True):
     pass
 
@@ -75,14 +81,14 @@ class Hello(_Body, frozen=True):
     has_quorum: bool = False  # It has rejoined, and hears a leader that has committed in its term.
     unheard: list[int] = []  # The replicas that it does not hear.
     unix_time: float = 0
-    overrides: tuple[int, ...] = ()  # As in `State`, here and below.
+    overrides: tuple[Override, ...] = ()  # As in `State`, here and below.
 
 
 class AskVote(_Body, frozen=True):
     term: int
     trial: bool  # A pre-vote, which changes nothing at the voter.
     last: tuple[int, int]
-    overrides: tuple[int, ...] = ()
+    overrides: tuple[Override, ...] = ()
 
 
 class Vote(_Body, frozen=True):
@@ -99,7 +105,7 @@ class Beat(_Body, frozen=True):
     rejoin_at: int  # Where this boot's rejoin entry is, or 0.
     answer: bool
     released: int = 0
-    overrides: tuple[int, ...] = ()
+    overrides: tuple[Override, ...] = ()
 
 
 class Append(_Body, frozen=True):
