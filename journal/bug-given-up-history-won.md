@@ -14,15 +14,25 @@ An override's minute also stood still while its process was paused. It now runs 
 
 **Wrong clocks.** No count can order two overrides that know nothing of each other, and a clock can be wrong. So each log also
 remembers its overrides. A replica votes for a longer log that lacks its own last override only if a majority holds that log's
-overrides. Where clock and majority disagree, a running majority goes on, and a cold start waits for the operator. What is left
-takes a wrong clock *and* the return of a disk that was given up as lost, or a third override that names both histories.
-The first is **still open**, and has a test that is expected to fail. Its disks look just like those of a later override whose
-absent replica returns, so the only cure is to make that case wait for an operator too.
+overrides. Where clock and majority disagree, a running majority goes on, and a cold start waits for the operator.
+
+That still lost writes when the first override had a fast clock and the disk that the second gave up returned: the majority then
+held the first history. Two overrides share a replica, which must have forgotten one of them. So an override now records each
+replica's own clock, and which disks were empty. A replica yields to a rival override only if all four agree that it came later:
+the term, the majority, each shared replica's own clock (a constant error cancels), and an empty disk that replaced one of the
+earlier override's, but not the reverse.
+
+**What is left** has a test that is expected to fail. The shared replica has an empty disk in the first override and an older copy
+in the second, its own clock is set back between them by more than the time that passed, and its first disk then returns. Every disk and
+clock then reads as after two overrides in the other order, where `test_the_latest_override_wins_when_every_clock_is_right`
+requires the store to go on. So no rule gets both right, and the only cure is to wait for an operator after any two rival overrides.
+An override that names both histories also still picks by the term.
 
 **Tests.** `tests/log/test_given_up.py`. Each fails without its fix.
 
 **Cost.** After an override, terms are near 250,000,000. An override is refused if the machine's clock is before 2025 or after 2056.
-After an election a follower's first read waits for one append.
+After an election a follower's first read waits for one append. A cold start with two rival overrides waits for an operator
+unless the later one, and only that one, had an empty disk in place of one of the other's.
 
 **Wrong turns.**
 
