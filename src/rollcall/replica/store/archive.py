@@ -31,7 +31,6 @@ from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census, holders, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.readings import VERDICT_COLUMNS, header
-from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.store import cells, child, pending
 from rollcall.replica.store.unshown import unshown
 
@@ -231,7 +230,7 @@ def _proof(world: World, name: str) -> str:
 def _small_table(world: World, name: str) -> _File:
     topology = world.topology
     if name == "scopes":
-        scopes = [{"scope": s.scope, "state": s.state, "because": s.because} for s in Scopes(world).all()]
+        scopes = [{"scope": s.scope, "state": s.state, "because": s.because} for s in pending.scopes(world)]
         return _from_dicts(("scope", "state", "because"), scopes)
     if name == "hosts":
         rows = _described(world, name, sorted({*topology.hosts, *topology.map.retired}), readings.judge_host)
