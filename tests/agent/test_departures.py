@@ -1,7 +1,9 @@
 """A migration away is on the agent's disk until a store has saved it."""
 
+import pytest
 from msgspec.structs import replace
 
+from rollcall.agent.core.inventory import Inventory
 from rollcall.agent.departures import DEPARTURES_FILE, Departures
 from rollcall.model.machine import Change, Scan
 from rollcall.model.protocol.agent import Report
@@ -47,6 +49,27 @@ def test_what_the_machine_repeats_is_told_once_and_under_its_first_number(tmp_pa
     assert numbered.serial and replace(numbered, serial=0) == LEFT
     assert inherited(tmp_path) == inherited(tmp_path, [LEFT]) == [numbered]
     assert len(inherited(tmp_path, [LEFT, Change(added=WEB), LEFT])) == 3
+
+
+def test_an_arrival_is_repeated_only_if_its_vm_is_still_here_or_is_known_to_have_left(tmp_path):
+    came, again = (Change(added=WEB, migration=id, serial=serial) for serial, id in enumerate("ab", 1))
+    left = replace(LEFT, serial=3)
+    Departures(tmp_path).write([came, left, again])
+    assert inherited(tmp_path) == [came, left]
+    departures = Departures(tmp_path)
+    departures.read()
+    assert departures.complete(Scan(EMPTY | WEB)).changes == [came, left, again]
+    Departures(tmp_path).write([came, again, left])
+    assert inherited(tmp_path) == [again, left]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restart-drops-arrival.md")
+def test_an_arrival_that_only_a_whole_scan_shows_is_kept_too(tmp_path):
+    departures, inventory = Departures(tmp_path), Inventory()
+    for scan in (Scan(EMPTY), Scan(EMPTY | WEB), Scan(EMPTY, [LEFT])):
+        inventory.apply(departures.complete(scan), 0.0)
+    departures.write(inventory.unsaved_departures)
+    assert [bool(change.added) for change in inherited(tmp_path)] == [True, False]
 
 
 def test_a_damaged_file_stops_no_agent(tmp_path):

@@ -1,14 +1,11 @@
 """See journal/bug-restart-drops-arrival.md."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up
 from tests.outsider.test_departures import start_gateway, stop_gateway
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the agent keeps unsaved departures, but not arrivals")
 def test_a_vm_that_passed_through_a_host_whose_agent_restarted_is_absent_once_deleted(tmp_path):
     web = {host: guest("web", host, "10.1.0.5") for host in "abc"}
     machines = {host: ("hypervisor", web[host] if host == "a" else {}) for host in web}

@@ -8,7 +8,7 @@ from collections import Counter, deque
 from dataclasses import dataclass, field
 from itertools import compress, groupby, islice
 
-from rollcall.agent.core.passages import Doorway
+from rollcall.agent.core.passages import Doorway, is_migration
 from rollcall.agent.core.rows import Identity, Rows, count, digest, identity, weigh
 from rollcall.model import blocks
 from rollcall.model.machine import Change, Scan, Why
@@ -52,7 +52,7 @@ class Inventory:
         self.rows = Rows()
         self.version = 0
         self.legacy: list[str] = []
-        self.unsaved_departures: tuple[Change, ...] = ()  # The migrations away that no store has acknowledged,
+        self.unsaved_departures: tuple[Change, ...] = ()  # The migrations, out or in, that no store has acknowledged,
         self._departed_at: deque[int] = deque()  # and the version that each led to.
         self._loaded = False
         self._doorway = Doorway()
@@ -128,7 +128,8 @@ class Inventory:
         return Difference(blocks.encode(added), blocks.encode(removed), departures)
 
     def _is_inherited(self, version: int) -> bool:
-        return self._steps[version - self.oldest - 1].first_told == 0
+        step = self._steps[version - self.oldest - 1]
+        return step.first_told == 0 and step.told.why == "migrated"
 
     def against(self, held: Tables) -> Difference:
         added, removed = self.rows.compare(held)
@@ -188,7 +189,8 @@ class Inventory:
         self._steps.append(step)
         self._journal_rows += step.size
         self.version += 1
-        if step.told.why == "migrated":
+        # An arrival with no number could not be told from its repeat, and would end two flights.
+        if step.told.why == "migrated" or (step.told.serial and is_migration(step.told)):
             self.unsaved_departures += (step.told,)
             self._departed_at.append(self.version)
 

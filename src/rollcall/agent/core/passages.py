@@ -6,6 +6,14 @@ from rollcall.model.tables import Tables, unpack_attributes
 from rollcall.model.travellers import Traveller, travellers
 
 
+def is_migration(change: Change) -> bool:
+    """A departure by migration, or an arrival that is evidently one."""
+    if change.why == "migrated":
+        return True
+    came = travellers(change.added)
+    return bool(came and not change.removed and (change.migration or "migrating-in" in came.values()))
+
+
 class Doorway:
     def __init__(self) -> None:
         self._here: dict[Traveller, str] = {}  # With their power.
