@@ -6,9 +6,10 @@ from msgspec.structs import replace
 from rollcall.agent.core import memory
 from rollcall.agent.core.effects import Act, Look, Save, Send
 from rollcall.model.actions import subject
-from rollcall.model.machine import UNCERTAIN, ActionFailed
+from rollcall.model.machine import AGAIN, UNCERTAIN, UNSTARTED, ActionFailed
 from rollcall.model.protocol.agent import Declined, Order, Ping, Position, Report
 from rollcall.model.signed import Approval, sign
+from rollcall.model.tables import make_row, row_fields
 from tests.agent.fakes import OPERATOR, TODAY, Machine, Store, flat, guest, row, vm
 from tests.agent.world import World
 
@@ -132,6 +133,16 @@ def test_the_stores_leave_to_create_does_not_outlast_the_lease():
     agent.hear(Ping(session.number, world.time, 6.0, 1, Position()))
     agent.release()
     assert [report.intent for report in agent.sent(Report)].count("make") == 2 and len(agent.machine.acts) == 1
+
+
+@pytest.mark.parametrize(("mark", "again"), [("true", True), ("true", False), ("", True)])
+def test_a_create_starts_only_the_vm_that_it_left_unstarted(mark, again):
+    defined = make_row("vms", row_fields("vms", NEW["vms"][0]) | {"power": "stopped", UNSTARTED: mark})
+    world, agent = started(Scripted([], None, NEW | {"vms": [defined]}))
+    world.store.order(replace(MAKE, again=again))
+    world.run()
+    asked = [row_fields("vms", given["vms"][0])[AGAIN] for _, given in agent.machine.acts]
+    assert (asked, agent.verdict("make")) == ((["start"], "") if mark and again else ([], "vm-exists"))
 
 
 def test_of_several_creates_that_wait_a_crash_leaves_only_the_first_in_doubt():

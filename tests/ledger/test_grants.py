@@ -5,9 +5,10 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.model.machine import UNCERTAIN
+from rollcall.model.machine import UNCERTAIN, UNSTARTED
 from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.signed import Generation, sign
+from rollcall.model.tables import row_fields
 from rollcall.replica.control.planner import VOUCH_S, Planner
 from rollcall.replica.ledger import entries, jobs
 from rollcall.replica.ledger.apply import apply
@@ -232,14 +233,47 @@ def left_stopped_by_a_killed_agent():
     return desk, request
 
 
-def test_a_whole_vm_that_a_killed_agent_had_yet_to_start_exists():
+def test_a_whole_vm_that_was_stopped_while_its_agent_was_down_exists():
     assert said(*left_stopped_by_a_killed_agent()) == f"created {IP}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rollcall has no action that starts a VM")
+def begun_under_libvirt(is_defined):
+    desk, request, order = ordered_of_an_agent_that_asks()
+    desk.report(
+        "a", rows(hosts=[host_row("a") | {"migrations": "overlap"}]), rows(hosts=[host_row("a")]), intent=order.id
+    )
+    unstarted = rows(vms=[row_fields("vms", order.rows["vms"][0]) | {"power": "stopped", UNSTARTED: "true"}])
+    restart(desk, "a", order.rows | unstarted if is_defined else {}, intent="")
+    desk.run(2, obey=False)
+    again = sent(desk, "a")
+    assert again.again and again.rows == order.rows and again.id != order.id and said(desk, request) is None
+    return desk, request, again, unstarted
+
+
 def test_a_vm_that_a_killed_agent_had_yet_to_start_is_started():
-    desk, request = left_stopped_by_a_killed_agent()
+    desk, request, again, unstarted = begun_under_libvirt(is_defined=True)
+    desk.report("a", intent=again.id)
+    assert desk.source("a").tasks[0].intent == "saved"
+    desk.report("a", {"vms": again.rows["vms"]}, unstarted, outcomes=[agent.Outcome(again.id, True)])
+    assert said(desk, request) == f"created {IP}"
     assert [claim.row[6] for claim in desk.world.claims.current("vms", (request.vm,))] == ["running"]
+
+
+@pytest.mark.parametrize("is_defined", [False, True])
+def test_a_begun_create_is_not_finished_once_another_host_has_its_address(is_defined):
+    desk, request, again, _ = begun_under_libvirt(is_defined)
+    desk.report("b", vm("other", "b", ip=IP))
+    desk.report("a", intent=again.id)
+    assert not desk.source("a").baseline
+    desk.report("a", intent="")
+    assert_in_doubt(desk, request)
+
+
+@pytest.mark.parametrize(("is_defined", "reason"), [(False, f"{UNCERTAIN}it has run"), (True, "failed")])
+def test_a_begun_create_that_its_host_will_not_finish_is_not_refused(is_defined, reason):
+    desk, request, again, _ = begun_under_libvirt(is_defined)
+    desk.report("a", outcomes=[agent.Outcome(again.id, False, reason)], intent="")
+    assert_in_doubt(desk, request)
 
 
 def test_a_port_that_came_and_went_does_not_outweigh_a_failure():

@@ -8,7 +8,7 @@ from rollcall.agent.core import effects
 from rollcall.agent.core.core import AgentCore
 from rollcall.agent.core.memory import Memory
 from rollcall.drill.machine import effect as change_of
-from rollcall.model.machine import Scan
+from rollcall.model.machine import UNCERTAIN, Scan
 from rollcall.model.protocol import agent as wire
 from rollcall.model.signed import Generation, sign
 from tests.sim.truth import flat, vm_rows
@@ -32,6 +32,7 @@ class Agent(Process):
         self.core, self.ends, self.zombies = None, {}, {}
         self.judged = []
         self.heard = set()  # The ids of orders that have reached it.
+        self._has_run = set()
         self.intercept = lambda message: message
         box.changed = self._machine_changed
 
@@ -185,6 +186,10 @@ class Agent(Process):
         self.core.saved(self.now, "no space left" if self.disk_full else "")
 
     def _act(self, command, act):
+        if command.order.again:  # As under libvirt, whose log outlasts a domain.
+            if command.order.resource in self._has_run:
+                return self.core.acted(self.now, f"{UNCERTAIN}it has run here already", certain=False)
+            act = effects.Act(act.action, act.rows | {"vms": command.order.rows["vms"]})
         if self.actuator == "unsure":
             self.sim.excuses.broke_off(command.order)
         if not self.actuator or (self.actuator == "unsure" and self.random.random() < 0.5):
@@ -192,7 +197,8 @@ class Agent(Process):
             vm = command.order.resource if act.action in ("create", "delete", "stop") else ""
             if act.action != "stop" or flat(act.rows) <= self.box.rows():  # It may have been deleted meanwhile.
                 self.sim.truth.change(self.box, change_of(act.action, act.rows), vm)
-        self.core.acted(self.now, self.actuator, certain=self.actuator != "unsure")
+                self._has_run.add(vm)
+        return self.core.acted(self.now, self.actuator, certain=self.actuator != "unsure")
 
 
 class Zombie(Process):

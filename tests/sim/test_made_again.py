@@ -7,14 +7,14 @@ from tests.sim.estates import bare
 from tests.sim.stage import acts, delete, rebuilt
 
 OVERLAP = pack_attributes({"migrations": "overlap"})
-LOOKS_UNBEGUN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a create that never ran")
 
 
 @pytest.mark.parametrize(
     ("attributes", "is_old"),
     [
         pytest.param("", False, id="the agent remembers"),
-        pytest.param(OVERLAP, False, id="under libvirt", marks=LOOKS_UNBEGUN),
+        pytest.param(OVERLAP, False, id="under libvirt"),
+        pytest.param(OVERLAP, True, id="under libvirt with an old disk"),
         pytest.param("", True, id="with an old disk"),
     ],
 )
@@ -34,6 +34,6 @@ def test_a_vm_that_came_and_went_while_its_agent_was_down_is_not_made_again(attr
     if is_old:
         agent.swap_disk(before)
     agent.start()
-    agent.act_s = 1000  # It may begin another, but not finish it.
     sim.clock.run(10)
-    assert acts(sim)["create"] == 2
+    assert not sim.truth.holders("vms", request.vm)
+    assert acts(sim)["create"] == 2 + bool(attributes)  # That machine is asked again, and knows better.

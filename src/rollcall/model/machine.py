@@ -51,6 +51,11 @@ class ActionFailed(Exception):
 # shows the change, the outcome's reason begins with this.
 UNCERTAIN = "uncertain: "
 
+# Attributes of a `vms` row, on machines that say `migrations=overlap`. The machine sets the first on a VM that a create
+# defined and never started. The agent sets the second on a create that may have been begun before: to `start` if only
+# that is left to do, or else to `make`. The machine must then not make a VM that it knows to have run already.
+UNSTARTED, AGAIN = "unstarted", "again"
+
 
 class Collector(Protocol):
     # True if calls may be slow or hang. The agent then runs them, and the actuator's, in a thread under a deadline.

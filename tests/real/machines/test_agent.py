@@ -1,6 +1,7 @@
 """A real store and real `rollcall agent` processes, in charge of real domains."""
 
 import contextlib
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -120,6 +121,30 @@ def test_the_three_guards_protect_a_real_domain(hv1):
 
         assert offer(number + 2, "last", stop("approved", number + 2)) == (set(), {"approved": ""})
         assert not qemu_pids(A.vm)
+
+
+def test_a_vm_that_was_defined_when_its_agent_was_killed_is_started(hv1):
+    boot(hv1, A)
+    hook, waiting = hv1.path("/etc/libvirt/hooks/qemu"), hv1.path("/run/preparing")
+    hook.parent.mkdir(exist_ok=True)
+    hold = "touch /run/preparing; while [ -e /run/preparing ]; do sleep 0.1; done; exit 1"
+    hook.write_text(f'#!/bin/sh\n[ "$2" != prepare ] || {{ {hold}; }}\n')
+    hook.chmod(0o755)
+    daemon(hv1, "libvirtd").send_signal(signal.SIGHUP)  # It looks for hooks again.
+    request = Provision(request="r", vm="unstarted", vcpus=1, ram_mb=16, subnet=SUBNET)
+    with Site({hv1: hypervisor()}) as site, site.client() as client, ThreadPoolExecutor() as pool:
+        try:
+            first = pool.submit(client.provision, request)
+            wait_for("the start to begin", waiting.exists)
+            hv1.stop("agent")
+        finally:
+            waiting.unlink(missing_ok=True)
+        wait_for("the start to fail", lambda: "shut off" in virsh(hv1, "domstate", as_uuid(request.vm)))
+        hook.unlink()
+        site.start_agent(hv1)
+        first.result(DEADLINE_S)
+        wait_for("an outcome", lambda: client.provision(request).outcome != "uncertain")
+        assert client.provision(request).outcome == "created" and len(qemu_pids(as_uuid(request.vm))) == 1
 
 
 def faults(site, hv1, hv2):

@@ -6,7 +6,8 @@ from contextlib import suppress
 
 import pytest
 
-from rollcall.model.machine import ActionFailed
+from rollcall.model.machine import AGAIN, ActionFailed
+from rollcall.model.tables import make_row, row_fields
 from tests.machines.samples import NETWORK, Guest, create_order, some_uuid
 from tests.real.lab.hypervisor import start_libvirt
 from tests.real.lab.nodes import wait_for
@@ -72,6 +73,22 @@ def test_a_create_leaves_no_domain_if_libvirtd_restarts_before_it_has_started(hv
                 create.result()
     finally:
         hook.unlink()
+    assert names(hv1) == [A.name]
+
+
+def again(order, how):
+    return order | {"vms": [make_row("vms", row_fields("vms", order["vms"][0]) | {AGAIN: how})]}
+
+
+def test_a_create_that_is_ordered_again_does_not_make_a_vm_that_has_run(hv1):
+    boot(hv1, A)
+    order = create_order("hv1", "came and went", "10.1.0.51")
+    with watch(hv1) as machine:
+        machine.act("create", again(order, "make"))
+        assert order["vms"][0] in machine.whole()["vms"]
+        machine.change("delete", vms=order["vms"])
+    with watch(hv1) as machine, pytest.raises(TimeoutError, match="has run"):
+        machine.act("create", again(order, "make"))
     assert names(hv1) == [A.name]
 
 

@@ -12,7 +12,7 @@ from rollcall.agent.core.audit import Audit
 from rollcall.agent.core.effects import Act, Effect, Judged, Now
 from rollcall.agent.core.fence import Fence, Trust
 from rollcall.agent.core.memory import MAX_CREATES, MAX_ID_BYTES
-from rollcall.agent.core.orders import Approvals, check_creating, is_creating
+from rollcall.agent.core.orders import Approvals, check_creating, for_actuator, is_creating
 from rollcall.agent.core.outcomes import Attempt
 from rollcall.agent.core.rows import Rows
 from rollcall.agent.core.session import TOO_SLOW, Session
@@ -177,7 +177,7 @@ class Commands:
                 continue
             if given or order.action in ("hold", "unhold"):
                 self._running, job.attempt = job, Attempt(order, given)
-                return Act(order.action, given)
+                return Act(order.action, for_actuator(order, given, rows))
             self._effects.append(Judged(job.session.link, order, True, "already done"))
             self._conclude(job, Outcome(order.id, True))
         return None

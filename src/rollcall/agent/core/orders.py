@@ -7,6 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from rollcall.agent.core.rows import Rows
 from rollcall.model.actions import subject
 from rollcall.model.errors import BadInput, Refused
+from rollcall.model.machine import AGAIN, UNSTARTED
 from rollcall.model.protocol.agent import Order
 from rollcall.model.signed import Approval, Creating, verify
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields, unpack_attributes
@@ -63,6 +64,8 @@ def check_creating(order: Order, host: str, rows: Rows) -> Tables:
     missing = {table: [row for row in found if not rows.has(table, row)] for table, found in wanted.items()}
     if not any(missing.values()):
         return {}
+    if order.action == "create" and order.again and _lacks_only_its_start(missing, rows):
+        return {"vms": missing["vms"]}
     if order.action == "create":
         _check_create(wanted, rows, quoted)
     elif order.action == "bind":
@@ -70,6 +73,23 @@ def check_creating(order: Order, host: str, rows: Rows) -> Tables:
     else:
         _check_export(wanted["exports"][0], rows, quoted)
     return {table: found for table, found in missing.items() if found}
+
+
+def _lacks_only_its_start(missing: Tables, rows: Rows) -> bool:
+    if [table for table, found in missing.items() if found] != ["vms"]:
+        return False
+    return rows.has("vms", _with(missing["vms"][0], {"power": "stopped", UNSTARTED: "true"}))
+
+
+def for_actuator(order: Order, given: Tables, rows: Rows) -> Tables:
+    if not (order.again and order.action == "create"):
+        return given
+    (vm,) = given["vms"]
+    return given | {"vms": [_with(vm, {AGAIN: "start" if rows.find("vms", 0, vm[0]) else "make"})]}
+
+
+def _with(vm: Row, fields: dict[str, str]) -> Row:
+    return make_row("vms", row_fields("vms", vm) | fields)
 
 
 def _check_shape(tables: Tables) -> None:

@@ -221,6 +221,7 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     resource: str  # The VM, address or volume, as people name it.
     rows: Tables
     approval: Signed | None = None
+    again: bool = False  # Of a create: an agent that has died may have begun it on this host.
 
 
 class Command(Message, frozen=True):

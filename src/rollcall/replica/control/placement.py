@@ -127,7 +127,7 @@ class Placement:
             if looks and job.doubt and now >= draft.look_at:
                 looks -= 1
                 draft.look_at, draft.calls = now + max(LOOK_AGAIN_S, PAUSE_PER_LOOK_S * len(jobs)), None
-                planned += [entries.Confirm(vm)] if made.whole(world, job) or made.never_began(world, job) else []
+                planned += [entries.Confirm(vm)] if made.next_step(world, job) else []
             elif looks and not (job.orders or job.doubt) and self._is_due(world, job, draft, now):
                 looks -= 1
                 planned += self._look_at(world, job, draft, now, calls)

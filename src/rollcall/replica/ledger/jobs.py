@@ -114,6 +114,10 @@ def reserve(world: World, entry: entries.Reserve) -> None:
     _issue(world, job)
 
 
+def _order_id(job: Job, step: str) -> str:
+    return f"{job.asked}.{job.tries}.{step}.{proofs.port_id(job.request.vm)}"
+
+
 def _orders(job: Job, grant: proofs.Grant, overlapping: list[Subnet]) -> list[tuple[str, Order]]:
     request, port = job.request, proofs.port_id(job.request.vm)
     digits = "02" + port[-10:]  # Locally administered.
@@ -131,7 +135,7 @@ def _orders(job: Job, grant: proofs.Grant, overlapping: list[Subnet]) -> list[tu
     def order(host: str, action: Creating, resource: str, *tables: str, other: int = 0) -> tuple[str, Order]:
         own = fields | {"host": host, "subnet": overlapping[other - 1].name if other else request.subnet}
         rows: Tables = {table: [make_row(table, {c: own.get(c, "") for c in COLUMNS[table]})] for table in tables}
-        return host, Order(f"{job.asked}.{job.tries}.{action}{other or ''}.{port}", action, resource, rows)
+        return host, Order(_order_id(job, f"{action}{other or ''}"), action, resource, rows)
 
     orders = [order(grant.subnet.registrar, "bind", job.ip, "ips")] if grant.subnet.registrar else []
     orders += [order(each.registrar, "bind", job.ip, "ips", other=n) for n, each in enumerate(overlapping, 1)]
@@ -215,6 +219,9 @@ def settle(world: World, source: Source, report: Report, restarted: bool) -> Non
                 outcome and (outcome.done or outcome.reason.startswith(UNCERTAIN))
             )
             job = world.state.jobs[task.vm]
+            if task.order.again and not (outcome and outcome.done):
+                _settle_again(world, job, source, outcome if task.session == source.session else None)
+                continue
             if task.intent and task.session != source.session and _made_nothing(job, task, outcome):
                 _requeue(world, job)
                 continue
@@ -227,6 +234,17 @@ def settle(world: World, source: Source, report: Report, restarted: bool) -> Non
             _give_leave(world, source, task)
 
 
+def _settle_again(world: World, job: Job, source: Source, outcome: Outcome | None) -> None:
+    """Whatever became of this order, the one before it may have made something."""
+    if not outcome or (source.unfit and not outcome.reason.startswith(UNCERTAIN)):
+        _doubt(world, job, f"the agent on {source.host} has restarted, and {made.AWAITS_ANSWERS}")
+    elif world.claims.current("vms", (job.request.vm,)):
+        _doubt(world, job, f"{source.host} would not finish it: {outcome.reason.removeprefix(UNCERTAIN)[:300]}")
+    else:
+        job.create_unheard = False
+        _settle_order(world, job, source, outcome, forgotten=False)
+
+
 def _made_nothing(job: Job, task: Task, outcome: Outcome | None) -> bool:
     """Its agent never had leave to begin, or says that it failed. A history that is lost may have given leave."""
     if job.revived or (outcome and outcome.done):
@@ -237,8 +255,9 @@ def _made_nothing(job: Job, task: Task, outcome: Outcome | None) -> bool:
 def _give_leave(world: World, source: Source, task: Task) -> None:
     """A create may have waited long at its agent, which begins it on hearing that this report is saved. If the grant no
     longer holds, a new session sees to it that it never hears so."""
-    if world.state.reports_count and proofs.still_holds(world, world.state.jobs[task.vm], host_is_asking=True):
-        task.intent = "saved"
+    job = world.state.jobs[task.vm]
+    if world.state.reports_count and made.may_begin(world, job):
+        task.intent, job.had_leave = "saved", True
     else:
         sessions.grant(world, source)
 
@@ -309,11 +328,18 @@ def _doubts_history(world: World, job: Job) -> bool:
 def confirm(world: World, vm: str) -> None:
     if not ((job := world.state.jobs.get(vm)) and job.doubt):
         return
-    if found := made.whole(world, job):
+    step = made.next_step(world, job)
+    if step == "confirm" and (found := made.whole(world, job)):
         world.reserved.remove(job)
         job.orders, (job.host, job.ip) = [], found
         _succeed(world, job)
-    elif made.never_began(world, job):
+    elif step == "order-again":
+        job.doubt, job.tries = "", job.tries + 1
+        job.generation = job.revived_in = world.state.generation
+        host, order = job.orders[0]
+        job.orders = [(host, msgspec.structs.replace(order, id=_order_id(job, "create"), again=True))]
+        _issue(world, job)
+    elif step == "requeue":
         job.doubt, job.revived_in = "", world.state.generation
         _requeue(world, job)
 

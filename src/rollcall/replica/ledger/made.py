@@ -1,5 +1,9 @@
 """What agents have reported of a job's VM. By itself that can prove that the VM was made, never that it was not."""
 
+from typing import Literal
+
+from rollcall.model.machine import UNSTARTED
+from rollcall.model.tables import Row, row_key, unpack_attributes
 from rollcall.replica.ledger import proofs, ranges, verdicts
 from rollcall.replica.ledger.state import Created, Job, Source
 from rollcall.replica.ledger.world import World
@@ -12,7 +16,43 @@ def has_trace(world: World, job: Job) -> bool:
     return bool(world.claims.find("ports", (proofs.port_id(job.request.vm),)))
 
 
-def never_began(world: World, job: Job) -> bool:
+def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "requeue"]:
+    """For a job in doubt. A create that may have been begun goes only to the same host, which may know that it ran."""
+    if whole(world, job):
+        return "confirm"
+    source = proofs.commandable(world, job.host, "hypervisor") if job.orders else None
+    can_order = isinstance(source, Source) and source.tells_intents and world.state.reports_count
+    if can_order and job.doubt.endswith(AWAITS_ANSWERS) and _awaits_start(world, job):
+        return "order-again"
+    if not _never_began(world, job):
+        return ""
+    agent = world.topology.agent(job.host) if job.had_leave and job.orders else None
+    if not (agent and would_show(world, agent) and job.orders[0][1].action == "create"):
+        return "requeue"
+    return "order-again" if can_order and proofs.still_holds(world, job) else ""
+
+
+def may_begin(world: World, job: Job) -> bool:
+    is_again = job.orders[0][1].again
+    return proofs.still_holds(world, job, host_is_asking=True) or (is_again and _awaits_start(world, job))
+
+
+def _is_unstarted(vm: Row) -> bool:
+    return UNSTARTED in unpack_attributes(vm[-1])
+
+
+def _awaits_start(world: World, job: Job) -> bool:
+    """A create has defined it and never started it, and nothing else claims what it has."""
+    order, here = job.orders[0][1], world.claims.current("vms", (job.request.vm,))
+    if order.action != "create" or not any(each.source.host == job.host and _is_unstarted(each.row) for each in here):
+        return False
+    keys = (
+        (table, row_key(table, row)) for table in ("vms", "ips", "attachments") for row in order.rows.get(table, ())
+    )
+    return all(verdicts.judge(world, table, key).state == "live" for table, key in keys)
+
+
+def _never_began(world: World, job: Job) -> bool:
     """Its agent or the store may have forgotten a create, but no hypervisor has told of the VM."""
     if not job.doubt.endswith(AWAITS_ANSWERS) or has_trace(world, job) or not world.state.reports_count:
         return False
@@ -36,10 +76,10 @@ def stands(world: World, vm: str, created: Created) -> bool:
 def whole(world: World, job: Job) -> tuple[str, str] | None:
     """Its host and address, if it has had its port, address and volume, and has run.
 
-    One that a killed agent left defined but not started exists all the same, and nothing is going to remove it.
+    One that a restarted agent finds stopped has been stopped since, unless its machine says that it never started.
     """
     request, claims, port = job.request, world.claims, proofs.port_id(job.request.vm)
-    seen = claims.find("vms", (request.vm,))
+    seen = [each for each in claims.find("vms", (request.vm,)) if not _is_unstarted(each.row)]
     ran = [each.source.host for each in seen if each.row[6] != "stopped" or (job.create_unheard and not each.ending)]
     # What a lost history chose is known only from the reports.
     host, wanted = (request.host, request.ip) if job.revived else (job.host, job.ip)

@@ -211,6 +211,7 @@ class Job(msgspec.Struct):
     create_unheard: bool = False  # A create was sent, of which its agent had no record. An old disk has none either.
     revived_in: int = 0  # The generation at the first cold start at which it was open.
     rolled_back: bool = False  # It was revived in a store that then proved to be rolled back.
+    had_leave: bool = False  # An agent has been let begin its create.
 
 
 class Choice(msgspec.Struct, array_like=True):

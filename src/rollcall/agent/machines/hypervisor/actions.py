@@ -8,15 +8,15 @@ import libvirt
 import msgspec
 
 from rollcall.agent.machines import programs, settings
-from rollcall.agent.machines.hypervisor import calls, leases
+from rollcall.agent.machines.hypervisor import calls, leases, logbook
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
-from rollcall.agent.machines.hypervisor.template import Wiring, domain_xml
+from rollcall.agent.machines.hypervisor.template import Wiring, domain_name, domain_xml
 from rollcall.agent.machines.hypervisor.watch import start_events
 from rollcall.agent.machines.legacy import Legacy
 from rollcall.model.ids import as_uuid
-from rollcall.model.machine import ActionFailed
+from rollcall.model.machine import AGAIN, ActionFailed
 from rollcall.model.signed import Action
-from rollcall.model.tables import Tables
+from rollcall.model.tables import Tables, make_row, row_fields
 
 ACTIONS: tuple[Action, ...] = ("create", "stop", "delete", "detach", "unplug")
 _NEUTRON = "neutron-openvswitch-agent"
@@ -33,7 +33,11 @@ class Actions:
     def act(self, action: Action, rows: Tables) -> None:
         call = calls.Call(self._described.uri, action, rows, self._described.shutdown_s)
         if action == "create":
-            call.xml = self._definition(rows)
+            fields = row_fields("vms", rows["vms"][0])
+            again = fields.pop(AGAIN, "")
+            if again and logbook.last_run(name := domain_name(fields["vm"])) is not None:
+                raise TimeoutError(f"libvirt's log shows that domain {name} has run here already")
+            call.xml = "" if again == "start" else self._definition(rows | {"vms": [make_row("vms", fields)]})
             self.withdrawn.discard(as_uuid(rows["vms"][0][0]))
         command = [sys.executable, "-Ic", _PROGRAM, *sys.path]
         try:

@@ -47,7 +47,7 @@ class Call(msgspec.Struct):
     action: Action
     rows: Tables
     shutdown_s: float
-    xml: str = ""  # Of the domain to create.
+    xml: str = ""  # Of the domain to create. Empty: it is defined, and has only to be started.
 
 
 def main() -> None:
@@ -96,10 +96,13 @@ def _outlasting(connection: libvirt.virConnect) -> Iterator[None]:
 
 
 def _create(connection: libvirt.virConnect, call: Call) -> None:
-    vm, domain = call.rows["vms"][0][0], parse(call.xml, "")
+    vm = call.rows["vms"][0][0]
+    defined = None if call.xml else _existing(connection, vm)
+    domain = parse(defined.XMLDesc() if defined else call.xml, "")
     try:
-        dhcp.reserve(connection, domain)
-        connection.defineXML(call.xml).create()
+        if not defined:
+            dhcp.reserve(connection, domain)
+        (defined or connection.defineXML(call.xml)).create()
     except libvirt.libvirtError as error:
         with contextlib.closing(_reconnect(call.uri)) as again:
             if handle := find(again, vm):

@@ -24,11 +24,15 @@ class Wiring:
     tag: int | None = None
 
 
+def domain_name(vm: str) -> str:
+    return f"rollcall-{as_uuid(vm)}"
+
+
 def domain_xml(rows: Tables, engine: str, wire: Callable[[str], Wiring], volumes: settings.VolumeAccess | None) -> str:
     created = {table: fields_of(rows, table) for table in ("vms", "ports", "ips", "attachments")}
     (vm,) = created["vms"]
     root = Element("domain", type=engine)
-    SubElement(root, "name").text = f"rollcall-{as_uuid(vm['vm'])}"
+    SubElement(root, "name").text = domain_name(vm["vm"])
     SubElement(root, "uuid").text = as_uuid(vm["vm"])
     SubElement(root, "memory", unit="MiB").text = vm["ram_mb"]
     SubElement(root, "vcpu").text = vm["vcpus"]

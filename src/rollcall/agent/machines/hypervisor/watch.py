@@ -17,7 +17,7 @@ from rollcall.agent.machines.hypervisor.history import History, Trace
 from rollcall.agent.machines.hypervisor.jobs import Jobs
 from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.source import Fields
-from rollcall.model.machine import Blind, Why
+from rollcall.model.machine import UNSTARTED, Blind, Why
 
 _AGREE_WITHIN_S = 2  # A domain that starts or ends during a look makes libvirt, its events and QEMU differ briefly.
 _KEEPALIVE = (2, 2)  # Seconds and tries, after which a call to a hung daemon fails.
@@ -32,6 +32,7 @@ _PAUSED_BY_MIGRATION = (
 )
 _MIGRATED = (libvirt.VIR_DOMAIN_SHUTOFF, libvirt.VIR_DOMAIN_SHUTOFF_MIGRATED)
 _FORGOTTEN = (libvirt.VIR_DOMAIN_SHUTOFF, libvirt.VIR_DOMAIN_SHUTOFF_UNKNOWN)  # As after libvirtd's restart.
+_FAILED = (libvirt.VIR_DOMAIN_SHUTOFF, libvirt.VIR_DOMAIN_SHUTOFF_FAILED)
 _RUNNING = (libvirt.VIR_DOMAIN_RUNNING, libvirt.VIR_DOMAIN_BLOCKED, libvirt.VIR_DOMAIN_SHUTDOWN)
 
 
@@ -61,7 +62,7 @@ class Watch:
 
     def __init__(self, uri: str, leftovers: Leftovers) -> None:
         start_events()
-        self._leftovers = leftovers
+        self._uri, self._leftovers = uri, leftovers
         self.history = History()
         self._jobs = Jobs()
         self._powers: dict[str, str] = {}  # At the last listing.
@@ -131,6 +132,8 @@ class Watch:
                     continue  # A transient domain, just before it starts or just after it ends.
                 guest = guests.get(handle.UUIDString())
                 domain = _read(handle, self._power(handle, state, guest), self._is_leftover(handle, state))
+                if domain.created and state in (_FORGOTTEN, _FAILED) and logbook.never_ran(self._uri, handle.name()):
+                    domain.created["vms"][0][UNSTARTED] = "true"
                 domain.destination = guest.destination() if guest and domain.power == "migrating-out" else ""
                 domains.append(domain)
             except libvirt.libvirtError as error:
