@@ -39,16 +39,35 @@ the generation changes.
 The first version always left a begun or forgotten create to the operator. The fault test on real domains, which kills agents and
 empties their disks in the middle of creates, then hung. But libvirt's destination has a domain before the source loses it,
 and such a host now says so (`migrations=overlap`). There, after a restart, a roll call of every hypervisor that shows no trace
-of the VM ends the doubt, and the job goes on. A VM that was made and then removed unseen, all while its agent was down, would be
-made again. And if the agent is killed with its programs between defining a domain and starting it, the answer is `created`, since
-the whole VM exists, but it stays stopped. Rollcall has no action that starts a VM.
+of the VM ends the doubt, and the job goes on.
 
 A new request id with a made VM's very terms is told `created` only while that VM reads `live` on its host. A refusal lists the
 binding and export that it leaves, and a later request for that VM id uses the binding.
 
 Tests: `tests/agent/test_outcomes.py`, `tests/ledger/test_grants.py`. The simulator's operator abandons a job in doubt only if a
-fault struck that create and its VM does not run whole (`tests/sim/doubts.py`). `tests/sim/test_made_again.py` has the two cases in
-which a VM that came and went unseen is made again, as expected failures.
+fault struck that create and its VM does not run whole (`tests/sim/doubts.py`). `tests/sim/test_made_again.py` has the cases in
+which a VM came and went unseen.
+
+### Under libvirt
+
+Two wrong outcomes were left. A VM that was made and removed while its agent was down was made again. One whose agent was killed between
+defining and starting it was `created`, but stopped. libvirt's log of a domain outlasts the domain, libvirtd and the agent's state, and
+tells these apart. So a create that may have begun keeps its reservation, and is ordered `again` on the same host only.
+
+| The host finds | It |
+| --- | --- |
+| No domain, and no run in the log | Makes the VM |
+| No domain, but a run | Answers `uncertain`, and the operator abandons the job |
+| The domain, and no run | Reports it as `unstarted`. If nothing else claims its id, address or volume, the order starts it |
+
+An unsigned order can start only a VM that its machine calls `unstarted`, and only with the very rows that it was made from.
+A mark in the state folder was not chosen, since it goes with the disk. One in the domain's metadata cannot be removed in one step with the
+start. Starting before defining would leave a transient domain, which vanishes when it stops.
+If someone deletes that log as well, or QEMU does not run under the system's libvirtd, the old outcomes remain.
+
+Tests: two in `tests/real/machines` (`..._killed_is_started` and `..._a_vm_that_has_run`), and `begun_under_libvirt` in `tests/ledger/test_grants.py`.
+Two expected failures were rewritten, since the fix is in the machine. The simulated one now remembers what has run, and its test lets the second
+order finish and requires that no VM exists. The ledger's test has the machine say `unstarted`.
 
 ### An old disk
 

@@ -7,10 +7,15 @@
 
 **Cause.** `store/pending.py` adds the rows to the export alone. Scopes and verdicts do not know of them.
 
-**Test.** `tests/export/test_pending_scopes.py`, expected to fail.
+**Test.** `tests/export/test_pending_scopes.py`.
 It replaces the finder's test on real processes, whose outcome depended on timing.
 
-**Not fixed**, and not tried. The export errs to the safe side. To open the scope in the export alone would make it disagree with
-`get` on one more thing, so the verdicts themselves have to learn of pending provisions.
+**Fix.** The module that adds the rows also opens their scopes: the cloud, the subnet and those that overlap it, the volume's storage
+node, and the racks with a provision under way.
+
+`get` still says `absent` and `complete`. That is true of its moment, whereas an export is acted on later, when the VM may exist. Teaching the
+verdicts of pending provisions was not chosen: a cloud that provisions all the time would never read `complete`.
+
+**Cost.** An export that is taken during a provision has scopes that are `open`.
 
 These rows also changed `test_an_export_is_of_one_moment_and_appears_whole_or_not_at_all`. It now counts them apart, and allows one for each caller.
