@@ -1,12 +1,39 @@
-# One agent can stop all provisioning by claiming to remember a later history
+# One agent could stop all provisioning by claiming to remember a later history
 
 **Found by** a model that listed the manual's limits.
 
-**How it showed.** The store takes itself for rolled back, and refuses every provision until `rollcall epoch advance`. An agent can also fill the store with rows.
+**How it showed.** An agent declined its session with `continuity`, or named a later generation. The store took itself for rolled back, and
+refused every provision until `rollcall epoch advance`. The agent could then do it again.
 
-**Cause.** A restored store can learn of its restore only from agents, and one honest agent may be the only one that knows. The claim carries no proof.
+**Cause.** A restored store can learn of its restore only from agents, and one honest agent may be the only one that knows. The claim carried no proof.
 
-**Fix.** None yet. Waiting for two agents would miss real restores, and give addresses twice. The way left is for the store to sign the positions that it
-sends, so that an agent can show one.
+**Fix.** The agent shows what it remembers, and the gateway checks that before the claim reaches the log. An unproven claim only makes that host `declined`.
 
-**Test.** The last test of tests/ledger/test_beyond_evidence.py, expected to fail.
+| Claim | Proof |
+| --- | --- |
+| A position that this history lacks | Its receipt: an HMAC of generation, index and nonce, which came with the position. The key is a secret in the ledger, so every copy of the store has it, and only gateways are told it |
+| A later generation, of this store or another | The operator's signature on it, which the agent now keeps |
+
+The receipt names the generation, or a position from a really lost history would stop the store again after every `epoch advance`.
+
+The secret begins with a generation, and a store without one believes every claim, as before. An agent's memory from 0.3.0 has no receipt, and a copy
+from before the upgrade could not check one. Doubting either would miss a real restore. So a store that 0.3.0 rebuilt is protected from its next
+`epoch advance`.
+
+**Not chosen.**
+
+| Idea | Why not |
+| --- | --- |
+| Wait for two agents | It misses a restore that only one knows of, and gives addresses twice |
+| Believe a claim only after a cold start | A store that is restored with its memory, or replaced while it runs, has none |
+| A secret or signature for each term | Whoever was connected in a term could name any later index in it |
+| A key in the replicas' credentials | The only one that they share is for enrolment, and is optional |
+
+**Cost.** 18 bytes in each ping, one HMAC for each new position at each gateway process, and about 270 bytes of the agent's page.
+`epoch renew` makes agents save their memory once more.
+
+**What stays.** An agent can still name hosts that never answer, invent conflicts and report many rows. Those are reports that may be true, so only
+`revoke` and `retire` end them.
+
+**Tests.** tests/sim/test_liars.py, with real agents, gateways and stores. It replaces the ledger's expected-to-fail test, whose claim went to the
+ledger directly and so past the check. tests/faults/test_old_disks.py restores real processes.

@@ -127,7 +127,10 @@ class AgentNode:
 
 class GatewayNode:
     def __init__(self, world, stores):
-        self.world, self.core = world, GatewayCore(stores, Random(next(world.numbers)), world.time)
+        self.world, self.core = (
+            world,
+            GatewayCore(stores, OPERATOR.public_key(), Random(next(world.numbers)), world.time),
+        )
         self.wires, self.performed = {}, []
         self.address, self.inbox, self.fed = None, deque(), None
         self.paused = False

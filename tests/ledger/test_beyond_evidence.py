@@ -2,7 +2,6 @@
 
 import pytest
 
-from rollcall.model.protocol.agent import Declined
 from tests.ledger.desk import Desk, host_row, rows
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
@@ -27,14 +26,3 @@ def test_a_rack_is_not_complete_without_a_silent_host_that_its_switch_misses():
     desk.join("hv")
     desk.settle()
     assert desk.read("scope", "rack:r1") != "complete"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-one-agent-stops-provisioning.md")
-def test_an_agent_that_only_claims_a_later_history_blocks_no_other_host():
-    desk = Desk(rows(hosts=[host_row("hv"), host_row("liar"), host_row("sw")]))
-    desk.join("sw", rows(subnets=[SUBNET | {"registrar": "sw"}]))
-    desk.join("hv")
-    desk.join("liar")
-    desk.settle()
-    desk.say("liar", Declined(desk.source("liar").session, "continuity", desk.world.state.generation))
-    assert desk.provision("new", subnet="s", host="hv").outcome == "created"

@@ -170,7 +170,7 @@ class Operator(Caller):
         def uploaded(world):
             self.ordered |= not world.state.backup_missing
 
-        self.write("order", entries.Begin("order", "operator", order), upload)
+        self.write("order", entries.Begin("order", "operator", order, b"secret of the order"), upload)
 
     def decide(self, what, then=lambda decided: None):
         id = f"d{next(self.sim.ids)}"
@@ -182,7 +182,7 @@ class Operator(Caller):
                 self.sim.counts[f"{type(what).__name__.lower()}{'' if decided else ' refused'}"] += 1
                 then(decided)
 
-        self.write(id, entries.Decide("operator", requests.Decision(id=id, what=what)), answered)
+        self.write(id, entries.Decide("operator", requests.Decision(id=id, what=what), id.encode()), answered)
         return id
 
     def roster(self):

@@ -14,6 +14,7 @@ from rollcall.replica.front.core import Front
 from rollcall.replica.ledger import snapshot
 from rollcall.replica.ledger.compaction import Compaction
 from tests.log.fakes import LogMachine
+from tests.sim.agents import KEY
 from tests.sim.wires import Process, answers, join
 
 TICK_S = 0.1
@@ -198,7 +199,7 @@ class Gateway(Process):
 
     def start(self):
         self.life, self.paused_until, self._dial, self._working = object(), 0.0, None, False
-        self.core = GatewayCore(self.stores, self.random, self.steady)
+        self.core = GatewayCore(self.stores, KEY.public_key(), self.random, self.steady)
         self.later(0, self._tick)
 
     def kill(self, silently=False):

@@ -28,6 +28,7 @@ class Gateway:
         self._config = config
         self._server_context = tls.context(config.credentials, server=True)
         self._revocations = Revocations(config.credentials)
+        self._operator = tls.operator_public_key(config.credentials)
         events = Events(
             connected=lambda: self._input(self.core.store_connected, now()),
             lost=lambda: self._input(self.core.store_lost, now()),
@@ -45,7 +46,7 @@ class Gateway:
     def start(self) -> None:
         """Returns once it listens."""
         self._loop = asyncio.get_running_loop()
-        self.core = GatewayCore(self._config.stores, Random(), now())
+        self.core = GatewayCore(self._config.stores, self._operator, Random(), now())
         try:
             self._agents = Agents(
                 self._config.listen_agents, self._server_context, self._revocations, self.core, self._input

@@ -247,7 +247,7 @@ class AgentCore:
         self._end_session(line, now)
         match self.fence.judge(welcome, line.asked, now.unix):
             case Decline(code):
-                self._send(line, wire.Declined(welcome.session, code, self.fence.generation))
+                self._send(line, self.fence.declining(welcome, code, line.asked))
                 line.declined(now.steady)
             case AskAgain():
                 self._ask_again(line, now)

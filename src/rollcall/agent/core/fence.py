@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rollcall.agent.core.memory import Memory
 from rollcall.model.errors import Forbidden
-from rollcall.model.protocol.agent import Position, Welcome
+from rollcall.model.protocol.agent import Declined, Position, Welcome
 from rollcall.model.signed import FRESH_FOR_S, Generation, sign, verify
 
 
@@ -75,6 +75,10 @@ class Fence:
                 return objection
         return Admit(Trust.OBEY, offered.number, offered.store)
 
+    def declining(self, welcome: Welcome, code: str, asked: Memory | None) -> Declined:
+        position, signed = asked.position if asked else Position(), self.memory.signed if self.memory else None
+        return Declined(welcome.session, code, self.generation, position, signed)
+
     def adopt(self, admit: Admit, welcome: Welcome) -> None:
         memory = self.memory
         if memory is None or admit.generation > memory.generation:
@@ -82,10 +86,16 @@ class Fence:
                 (memory.creates, memory.creates_from) if memory and memory.store == admit.store else ((), 0)
             )
             since = min(since or welcome.session, welcome.session)  # After a rollback, sessions' numbers come again.
-            self._remember(Memory(admit.generation, admit.store, welcome.position, welcome.term, creates, since))
+            self._remember(
+                Memory(
+                    admit.generation, admit.store, welcome.position, welcome.term, creates, since, welcome.generation
+                )
+            )
             self._generation_revision = self.revision
         elif not memory.creates_from:
             self._remember(replace(memory, creates_from=welcome.session))
+        if self.memory and self.memory.signed != welcome.generation:
+            self._remember(replace(self.memory, signed=welcome.generation))
         self._latest_session = welcome.session
         self.advance(welcome.term, welcome.position)
 

@@ -14,6 +14,7 @@ from xxhash import xxh3_64_digest
 
 from rollcall.model.errors import BadInput
 from rollcall.model.protocol.agent import Position
+from rollcall.model.signed import Signed
 
 PAGE_BYTES = 4096
 SLOT_BYTES = 2 * PAGE_BYTES
@@ -30,6 +31,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     # The ids of creates until the store has saved their outcome. True: it made its VM. False: it may have. None: no.
     creates: tuple[tuple[str, bool | None], ...] = ()
     creates_from: int = 0  # The first session for which that list is whole. 0: none.
+    signed: Signed | None = None  # The generation, to show to a store that has been replaced.
 
 
 class Page(NamedTuple):

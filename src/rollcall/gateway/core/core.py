@@ -8,7 +8,9 @@ from collections import Counter, deque
 from random import Random
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from rollcall.gateway.core import receipts
 from rollcall.gateway.core.backlog import Backlog
 from rollcall.gateway.core.checks import check_message, check_report
 from rollcall.gateway.core.door import Door
@@ -37,10 +39,10 @@ _SPOKES = round(wire.PING_EVERY_S / TICK_S)
 
 
 class GatewayCore:
-    def __init__(self, stores: list[str], random: Random, now: float) -> None:
+    def __init__(self, stores: list[str], operator: Ed25519PublicKey, random: Random, now: float) -> None:
         # It takes agents at once, so that after a restart their handshakes overlap with the election.
         self._effects: list[Effect] = [Accept(True)]
-        self.accepting = True
+        self.accepting, self._operator = True, operator
         self.uplink = Uplink(stores, random, self._effects, now)
         self.peers: dict[int, Peer] = {}
         self.troubles: Counter[str] = Counter()  # What has befallen agents, until the driver has logged and cleared it.
@@ -215,7 +217,8 @@ class GatewayCore:
                 self._fetch()
             case wire.Blinded() | wire.Declined() | wire.Proof():
                 check_message(message)
-                mark = self._log(peer, store.Said(visit.connection, message))
+                said = self._judged(message, visit) if isinstance(message, wire.Declined) else message
+                mark = self._log(peer, store.Said(visit.connection, said))
                 if isinstance(message, wire.Blinded) and visit.session:
                     visit.blinded_mark = mark
                     visit.offered_at = visit.offered_at if self._owes_news(peer, visit) else self._clock
@@ -233,8 +236,18 @@ class GatewayCore:
         self._close_visit(peer)
         self._connections += 1
         mark = self._log(peer, store.Opened(self._connections, hello, peer.serial))
-        peer.visit = Visit(self._connections, hello.attempt, mark)
+        peer.visit = Visit(self._connections, hello.attempt, mark, hello.index)
         self._by_connection[self._connections] = peer
+
+    def _judged(self, declined: wire.Declined, visit: Visit) -> wire.Declined:
+        """With the verdict in place of the evidence. A store with no secret gave no receipts, and asks for none."""
+        secret = self.uplink.secret
+        believed = (
+            not secret
+            or receipts.shows_lost_position(declined, visit.index, visit.proof, secret)
+            or receipts.shows_later_generation(declined, visit.generation, self._operator)
+        )
+        return wire.Declined(declined.session, declined.code, declined.generation, unproven=not believed)
 
     def _report(self, peer: Peer, report: wire.Report) -> None:
         visit = peer.visit

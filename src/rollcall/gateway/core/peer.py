@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from rollcall.gateway.core.effects import Effect, Tell
+from rollcall.gateway.core.receipts import with_receipt
 from rollcall.gateway.core.uplink import Uplink
 from rollcall.model.protocol.agent import Call, Challenge, Command, Order, Ping, Report, Saved, ToAgent, Welcome
 from rollcall.model.protocol.gateway import Standing
@@ -32,7 +33,10 @@ class Visit:
     connection: int
     attempt: int
     opened_mark: int
-    welcomed: int = 0  # The latest session granted.
+    index: int  # Of the position that the agent remembered,
+    proof: bytes = b""  # and the nonce that the store has there.
+    generation: int = 0  # Of the latest session granted,
+    welcomed: int = 0  # and its number.
     session: int = 0  # The same, until the agent declines it or goes blind.
     received: int = 0  # Sequences of reports in that session.
     saved: int = 0
@@ -100,9 +104,8 @@ class Peer:
         lease_s = (uplink.lease_until - now) * LEASE_SHARE
         if visit and visit.session and self.stamp is not None and uplink.registered and lease_s > 0:
             self.leased_until = self._stamped_at + lease_s
-            ping = Ping(
-                visit.session, self.stamp, lease_s, uplink.term, uplink.lease.position, skips, uplink.crowd, now
-            )
+            position = with_receipt(uplink.lease.position, visit.generation, uplink.secret)
+            ping = Ping(visit.session, self.stamp, lease_s, uplink.term, position, skips, uplink.crowd, now)
         else:
             ping = Ping(0, 0.0, 0.0, uplink.term, uplink.position, skips, uplink.crowd, now)
         self._effects.append(Tell(self.id, ping))
@@ -117,7 +120,8 @@ class Peer:
         if standing.session > visit.welcomed:
             visit.welcomed = visit.session = standing.session
             visit.received = visit.saved = visit.called = 0
-            visit.recalled = False
+            visit.recalled, visit.proof = False, standing.proof
+            visit.generation = contents(uplink.generation, Generation).number if uplink.generation else 0
             visit.commanded_at.clear()
             self.tell(
                 Welcome(
@@ -126,7 +130,7 @@ class Peer:
                     uplink.generation,
                     uplink.term,
                     standing.proof,
-                    uplink.position,
+                    with_receipt(uplink.position, visit.generation, uplink.secret),
                     standing.digest,
                     standing.heard,
                 )
@@ -167,4 +171,5 @@ class Peer:
                 if self.leased_until < now + COMMAND_LEASE_S:
                     self.ping(now, skips=self.skips)
                 generation = contents(uplink.generation, Generation).number
-                self.tell(Command(visit.session, generation, uplink.term, uplink.position, order))
+                position = with_receipt(uplink.position, visit.generation, uplink.secret)
+                self.tell(Command(visit.session, generation, uplink.term, position, order))

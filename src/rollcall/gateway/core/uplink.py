@@ -59,6 +59,7 @@ class Uplink:
         self.lease, self._throughput = Lease(now), Throughput()
         self.position, self.term = Position(), 0  # Of the latest feed.
         self.generation: Signed | None = None
+        self.secret = b""
         self.registered = False
         self.hands_over = False  # It shares a slow link with its first store, so its agents are better off elsewhere.
         self._leaderless = False
@@ -144,7 +145,7 @@ class Uplink:
     def on_feed(self, feed: Feed, now: float) -> None:
         new_term = feed.term != self.term
         self.position, self.term, self.generation = feed.position, feed.term, feed.generation
-        self.registered, self._fed_at = True, now
+        self.registered, self._fed_at, self.secret = True, now, feed.secret
         self.lease.on_feed(feed.position)
         unapplied = self.outbox.sent_bytes
         if self.outbox.acknowledge(feed.sequence) or feed.probed > self._probed or self._store_is_behind(now):

@@ -25,6 +25,7 @@ class Position(msgspec.Struct, frozen=True, array_like=True):
 
     index: int = 0
     nonce: bytes = b""
+    receipt: bytes = b""  # Only as an agent is told it: proof that the store said so.
 
 
 class Hello(Message, frozen=True):
@@ -138,6 +139,9 @@ class Declined(Message, frozen=True):
     session: int
     code: str
     generation: int
+    position: Position = Position()  # That its Hello named.
+    signed: Signed | None = None  # The generation that it remembers.
+    unproven: bool = False  # The gateway's verdict on those two, which it passes on in their place.
 
 
 class Offer(Message, frozen=True):

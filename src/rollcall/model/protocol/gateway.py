@@ -132,6 +132,7 @@ class Feed(Message, frozen=True):
     whole: bool = False  # A connection opened by batch `sequence` or earlier that it does not list has ended.
     expired: bool = False  # Reset every agent and start again under a new id.
     gateways: int = 0  # How many hold a lease, and so share the store's time.
+    secret: bytes = b""  # For receipts. No agent may learn it.
 
 
 class Fetched(Message, frozen=True):

@@ -238,7 +238,7 @@ class Node:
             position = sessions.position(state)
             feed = gateway.Feed(
                 attached.gateway, position, state.term, state.signed, probed, sequence, state.round,
-                list(standings.values()), attached.whole, expired, len(state.gateways),
+                list(standings.values()), attached.whole, expired, len(state.gateways), state.secret,
             )  # fmt: skip
             self.to_gateways.append((link, feed))
             attached.whole, attached.index, attached.fed_at = False, state.index, now

@@ -20,6 +20,7 @@ class Begin(Message, frozen=True):
     id: str
     who: str
     order: Rebuild
+    secret: bytes = b""  # Random. The store keeps the first that comes with a new generation.
 
 
 class BackupPart(Message, frozen=True):
@@ -31,6 +32,7 @@ class BackupPart(Message, frozen=True):
 class Decide(Message, frozen=True):
     who: str
     decision: Decision
+    secret: bytes = b""  # As in `Begin`.
 
 
 class Ask(Message, frozen=True):

@@ -250,7 +250,7 @@ def end_session(world: World, source: Source, message: Blinded | Declined) -> No
     elif message.session == source.session:
         source.lapse = Lapse("declined", f"{message.code[:40]} (it remembers {message.generation})")
         _hear_of(state, message.generation)
-        if _knows_better(state, source, message):
+        if not message.unproven and _knows_better(state, source, message):
             state.rolled_back = source.host
     else:
         return

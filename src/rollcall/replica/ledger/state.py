@@ -344,6 +344,7 @@ class State(msgspec.Struct):
     abandoned: dict[str, int] = {}
     revoked: set[str] = set()
     revocations: list[Signed] = []  # Those that the operator signed.
+    secret: bytes = b""  # See `gateway.core.receipts`. Empty until a generation begins under 0.4.0 or later.
 
     jobs: dict[str, Job] = {}
     choices: dict[str, Choice] = {}  # By VM, for jobs that have had no try yet.

@@ -30,6 +30,7 @@ MAX_WRITES = 256  # Waiting at one replica. More would only lengthen the wait, s
 MAX_JOBS = 20_000
 MAX_SCOPES_LISTED_HERE = 1000  # About 30 ms.
 TURNED_EVERY_S = 0.2
+SECRET_BYTES = 16
 
 
 class StoreService:
@@ -219,7 +220,7 @@ class StoreService:
     async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> views.Decided:
         """Copies that went to several replicas are one order. Without `after`, nothing tells them from a new one."""
         id = hashlib.sha256(msgspec.json.encode(order)).hexdigest() if order.after else secrets.token_hex(16)
-        return await self._decide(id, entries.Begin(id, who, order), serial)
+        return await self._decide(id, entries.Begin(id, who, order, secrets.token_bytes(SECRET_BYTES)), serial)
 
     async def part_wanted(self, backup: str, number: int) -> bool:
         """A no passes for "saved", so it is never said from this replica's memory alone."""
@@ -244,7 +245,7 @@ class StoreService:
         if isinstance(decision.what, requests.Seal | requests.Release):
             await self._await_roll_call()
             await self._judge_all(WRITE_S)  # Or else applying it would, in one step.
-        return await self._decide(decision.id, entries.Decide(who, decision), serial)
+        return await self._decide(decision.id, entries.Decide(who, decision, secrets.token_bytes(SECRET_BYTES)), serial)
 
     async def _call_for_seal(self) -> None:
         index, deadline, again_at = (await self._world()).state.index, time.monotonic() + WRITE_S, 0.0
