@@ -1,0 +1,15 @@
+# After a restore, a request that made a VM is `refused`
+
+**Found by** an independent tester (a model), part: the operator's tools.
+
+**How it shows.** Copy the store, provision with `--request order-77`, restore the copy and run `epoch advance`. The same command
+now answers `refused`: "vm-exists ... Nothing was created. Next: Choose another id", while its own VM reads `live`. A caller who lost
+the first answer in the outage follows that advice, and has two VMs. The same follows an override that loses the request.
+
+**The promise.** 5, "`refused` means that the request never makes a VM", which docs/promises.md says holds through a restore.
+That page also says that request ids are lost, but not that a lost one gets a false answer.
+
+**Cause.** Only a job that was in the copy is checked against `made.has_trace`. For a new job the VM is just one that exists,
+although it has the port that only a request to Rollcall for this VM id makes. `uncertain` or `created` would be true.
+
+**Test.** `tests/outsider/test_restored_store_refuses_made_vm.py`, expected to fail. It passes with `ROLLCALL_CONTROL=1`.

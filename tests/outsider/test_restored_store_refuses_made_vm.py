@@ -1,0 +1,40 @@
+"""After a restore, repeating a request that made a VM says that it was refused, and to choose another id."""
+
+import json
+import shutil
+
+import pytest
+
+from tests.outsider.cloud import until
+from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, roll_call, setting_up, state
+
+WISH = ("provision", "--request", "order-77", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--json")
+
+
+@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-restore-refuses-made-vm.md")
+def test_a_request_whose_vm_runs_is_not_refused(tmp_path):
+    with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud:
+
+        def restart(change):
+            for number in cloud.replicas:
+                cloud.kill(number)
+                change(cloud.site / f"replica-{number}/data/log", cloud.site / f"replica-{number}/copy")
+            cloud.start(*cloud.replicas)
+            cloud.ready()
+
+        def restore(folder, copy):
+            shutil.rmtree(folder)
+            copy.rename(folder)
+
+        with setting_up():
+            restart(shutil.copytree)
+            until(lambda: cloud.hosts_are("covered"))
+            vm = json.loads(cloud.cli(*WISH))["vm"]
+            if not CONTROL:
+                restart(restore)
+                until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
+            cloud.cli("epoch", "advance")
+            roll_call(cloud)
+            until(lambda: state(cloud, "vm", vm) == "live")
+            again = json.loads(cloud.cli(*WISH, codes=(0, 3, 6)))
+        assert again["outcome"] != "refused", again
