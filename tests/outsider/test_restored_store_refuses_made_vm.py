@@ -1,9 +1,7 @@
-"""After a restore, repeating a request that made a VM says that it was refused, and to choose another id."""
+"""After a restore, repeating a request that made a VM must not say that it was refused, and to choose another id."""
 
 import json
 import shutil
-
-import pytest
 
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, roll_call, setting_up, state
@@ -11,7 +9,6 @@ from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, roll_call, sett
 WISH = ("provision", "--request", "order-77", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--json")
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-restore-refuses-made-vm.md")
 def test_a_request_whose_vm_runs_is_not_refused(tmp_path):
     with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud:
 

@@ -11,6 +11,7 @@ import sys
 
 import msgspec
 
+from rollcall.model.commands import command
 from rollcall.model.machine import UNCERTAIN
 from rollcall.model.protocol.agent import Order, Outcome, Report
 from rollcall.model.requests import Provision
@@ -25,7 +26,8 @@ from rollcall.replica.ledger.world import World
 MAX_CREATED = 100_000
 MAX_REFUSED = 50_000
 MAX_TAKEN = 8
-_LOST, _ABANDONED = _UNDECIDED = "host-retired", "abandoned"  # The problems that leave the outcome uncertain.
+# The problems that leave the outcome uncertain.
+_LOST, _ABANDONED, _MADE_BEFORE = _UNDECIDED = "host-retired", "abandoned", "made-before"
 
 
 def outcome(state: State, request: Provision) -> Provisioned | None:
@@ -88,7 +90,14 @@ def _waiting(state: State, entry: entries.Reserve | entries.Refuse) -> Job | Non
 
 def refuse(world: World, entry: entries.Refuse) -> None:
     if (job := _waiting(world.state, entry)) and not _doubts_history(world, job):
-        _fail(world, job, entry.problem)
+        _fail(world, job, _made_before(entry.vm) if made.by_a_lost_request(world, job) else entry.problem)
+
+
+def _made_before(vm: str) -> Problem:
+    message = (
+        f"VM {vm} was made by a request of which this store has no record, as after a restore. It may be this one."
+    )
+    return Problem(code=_MADE_BEFORE, message=message, next_step=f"See `{command('explain', 'vm', vm)}`.")
 
 
 def reserve(world: World, entry: entries.Reserve) -> None:

@@ -4,7 +4,7 @@ from typing import Literal
 
 from rollcall.model.machine import UNSTARTED
 from rollcall.model.tables import Row, row_key, unpack_attributes
-from rollcall.replica.ledger import proofs, ranges, verdicts
+from rollcall.replica.ledger import proofs, ranges, terms, verdicts
 from rollcall.replica.ledger.state import Created, Job, Source
 from rollcall.replica.ledger.world import World
 
@@ -14,6 +14,12 @@ AWAITS_ANSWERS = "no roll call of every hypervisor has shown that it made nothin
 def has_trace(world: World, job: Job) -> bool:
     """Only a request for this VM id makes this port, wherever the VM has gone since."""
     return bool(world.claims.find("ports", (proofs.port_id(job.request.vm),)))
+
+
+def by_a_lost_request(world: World, job: Job) -> bool:
+    """Rollcall made this VM, but not in any history that the store remembers."""
+    vm = job.request.vm
+    return has_trace(world, job) and bool(world.claims.find("vms", (vm,))) and not terms.is_spent_vm_id(world.state, vm)
 
 
 def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "requeue"]:
