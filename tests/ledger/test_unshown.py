@@ -42,3 +42,9 @@ def test_an_export_to_no_vm():
     volumes = [{"volume": name, "host": "st"} for name in ("used", "open")]
     stored = rows(volumes=volumes, exports=[volume | {"client": "a"} for volume in volumes])
     assert [row["volume"] for row in unshown(st=stored, a=vm("one", "a", volume="used"))["exports"]] == ["open"]
+
+
+def test_a_witnesss_pairs_behind_a_live_address():
+    said = witness("sw", "10.0.0.5", port="one-port", pairs="10.8.0.0/16,mac")
+    found = unshown(sw=merged(said, witness("sw", "10.0.0.6", hostname="pairs")), a=vm("one", "a", ip="10.0.0.5"))
+    assert found["pairs"] == [{"port": "one-port", "pairs": "10.8.0.0/16,mac"}]

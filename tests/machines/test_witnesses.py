@@ -7,7 +7,7 @@ import pytest
 
 from rollcall.agent.machines.legacy import DAEMONS
 from rollcall.agent.machines.network import witnesses
-from rollcall.agent.machines.network.ovs import Plug, SwitchView, answered_by_port
+from rollcall.agent.machines.network.ovs import Plug, Switch, SwitchView
 from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.southbound import modified
 from rollcall.agent.machines.source import Reading
@@ -68,14 +68,16 @@ def test_every_kind_of_machine_is_searched_for_every_roles_daemons():
     assert all({"nova-compute", "cinder-volume", "neutron-dhcp-agent"} <= set(names) for names in DAEMONS.values())
 
 
-def test_the_hybrid_firewall_gives_addresses_without_macs():
+def test_the_hybrid_firewall_gives_addresses_without_macs(monkeypatch):
     flows = """
  table=24, priority=2,arp,in_port=3,arp_spa=10.0.0.5 actions=resubmit(,25)
  table=24, priority=2,icmp6,in_port=3,icmp_type=136,nd_target=fd00::5 actions=resubmit(,60)
  table=24, priority=2,icmp6,in_port=3,icmp_type=136,nd_target=fe80::1 actions=resubmit(,60)
 """
     plug = Plug("qvo1", "br-int", False, 3, 1, "p", "v", "mac", "n", {})
-    assert answered_by_port(flows, [plug]) == {3: {("mac", "10.0.0.5"), ("mac", "fd00::5")}}
+    monkeypatch.setattr(Switch, "_flows", lambda _, bridge, table: flows if table == 24 else "")
+    Switch("unix:unused.sock", 1).read_allowed(SwitchView(plugs=[plug]))
+    assert plug.allowed == {("mac", "10.0.0.5"), ("mac", "fd00::5")}
 
 
 def test_a_monitors_difference_toggles_members_and_replaces_the_rest():

@@ -11,7 +11,9 @@ class Assignments:
     def __init__(self, work: Work, addresses: Addresses) -> None:
         self.work, self.addresses, self.sql = work, addresses, addresses.sql
         self._pairs: dict[tuple[str, str], set[str]] = {}  # The MACs with which a port may use an address.
+        self._paired: set[tuple[str, str]] = set()  # Each port with its pairs' MACs, and `/0` as agents say it.
         for pair in work.databases.one("neutron").rows(schema.AddressPair):
+            self._paired |= {(pair.port_id, pair.mac_address.lower()), (pair.port_id, pair.ip_address[-2:])}
             self._pairs.setdefault((pair.port_id, pair.ip_address), set()).add(pair.mac_address.lower())
         self._leased = {  # A DHCP server knows the network of a MAC even while its VM is stopped.
             (address.mac, address.ip): work.evidence.subnets.get(address.subnet, Fact())["network"]
@@ -44,6 +46,11 @@ class Assignments:
         for entry in fact["allowed_ranges"].split():
             cidr, mac = entry.split(",")
             self._allow(row, cidr, _shown(fact, mac))
+        for entry in () if fact["exact_pairs"] else self.work.evidence.pairs.get(row.id, "").split():
+            self._allow(row, *entry.split(","))
+        for unpaired in fact["unpaired"].split():
+            if (row.id, unpaired) not in self._paired:
+                self._lacks_pair(row, fact, unpaired)
         if fact["vm"]:
             self._drop_stale(row, fact, before, {each.ip for each in claimed} | {ip for ip, _, _ in _unclaimed(fact)})
         return self._own(row) != before
@@ -96,19 +103,32 @@ class Assignments:
         else:
             self.work.note(Topic.LOST, f"Port {row.id} {why}.")
 
+    def _lacks_pair(self, row: schema.Port, fact: Fact, what: str) -> None:
+        why = f"has an allowed address pair for {what} that cannot be read whole from iptables"
+        self._doubt(row, fact, why, Doubt.INEXACT)
+        if self.work.evidence.is_in_use(fact):
+            self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {row.id} {why}")
+
     def _allow(self, row: schema.Port, ip: str, mac: str) -> None:
         """The address or range is in use, so the firewall must go on letting it pass. With no `mac`, any will do."""
         macs = {each for end in ("", "/32", "/128") for each in self._pairs.get((row.id, ip + end), ())}
-        if ip not in self._own(row) and not (mac in macs if mac else macs):
-            own = self.work.evidence.ports.get(row.id, Fact())["mac"] or row.mac_address
+        fact = self.work.evidence.ports.get(row.id, Fact())
+        own = fact["mac"] or row.mac_address
+        if ip in self._own(row):
+            macs.add(own)
+        if not (mac in macs if mac else macs):
+            if not mac and set(fact["unpaired"].split()) - {
+                "/0"
+            }:  # Its own MAC is only one of those that may be meant.
+                self._lacks_pair(row, fact, ip)
             pair = {"port_id": row.id, "mac_address": mac or own, "ip_address": ip}
             self.sql.insert("allowedaddresspairs", pair, unless=pair)
             self.work.note(Topic.LOST, f"Port {row.id} may use {ip}, but is not known to own it.")
 
 
 def _shown(port: Fact, mac: str) -> str:
-    """The hybrid firewall shows neither its rules nor a pair's MAC, for which the agent then gives the port's own."""
-    return mac if port["firewall"] or mac != port["mac"] else ""
+    """The hybrid firewall's flows do not show a pair's MAC. Without iptables the agent then gives the port's own."""
+    return mac if port["firewall"] or port["exact_pairs"] or mac != port["mac"] else ""
 
 
 def _unclaimed(port: Fact) -> list[list[str]]:

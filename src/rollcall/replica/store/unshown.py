@@ -5,14 +5,14 @@ import numpy as np
 from rollcall.model.tables import Key, row_fields
 from rollcall.replica.ledger import verdicts
 from rollcall.replica.ledger.column import view
-from rollcall.replica.ledger.reported import CURRENT, WITNESS
+from rollcall.replica.ledger.reported import BINDING, CURRENT, WITNESS
 from rollcall.replica.ledger.world import World
 
 Rows = list[dict[str, str]]
 
 
 def unshown(world: World) -> dict[str, Rows]:
-    return {"ips": _other_words(world), "exports": _exports_to_no_vm(world)}
+    return {"ips": _other_words(world), "exports": _exports_to_no_vm(world), "pairs": _pairs(world)}
 
 
 def _other_words(world: World) -> Rows:
@@ -32,6 +32,16 @@ def _other_words(world: World) -> Rows:
                 role = {"witness": "true"} if claim.role != "claim" else {}
                 rows.append(row_fields("ips", claim.row) | about | role | {"source": f"agent:{claim.source.host}"})
     return rows
+
+
+def _pairs(world: World) -> Rows:
+    """The allowed address pairs that a witness or registrar gives each port."""
+    claims = world.claims
+    said = np.flatnonzero(np.isin(view(claims.role), (BINDING, WITNESS)) & (view(claims.status["ips"]) == CURRENT))
+    texts, places = claims.columns.values("ips", 5, said)
+    rows = claims.columns.rows("ips", said[np.array(["pairs" in text for text in texts], bool)[places]])
+    found = {(each["port"], each["pairs"]) for row in rows if "pairs" in (each := row_fields("ips", row))}
+    return [{"port": port, "pairs": pairs} for port, pairs in sorted(found)]
 
 
 def _exports_to_no_vm(world: World) -> Rows:

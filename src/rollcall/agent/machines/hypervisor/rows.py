@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 
 from rollcall.agent.machines.hypervisor import disks
 from rollcall.agent.machines.hypervisor.domain import Domain, Nic
+from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.ovs import DEAD_VLAN, TRUNK_BRIDGE, Plug, SwitchView
 from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Fields, Reading, flag
@@ -32,6 +33,7 @@ class _Learned:
     segment: Fields = field(default_factory=dict)
     allowed: set[tuple[str, str]] = field(default_factory=set)
     ranges: str = ""
+    pairs: Fields = field(default_factory=dict)
     bound: list[str] | None = None
     heard: set[str] = field(default_factory=set)
     about: Fields = field(default_factory=dict)
@@ -154,13 +156,12 @@ class Describer:
     ) -> None:
         learned = self._learn(domain, nic, port, plug, around)
         fields = {"port": port, "vm": domain.vm, "network": learned.network, "mac": nic.mac, "mtu": nic.mtu}
-        fields |= learned.about | learned.segment | about
+        fields |= learned.pairs | learned.about | learned.segment | about
         fields |= {
             "device": "" if nic.device.startswith("vnet") else nic.device,  # libvirt numbers these anew at each start.
             "vif": nic.kind,
             "model": nic.model,
             "bridge": plug.bridge if plug else nic.bridge,
-            "allowed_ranges": learned.ranges,
             "cut_off": flag(plug and plug.tag == DEAD_VLAN),
         }
         ordered = next((each for each in domain.created.get("ports", ()) if each["port"] == port), None)
@@ -186,10 +187,14 @@ class Describer:
             learned.segment = plug.segment if plug.network else learned.segment
             if any(mac == nic.mac for mac, _ in plug.allowed):  # Or else they are left from the number's last user.
                 learned.allowed, learned.ranges = plug.allowed, plug.ranges
+            if learned.allowed is plug.allowed or plug.exact_pairs or plug.unpaired:
+                learned.ranges = plug.ranges
+                learned.pairs = {"exact_pairs": flag(plug.exact_pairs), "unpaired": plug.unpaired}
             if plug.firewall == "off" or (plug.firewall and learned.allowed is plug.allowed):
                 learned.about = {"firewall": plug.firewall}
         if binding := around.bindings.get(port):
             network, learned.bound, learned.about = binding.network, binding.addresses, binding.about
+            learned.allowed, learned.ranges = pairs.singles(binding.allowed), pairs.ranges(binding.allowed)
         learned.network = network or learned.network
         if domain.manager != "nova" and len(learned.heard) < _MAX_NEIGHBOURS:
             heard = [*domain.leases.get(nic.mac, ()), *around.neighbours.get(nic.mac, ())]
@@ -284,11 +289,14 @@ def _add_addresses(reading: Reading, domain: Domain, nic: Nic, port: str, learne
         else:
             reading.hold(subnet, ip, port=port, mac=mac, seen=where)
             unclaimed.append(f"{ip},{mac},{where}")
+    # An address has one row, but may have several MACs.
+    further = {(mac, ip) for mac, ip in learned.allowed if mac != other_macs.get(ip, nic.mac)}
     is_known = seen or listed is not None or learned.bound is not None
     basis = "ovn" if learned.bound is not None else "flows" if allowed else "metadata"
     return {
         "addresses": "" if is_known else "unknown",
         "unclaimed": " ".join(unclaimed),
+        "allowed_ranges": f"{learned.ranges} {pairs.listed(further)}".strip(),
         "owned_by": basis if own else "",
     }
 

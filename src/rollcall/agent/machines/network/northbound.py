@@ -4,6 +4,7 @@ import time
 from collections.abc import Hashable, Iterator
 from typing import Any
 
+from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.addresses import Range, addresses_in, canonical_cidr
 from rollcall.agent.machines.network.monitor import Session
 from rollcall.agent.machines.network.ovsdb import Record, members, plain_row, select
@@ -15,7 +16,10 @@ OURS = "rollcall:port"  # In `external_ids`, on the logical ports that we made.
 _PORTS = "Logical_Switch_Port"
 _COLUMNS = {
     "Logical_Switch": ("name", "ports", "external_ids", "other_config"),
-    _PORTS: ("name", "addresses", "dynamic_addresses", "options", "external_ids", "dhcpv4_options", "dhcpv6_options"),
+    _PORTS: (
+        *("name", "addresses", "dynamic_addresses", "port_security", "options", "external_ids"),
+        *("dhcpv4_options", "dhcpv6_options"),
+    ),
     "DHCP_Options": ("cidr", "options", "external_ids"),
     "Logical_Router": ("ports", "nat"),
     "Logical_Router_Port": ("name", "mac", "networks"),
@@ -113,6 +117,9 @@ class Mirror:
                 "owner": ids.get("neutron:device_owner", ""),
                 "project": ids.get("neutron:project_id", ""),
             }
+            if security := set(members(port["port_security"])) - set(members(port["addresses"])):
+                # For the repair. Under an older OVN, the port's hypervisor cannot see these.
+                about["pairs"] = pairs.listed(pairs.in_port_security(security) - {(m, ip) for ip, m in own.items()})
             yield from ((ip, about | {"mac": mac}) for ip, mac in own.items())
             yield from ((ip, {"role": "floating"}) for ip in self._floating(port) - own.keys())
 

@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.network.firewall import rules_by_port
 from rollcall.agent.machines.network.ovsdb import Ovsdb, Record, members, select
@@ -18,6 +19,8 @@ TRUNK_BRIDGE = "tbr-"  # Each trunk has a bridge of its own, joined to br-int by
 _EGRESS_TABLE = 71  # Neutron's firewall lists here what each local port may send from. Table 82 names other ports.
 _RULE_TABLES, _RULES_EVERY_S = (72, 82), 30
 _ARP_SPOOF_TABLE = 24  # The same under the hybrid firewall, without MACs.
+_MAC_SPOOF_TABLE = 25  # Its MACs. Only iptables says which goes with which address.
+_SENDS_AS = re.compile(r"\bin_port=(\d+),\S*\bdl_src=([0-9a-f:]{17})")
 _ANSWERS_FOR = re.compile(r"\bin_port=(\d+),.*\b(?:arp_spa|nd_target)=([0-9a-f.:/]+)")
 _ALLOWED = re.compile(r"\bin_port=(\d+),.*\bdl_src=([0-9a-f:]{17}),.*\b(?:arp_spa|ipv6_src)=([0-9a-f.:/]+)")
 # A flow for the whole world has no source to match.
@@ -41,6 +44,8 @@ class Plug:
     allowed: set[tuple[str, str]] = field(default_factory=set)  # (MAC, address) pairs that its firewall lets out.
     firewall: str = ""  # Its rules, or `off`. Empty if they cannot be told.
     ranges: str = ""  # The whole ranges that its firewall lets out, each as RANGE,MAC.
+    exact_pairs: bool = False  # The hybrid firewall's pairs are all there, each with its true MAC.
+    unpaired: str = ""  # If they are not: its further MACs, and `/0` if it may use any address.
 
 
 @dataclass
@@ -100,17 +105,38 @@ class Switch:
         for bridge in {plug.bridge for plug in view.plugs if plug.port and not plug.bridge.startswith(TRUNK_BRIDGE)}:
             plugs = [plug for plug in view.plugs if plug.bridge == bridge and plug.port and plug.number is not None]
             egress = self._flows(bridge, _EGRESS_TABLE)
-            if has_firewall := f"table={_EGRESS_TABLE}," in egress:
-                allowed, ranges = allowed_by_port(egress), ranges_by_port(egress)
-                rules, filtered = self._rules(bridge, allowed), set(map(int, re.findall(r"\bin_port=(\d+)", egress)))
-            else:
-                guards, rules, filtered = self._flows(bridge, _ARP_SPOOF_TABLE), {}, set()
-                allowed, ranges = answered_by_port(guards, plugs), answered_ranges_by_port(guards, plugs)
+            if f"table={_EGRESS_TABLE}," not in egress:
+                self._read_hybrid(bridge, plugs)
+                continue
+            allowed, ranges = allowed_by_port(egress), ranges_by_port(egress)
+            rules, filtered = self._rules(bridge, allowed), set(map(int, re.findall(r"\bin_port=(\d+)", egress)))
             for plug in plugs:
                 number = plug.number or 0
                 plug.ranges = " ".join(sorted(ranges.get(number, ())))
-                is_open = has_firewall and number > 0 and number not in filtered and plug.tag not in (None, DEAD_VLAN)
+                is_open = number > 0 and number not in filtered and plug.tag not in (None, DEAD_VLAN)
                 plug.allowed, plug.firewall = allowed.get(number, set()), "off" if is_open else rules.get(number, "")
+
+    def _read_hybrid(self, bridge: str, plugs: list[Plug]) -> None:
+        """The flows are exact for a port with one MAC and no pair for the whole world. The others need iptables."""
+        answered = _by_port(_ANSWERS_FOR, self._flows(bridge, _ARP_SPOOF_TABLE))
+        senders = _by_port(_SENDS_AS, self._flows(bridge, _MAC_SPOOF_TABLE))
+        chains = None
+        for plug in plugs:
+            guarded, macs = answered.get(plug.number or 0, set()), senders.get(plug.number or 0, set())
+            macs = macs if plug.mac in macs else set()  # Or else they are left from the number's last user.
+            found = {(plug.mac, source) for source in pairs.sources_in(guarded)}
+            # A guarded port has a flow for its link-local address. `::/0` takes that away, and `0.0.0.0/0` every flow.
+            worlds = set() if any(":" in source for source in guarded) else set(pairs.WORLD[bool(guarded) :])
+            unpaired = sorted(macs - {plug.mac}) + ["/0"] * bool(macs and worlds)
+            if unpaired:
+                chains = pairs.in_iptables(self._timeout_s) if chains is None else chains
+                chain = chains.get(plug.port[pairs.CHAIN_OF_PORT], set())
+                # A port with no address of its own has a rule with no source too.
+                exact = {pair for pair in chain if pair[1] in worlds or pair[1] not in pairs.WORLD}
+                if macs == {mac for mac, _ in chain} and _agree(exact, found, worlds):
+                    found, unpaired = exact, []
+            plug.allowed, plug.ranges = pairs.singles(found), pairs.ranges(found)
+            plug.exact_pairs, plug.unpaired = bool(macs) and not unpaired, " ".join(unpaired)
 
     def _rules(self, bridge: str, allowed: dict[int, set[tuple[str, str]]]) -> dict[int, str]:
         """These tables are large, so they are read only when the ports change, and now and then.
@@ -130,21 +156,20 @@ class Switch:
         return run(command, self._timeout_s).decode()
 
 
-def answered_by_port(flows: str, plugs: list[Plug]) -> dict[int, set[tuple[str, str]]]:
-    macs = {plug.number: plug.mac for plug in plugs}
-    allowed: dict[int, set[tuple[str, str]]] = defaultdict(set)
-    for number, source in _ANSWERS_FOR.findall(flows):
-        allowed[int(number)] |= {(macs.get(int(number), ""), ip) for ip in addresses_in([source])}
-    return dict(allowed)
+def _by_port(pattern: re.Pattern[str], flows: str) -> dict[int, set[str]]:
+    found = defaultdict(set)
+    for number, value in pattern.findall(flows):
+        found[int(number)].add(value)
+    return dict(found)
 
 
-def answered_ranges_by_port(flows: str, plugs: list[Plug]) -> dict[int, set[str]]:
-    macs = {plug.number: plug.mac for plug in plugs}
-    ranges = defaultdict(set)
-    for number, source in _ANSWERS_FOR.findall(flows):
-        if "/" in source and not source.startswith("fe80:"):
-            ranges[int(number)].add(f"{source},{macs.get(int(number), '')}")
-    return dict(ranges)
+def _agree(rules: set[pairs.Pair], flows: set[pairs.Pair], worlds: set[str]) -> bool:
+    """Whether iptables has the addresses that the flows show. Its rules may be left from an earlier set-up."""
+    sources = {source for _, source in rules}
+    if worlds and worlds.isdisjoint(sources):
+        return False
+    guarded = {each for each in sources if pairs.WORLD[":" in each] not in worlds}
+    return guarded == {source for _, source in flows}
 
 
 def allowed_by_port(flows: str) -> dict[int, set[tuple[str, str]]]:

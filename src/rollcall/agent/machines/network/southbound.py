@@ -3,10 +3,12 @@
 import random
 import time
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import structlog
 
+from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.network.monitor import Session
 from rollcall.agent.machines.network.ovsdb import Record, members, plain_row, select
@@ -22,6 +24,7 @@ _BLANK: dict[str, Record] = {
     "Port_Binding": {"logical_port": "", "parent_port": [], "type": "", "mac": [], "datapath": "", "external_ids": {}},
     "Chassis": {"name": "", "hostname": ""},
 }
+_PORT_SECURITY = "port_security"  # Older schemas lack it, and a monitor that names an unknown column is refused whole.
 
 log = structlog.get_logger()
 
@@ -35,6 +38,7 @@ class Binding:
     mac: str = ""
     parent: str = ""  # Of a trunk's subport.
     about: Fields = field(default_factory=dict)  # Goes into the port's row.
+    allowed: set[pairs.Pair] = field(default_factory=set)  # Its own addresses are among them.
 
 
 def network_id(switch_name: str) -> str:
@@ -48,6 +52,7 @@ class Southbound:
         self.trouble = ""
         self._server, self._table = server, table
         self._session: Session | None = None
+        self._blank: Record = {}  # The columns that are followed, with their defaults.
         self._where: list[Any] = []
         self._rows: dict[str, Record] = {}
         self._networks: dict[str, str] = {}  # By datapath.
@@ -89,9 +94,7 @@ class Southbound:
             self._await_turn()
             self._session = Session(self._server, "OVN_Southbound", _TIMEOUT_S, self._update)
             self._rows, self._where = {}, [False]
-            # With its initial rows, the server would first copy the whole table, whatever the condition.
-            request = {"columns": list(_BLANK[self._table]), "where": self._where, "select": {"initial": False}}
-            self._session.ask("monitor_cond", [self._session.schema, "rollcall", {self._table: request}])
+            self._session.ask("get_schema", [self._session.schema], partial(self._monitor, self._session))
         if where != self._where:
             self._session.wait(deadline)
             self._session.ask("monitor_cond_change", ["rollcall", "rollcall", {self._table: [{"where": where}]}])
@@ -101,6 +104,13 @@ class Southbound:
             queries = [select("Datapath_Binding", "external_ids", _uuid=["uuid", datapath]) for datapath in unknown]
             self._session.select(queries, self._name_networks)
             self._session.wait(deadline)
+
+    def _monitor(self, session: Session, schema: Any) -> None:
+        has_security = _PORT_SECURITY in schema["tables"][self._table]["columns"]
+        self._blank = _BLANK[self._table] | ({_PORT_SECURITY: []} if has_security else {})
+        # With its initial rows, the server would first copy the whole table, whatever the condition.
+        request = {"columns": list(self._blank), "where": self._where, "select": {"initial": False}}
+        session.ask("monitor_cond", [session.schema, "rollcall", {self._table: request}])
 
     def _await_turn(self) -> None:
         if (span_s := self._hosts**2 * _TURN_S) > 1:
@@ -115,7 +125,7 @@ class Southbound:
     def _update(self, tables: Any) -> None:
         for uuid, change in tables.get(self._table, {}).items():
             if "insert" in change:
-                self._rows[uuid] = _BLANK[self._table] | plain_row(change["insert"])
+                self._rows[uuid] = self._blank | plain_row(change["insert"])
             elif "modify" in change:
                 self._rows[uuid] = modified(self._rows[uuid], plain_row(change["modify"]))
             else:
@@ -126,7 +136,7 @@ def modified(row: Record, difference: Record) -> Record:
     """A difference gives the members of a set or map that came or went, and the new value of any other column."""
     row = dict(row)
     for column, value in difference.items():
-        if column == "mac":
+        if column in ("mac", _PORT_SECURITY):
             value = sorted(set(members(row[column])) ^ set(members(value)))
         elif isinstance(value, dict):
             value = {
@@ -139,11 +149,23 @@ def modified(row: Record, difference: Record) -> Record:
 
 
 def _binding(row: Record, network: str, is_physical: bool) -> Binding:
-    words = " ".join(members(row["mac"])).split()
+    # A pair's MAC is an entry too, but one with no address.
+    words = " ".join(sorted(members(row["mac"]), key=lambda entry: " " not in entry)).split()
     groups = row["external_ids"].get("neutron:security_group_ids")
     about = {
         "security_groups": "" if groups is None else groups or "none",
         "network_type": "" if is_physical else "geneve",
     }
+    if security := members(row.get(_PORT_SECURITY, [])):
+        about["exact_pairs"] = "true"
+    elif "unknown" in words:  # Neutron writes this only for a port without port security.
+        about["firewall"] = "off"
     mac = next((word.lower() for word in words if len(word) == 17 and word.count(":") == 5), "")
-    return Binding(network, list(addresses_in(words)), mac, "".join(members(row["parent_port"])), about)
+    return Binding(
+        network,
+        list(addresses_in(words)),
+        mac,
+        "".join(members(row["parent_port"])),
+        about,
+        pairs.in_port_security(security),
+    )

@@ -1,0 +1,55 @@
+"""An allowed address pair is restored with its MAC, or its VM is locked and its host listed."""
+
+import pytest
+
+from tests.openstack.samples import locked, section
+from tests.openstack.test_differences import ipv4, unshow
+from tests.openstack.test_understood import edited, statements
+
+VRRP, VIP, PAIRS = "00:00:5e:00:01:33", "198.51.100.29", "`allowedaddresspairs`"
+
+
+@pytest.fixture
+def port(complete):
+    port = complete.one("ports", vm=complete.vm("steady"))
+    complete.change("ports", {"port": port["port"]}, firewall="")
+    return port
+
+
+def with_pair(port, mac, ip):
+    row = f"INSERT INTO {PAIRS} VALUES\n('{port['port']}','{mac}','{ip}');\n"
+    return edited(rf"(ALTER TABLE {PAIRS} DISABLE KEYS \*/;\n)", rf"\1{row}")
+
+
+def test_an_exact_pair_with_the_ports_mac_is_not_covered_by_one_with_another(complete, repair, port):
+    complete.change("ports", {"port": port["port"]}, unclaimed=f"{VIP},{port['mac']},flows", exact_pairs="true")
+    assert statements(repair(complete, with_pair(port, VRRP, VIP))[0], PAIRS, VIP, port["mac"])
+
+
+def test_a_ports_own_address_keeps_a_further_mac(complete, repair, port):
+    ip = ipv4(complete, "steady")["ip"]
+    complete.change("ports", {"port": port["port"]}, allowed_ranges=f"{ip},{VRRP}")
+    assert statements(repair(complete)[0], PAIRS, ip, VRRP)
+
+
+def test_pairs_that_only_ovns_northbound_database_shows_are_restored(complete, repair, port):
+    unshow(complete, pairs=[{"port": port["port"], "pairs": f"10.8.0.0/16,{port['mac']} {VIP},{VRRP}"}])
+    script, _ = repair(complete)
+    assert statements(script, PAIRS, VIP, VRRP) and statements(script, PAIRS, "10.8.0.0/16", port["mac"])
+
+
+@pytest.mark.parametrize(
+    ("unpaired", "address", "dumped", "is_locked"),
+    [
+        (VRRP, VIP, (VRRP, VIP), False),
+        (VRRP, VIP, ("00:00:5e:00:01:34", VIP), True),
+        (VRRP, "198.51.100.28", (VRRP, VIP), True),
+        ("/0", "", (VRRP, "0.0.0.0/0"), False),
+        ("/0", "", (VRRP, VIP), True),
+    ],
+)
+def test_a_newer_pair_that_cannot_be_read_is_listed(complete, repair, port, unpaired, address, dumped, is_locked):
+    unclaimed = address and f"{address},{port['mac']},flows"
+    complete.change("ports", {"port": port["port"]}, unpaired=unpaired, unclaimed=unclaimed)
+    _, report = repair(complete, with_pair(port, *dumped))
+    assert (port["vm"] in locked(report)) == (port["port"] in "".join(section(report, "Keep neutron"))) == is_locked
