@@ -1,11 +1,12 @@
 import gzip
 import re
 
+import msgspec
 import pytest
 from typer.testing import CliRunner
 
 from rollcall.backup import read_backup
-from rollcall.backup.openstack import convert
+from rollcall.backup.openstack import convert, schema
 from rollcall.cli.backup import app
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
@@ -23,6 +24,15 @@ def converted(tmp_path, *texts, **options):
 def table(name, columns, *rows):
     definition = "".join(f"  `{column}` text,\n" for column in columns.split())
     return f"CREATE TABLE `{name}` (\n{definition});\nINSERT INTO `{name}` VALUES {','.join(rows)};\n"
+
+
+def whole(tables):
+    """With the other tables of their service, all empty."""
+    (kinds,) = (kinds for kinds in schema.OF_SERVICE.values() if f"TABLE `{kinds[0].table}`" in tables)
+    for kind in (kind for kind in kinds if f"TABLE `{kind.table}`" not in tables):
+        columns = " ".join(field.encode_name for field in msgspec.structs.fields(kind))
+        tables += table(kind.table, columns).partition("INSERT")[0]
+    return tables
 
 
 def test_a_real_dump(tmp_path):
@@ -68,7 +78,7 @@ def test_only_vms_that_an_agent_could_see_are_listed(tmp_path):
     )
     shadow = table("shadow_instances", "deleted vm_state uuid host", "(0,'active','archived','hv')")
     nodes = table("compute_nodes", "deleted host hypervisor_type", "(0,'ironic','ironic')", "(7,'old','QEMU')")
-    tables = converted(tmp_path, OPENING + nodes + instances + shadow + CLOSING)
+    tables = converted(tmp_path, OPENING + whole(nodes + instances + shadow) + CLOSING)
     assert {row["vm"]: row["name"] for row in tables["vms"]} == {"kept": "a\ufffdb", "in-the-bin": ""}
     assert [row["host"] for row in tables["hosts"]] == ["hv"]
 
@@ -77,14 +87,14 @@ def test_only_vms_that_an_agent_could_see_are_listed(tmp_path):
 def test_a_name_stays_one_field(tmp_path, name):
     escaped = name.replace("\n", "\\n").replace("\r", "\\r")
     instances = table("instances", "display_name deleted vm_state uuid host", f"('{escaped}',0,'active','vm','hv')")
-    assert [row["name"] for row in converted(tmp_path, OPENING + instances + CLOSING)["vms"]] == [name]
+    assert [row["name"] for row in converted(tmp_path, OPENING + whole(instances) + CLOSING)["vms"]] == [name]
 
 
 def test_an_address_that_another_port_may_use_is_shared_and_a_range_is_not(tmp_path):
     ips = table("ipallocations", "network_id ip_address port_id", "('n','10.0.0.5','vip')", "('m','10.0.0.5','q')")
     ports = table("ports", "id network_id mac_address device_id", "('p','n','','')", "('q','m','','')")
     pairs = table("allowedaddresspairs", "port_id ip_address", "('p','10.0.0.5/32')", "('q','0.0.0.0/1')")
-    tables = converted(tmp_path, OPENING + ips + ports + pairs + CLOSING)
+    tables = converted(tmp_path, OPENING + whole(ips + ports + pairs) + CLOSING)
     assert {row["subnet"]: row["shared"] for row in tables["ips"]} == {"n-v4": "true", "m-v4": "false"}
 
 
@@ -134,7 +144,7 @@ def test_a_subnet_keeps_its_pools_and_gateway(tmp_path):
         "('a','10.0.0.5','10.0.0.6')",
     )
     ips = table("ipallocations", "network_id ip_address port_id", "('n','10.0.0.5','p')")
-    rows = converted(tmp_path, OPENING + subnets + pools + ips + CLOSING)["subnets"]
+    rows = converted(tmp_path, OPENING + whole(subnets + pools + ips) + CLOSING)["subnets"]
     assert [(row["gateway_ip"], row["allocation_pools"]) for row in rows] == [
         ("10.0.0.1", "10.0.0.20-10.0.0.29 10.0.0.5-10.0.0.6"),
         ("", "10.1.0.0-10.1.0.0"),
@@ -144,7 +154,7 @@ def test_a_subnet_keeps_its_pools_and_gateway(tmp_path):
 def test_a_migrated_volume_names_its_image(tmp_path):
     volumes = table("volumes", "deleted id host size attach_status _name_id", "(0,'v','s@a',1,'detached','image')")
     held = table("volume_attachment", "deleted volume_id instance_uuid attach_status", "(1,'v','vm','detached')")
-    assert converted(tmp_path, OPENING + volumes + held + CLOSING)["volumes"][0]["backend_id"] == "image"
+    assert converted(tmp_path, OPENING + whole(volumes + held) + CLOSING)["volumes"][0]["backend_id"] == "image"
 
 
 @pytest.mark.parametrize(("host", "roles"), [("net1", "storage switch"), ("hv1", "hypervisor storage")])
@@ -163,7 +173,7 @@ def test_an_ovn_cloud_waits_for_an_agent_that_reads_ovn(tmp_path):
 def test_cells_may_share_a_name(tmp_path):
     def cell(vm, host):
         instances = table("instances", "deleted vm_state uuid host", f"(0,'active','{vm}','{host}')")
-        return f"{OPENING}USE `nova`;\n{instances}{CLOSING}"
+        return f"{OPENING}USE `nova`;\n{whole(instances)}{CLOSING}"
 
     for texts in ([cell("a", "hv1"), cell("b", "hv2")], [cell("a", "hv1") + cell("b", "hv2")]):
         assert [row["vm"] for row in converted(tmp_path, *texts)["vms"]] == ["a", "b"]

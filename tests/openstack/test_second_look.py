@@ -157,7 +157,6 @@ def test_a_dump_with_users_and_grants_is_read(tmp_path):
     assert not refusal(converted, tmp_path, edited(r"(?=/\*!40103 SET TIME_ZONE=@OLD)", users))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-dump-without-version-or-subnets.md")
 def test_a_dump_that_lacks_a_table_and_its_version_too_is_refused(tmp_path):
     text = re.sub(r"(?ms)^CREATE TABLE `(?:alembic_version|subnets)` .*?^UNLOCK TABLES;\n", "", dump_text())
     assert refusal(converted, tmp_path, text)

@@ -8,7 +8,7 @@ from rollcall.backup import read_backup
 from rollcall.backup.openstack import conversion, convert
 from rollcall.model.errors import BadInput
 from tests.openstack.samples import CLOSING, DUMP, OPENING, dump_text
-from tests.openstack.test_convert import converted, table
+from tests.openstack.test_convert import converted, table, whole
 from tests.openstack.test_understood import edited
 
 
@@ -54,13 +54,14 @@ def test_dumps_that_lack_a_cell_are_refused(tmp_path):
     mapped = table("instance_mappings", "instance_uuid cell_id queued_for_delete", "('a',1,0)", "('b',2,0)")
     east = table("instances", "deleted vm_state uuid host", "(0,'active','a','hv1')")
     with pytest.raises(BadInput, match="lack the database of cell west"):
-        converted(tmp_path, f"{OPENING}USE `api`;\n{cells}{mapped}USE `east`;\n{east}{CLOSING}")
+        converted(tmp_path, f"{OPENING}USE `api`;\n{whole(cells + mapped)}USE `east`;\n{whole(east)}{CLOSING}")
 
 
 def with_pair(pair):
     ips = table("ipallocations", "network_id ip_address port_id", "('n','2001:db8::','vip')")
     ports = table("ports", "id network_id mac_address device_id", "('p','n','','')")
-    return OPENING + ips + ports + table("allowedaddresspairs", "port_id ip_address", f"('p','{pair}')") + CLOSING
+    pairs = table("allowedaddresspairs", "port_id ip_address", f"('p','{pair}')")
+    return OPENING + whole(ips + ports + pairs) + CLOSING
 
 
 @pytest.mark.parametrize(("mask", "shared"), [("ffff:ffff::", "false"), (":".join(["ffff"] * 8), "true")])

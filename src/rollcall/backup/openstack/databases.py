@@ -10,7 +10,7 @@ import msgspec
 import zstandard
 
 from rollcall.backup.openstack.dump import Statement, Wanted, read_dump
-from rollcall.backup.openstack.schema import OF_SERVICE, ComputeNode, Instance, OldVersion, Record, SoftDeleted, Version
+from rollcall.backup.openstack.schema import OF_SERVICE, ComputeNode, Instance, Record, SoftDeleted, Version
 from rollcall.backup.openstack.workers import map_in_processes
 from rollcall.model.errors import BadInput
 
@@ -122,12 +122,9 @@ class Databases:
 
 def _refuse_gaps(database: Database, wanted: Collection[str]) -> None:
     """With --force or --ignore-table, a dump lacks a table and still ends as usual."""
-    has_version = not database.batches.keys().isdisjoint((Version.table, OldVersion.table))
     for service, (first, second, *rest) in OF_SERVICE.items():
-        if database.serves(service):
-            needed = [second, *rest] if has_version else []
-        else:  # No other service has the second table either.
-            needed = [first] if second.table in database.batches else []
+        sign = [first] if second.table in database.batches else []  # No other service has the second table either.
+        needed = [second, *rest] if database.serves(service) else sign
         if lacking := [kind.table for kind in needed if kind.table in wanted and kind.table not in database.batches]:
             raise BadInput(
                 f"{next(iter(database.origins.values()))} lacks {service}'s table {lacking[0]} in {database.name}, "
