@@ -17,8 +17,10 @@ from rollcall.backup.openstack.instances import GONE, NEW
 from rollcall.backup.openstack.networks import Networks, insert_resource
 from rollcall.backup.openstack.security import Security
 from rollcall.backup.openstack.sql import Raw
-from rollcall.backup.openstack.work import MARK, Doubt, Server, Topic, Work, derived_id
+from rollcall.backup.openstack.work import MARK, Doubt, Server, Topic, Work, derived_id, is_provisioned
 from rollcall.model.ids import UUID
+
+PROVISIONED = "rollcall:vm"  # The owner of a port whose VM Rollcall made.
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,6 +58,8 @@ class Ports:
                 self._of_server(port, fact, server)
             elif fact["vm"] in self.work.doubts and port not in self.rows:
                 self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {port} of VM {fact['vm']} is not added")
+            elif fact["vm"] and port not in self.rows:
+                self._outside_nova(port, fact)
             elif fact["owner"] == "dhcp" and port in self.rows:
                 self.work.script.about(f"Corrected: DHCP port {port}")
                 self.assignments.repair(self.rows[port], fact, is_new=False)
@@ -195,11 +199,38 @@ class Ports:
         if fact["vif"] not in understood.PLAIN_VIFS or not fact["mac"]:
             self.work.crowded[server.host] = f"port {port} has a card that nova counts as free"
 
+    def _outside_nova(self, port: str, fact: Fact) -> None:
+        """neutron's agent cuts off any port that neutron lacks. One of Rollcall's is plain and has no firewall."""
+        row, host = schema.Port(port, fact["network"], fact["mac"], "", PROVISIONED), self._host(fact)
+        about, is_ours = f"port {port} of VM {fact['vm']}", is_provisioned(port)
+        is_wired = fact["network_type"] and fact["cut_off"] != "true"
+        if row.network_id not in self.networks.by_id or not (is_ours or is_wired):
+            return
+        if not is_ours:
+            why = "nova did not make that VM"
+        elif fact.disputed:
+            why = "reports of it disagree"
+        elif strange := self.bindings.obstacles(port, fact, host):
+            why = f"it has {' and '.join(strange)}"
+        else:
+            why = self._add(row, "", f"{about} on {host}, which Rollcall made")
+        if why:
+            self.work.note(Topic.KEEP_STOPPED, f"{host}: {about} is not added: {why}")
+            return
+        self.sql.insert("portsecuritybindings", {"port_id": port, "port_security_enabled": 0})
+        self.bindings.bind(row, fact, host)
+        for address in self.work.evidence.addresses_by_port.get(port, ()):
+            if address.claimed and not address.disputed:
+                self.addresses.give(row, address.ip, take=False)
+
+    def _host(self, fact: Fact) -> str:
+        return self.work.evidence.hosts.get(fact["host"], Fact())["openstack_host"] or fact["host"]
+
     def _of_dhcp_server(self, port: str, fact: Fact) -> None:
         """neutron's DHCP agent takes over a reserved port, and so keeps the address that guests renew at."""
         row = schema.Port(port, fact["network"], fact["mac"], "reserved_dhcp_port", "network:dhcp")
         network = self.networks.by_id.get(row.network_id)
-        host = self.work.evidence.hosts.get(fact["host"], Fact())["openstack_host"] or fact["host"]
+        host = self._host(fact)
         if not network:
             return
         if why := self._add(row, network.row.project_id, f"DHCP port {port}"):

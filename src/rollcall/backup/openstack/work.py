@@ -1,5 +1,6 @@
 """What the parts of a repair share."""
 
+import re
 import uuid
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -9,6 +10,7 @@ from rollcall.backup.openstack.databases import Database, Databases
 from rollcall.backup.openstack.evidence import Evidence, Fact
 from rollcall.backup.openstack.gone import Gone
 from rollcall.backup.openstack.sql import Script, Writer
+from rollcall.model.ids import UUID
 
 # How a later repair recognises what an earlier one withheld. Changing these would strand it.
 MARK = "rollcall_withheld"
@@ -91,6 +93,11 @@ class Work:
 def is_derived(row_id: str) -> bool:
     """Whether a repair made the row. OpenStack's own UUIDs are of version 4."""
     return row_id[14:15] == "5"
+
+
+def is_provisioned(port: str) -> bool:
+    """Whether `rollcall provision` made the port. Only its UUIDs are of version 8."""
+    return port[14:15] == "8" and bool(re.fullmatch(UUID, port))
 
 
 def derived_id(*parts: str) -> str:
