@@ -6,6 +6,7 @@ import pytest
 
 from rollcall.backup import read_backup, read_rows
 from rollcall.model.errors import BadInput
+from rollcall.model.tables import unpack_attributes
 from tests.backup.test_files import column, save
 
 
@@ -50,3 +51,15 @@ def test_a_file_that_would_not_be_read_is_refused(tmp_path, name):
     (tmp_path / name).write_text("subnet,ip\nfront,10.0.0.9\n")
     with pytest.raises(BadInput, match=re.escape(name)):
         read_backup([tmp_path])
+
+
+@pytest.mark.parametrize("header", ["Held For,BackendID", "held-for,backend id"])
+def test_a_further_column_with_a_meaning_may_be_spelled_in_any_way(tmp_path, header):
+    (row,) = read_rows(save(tmp_path, volumes=f"volume,{header}\nv,vm,image\n") / "volumes.csv", "volumes")
+    assert unpack_attributes(row[-1]) == {"held_for": "vm", "backend_id": "image"}
+
+
+def test_a_gateway_that_is_no_address_is_refused(tmp_path):
+    text = "subnet,cidr,gateway_ip\na,10.0.0.0/24,None\nb,10.1.0.0/24,10.1.0.1/24\nc,10.2.0.0/24,10.2.0.1.\n"
+    with pytest.raises(BadInput, match="line 4: gateway_ip"):
+        read_backup([save(tmp_path, subnets=text)])

@@ -14,12 +14,8 @@ SAVED = {
     "spaces-pool": ("subnet,network,cidr,gateway ip,allocation pools", POOL, POOL),
     "gateways-with-a-comma": (PLAIN, 's,n,10.1.0.0/24,"10.1.0.1,10.1.0.2",', GATEWAYS),
 }
-open_bug = pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-backup-hides-its-limits.md"
-)
 
 
-@open_bug
 @pytest.mark.parametrize("form", SAVED)
 def test_an_address_that_the_backup_rules_out_is_not_given_out(tmp_path, form):
     """To refuse the backup would do as well."""
@@ -36,7 +32,6 @@ def test_an_address_that_the_backup_rules_out_is_not_given_out(tmp_path, form):
         assert provision(cloud, ip="10.1.0.1")["outcome"] == "refused"
 
 
-@open_bug
 def test_a_roster_with_two_racks_for_a_dark_host_holds_up_both(tmp_path):
     """Of rows that contradict each other the safer counts. To refuse the roster would do as well."""
     subnet = row("subnets", "s", "n", "10.1.0.0/24", "r1", "")
@@ -46,7 +41,7 @@ def test_a_roster_with_two_racks_for_a_dark_host_holds_up_both(tmp_path):
         with setting_up():
             dark = [row("hosts", "dark", "hypervisor", rack, "", "") for rack in racks]
             write_tables(tmp_path / "present", {"hosts": cloud.hosts + dark})
-            if not cloud.cli("roster", "confirm", "present/hosts.csv", codes=(0, 2)):
+            if not cloud.cli("roster", "confirm", "present/hosts.csv", codes=(0, 3)):
                 return
             roll_call(cloud)
         assert provision(cloud, ip="10.1.0.7")["outcome"] == "refused"

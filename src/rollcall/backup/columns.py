@@ -16,6 +16,7 @@ from rollcall.backup.sheet import COUNTS, ORIGIN, Piece
 from rollcall.backup.text import EMPTY, join, number, text_bytes
 from rollcall.model import blocks
 from rollcall.model.address_shapes import GROUP, GROUPS, IPV4
+from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import (
     ATTRIBUTE_SEPARATOR,
@@ -86,6 +87,8 @@ def _empty(rows: int) -> pa.DictionaryArray:
 def _column(piece: Piece, part: pa.Table, name: str) -> pa.DictionaryArray:
     column = pc.dictionary_encode(part[name].combine_chunks()) if name in part.column_names else _empty(len(part))
     rule = CANONICAL.get(name) if name in COLUMNS[piece.sheet.table] else None
+    if piece.sheet.table == "subnets" and name in GATEWAYS:
+        rule = _check_gateways
     if name in _IDS and name in COLUMNS[piece.sheet.table] and (text_bytes(column.dictionary) == ord(" ")).any():
         padded = pc.or_(pc.starts_with(part[name], " "), pc.ends_with(part[name], " "))
         piece.remark(f"{name} starts or ends with a space in", padded, "rows; ids stay exact")
@@ -104,6 +107,14 @@ def _column(piece: Piece, part: pa.Table, name: str) -> pa.DictionaryArray:
     if doubtful is not True:
         values = pc.replace_with_mask(column.dictionary, doubtful, values)
     return pc.dictionary_encode(values).take(column.indices)
+
+
+def _check_gateways(text: str) -> str:
+    """The store skips a word that is no address. That is right for `none`, but not for a slip."""
+    for word in address_words(text):
+        if any(map(str.isdigit, word)):
+            canonical_ip(word.partition("/")[0])
+    return text
 
 
 def without_point(count: str) -> str:

@@ -14,6 +14,13 @@ from rollcall.model.tables import COLUMNS, KEY_WIDTH, check_text
 DELIMITERS = ",;\t|"
 SEARCH_BYTES = 1 << 20
 SEARCH_LINES = 50
+# Further columns that the store acts on. Under another spelling, what they rule out would be given out.
+_MEANINGFUL = {
+    "hosts": ("aliases", "known_as", "roles"),
+    "subnets": ("allocation_pools", "gateway_ip", "gateways", "cidrs"),
+    "ips": ("held_for",),
+    "volumes": ("backend_id", "held_for"),
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,11 +96,10 @@ def _splits(texts: list[str]) -> Iterator[tuple[int, str, list[str]]]:
 def _names(table: str, cells: list[str]) -> list[str]:
     columns = COLUMNS[table]
     written = [check_text(cell.strip()) for cell in cells]
-    # An exact spelling wins, so an attribute called Name can stand beside the column name.
-    respelled = {_plain(column): column for column in columns if column not in written}
-    names = [respelled.get(_plain(name), name) for name in written]
+    names = _respelled(written, columns)
     if names != written:  # The header was restyled, and so were the attributes' names.
         names = [re.sub(r"\s+", "_", name.lower()) for name in names]
+    names = _respelled(names, _MEANINGFUL.get(table, ()))
     if missing := [column for column in columns[: KEY_WIDTH[table]] if column not in names]:
         raise BadInput(f"no header with the column {' and '.join(missing)}; expected {','.join(columns)}")
     seen: set[str] = set()
@@ -102,6 +108,12 @@ def _names(table: str, cells: list[str]) -> list[str]:
             raise BadInput(f"the header names the column {name!r} twice")
         seen.add(name)
     return names
+
+
+def _respelled(names: list[str], ours: tuple[str, ...]) -> list[str]:
+    """An exact spelling wins, so an attribute called Name can stand beside the column name."""
+    by_plain = {_plain(column): column for column in ours if column not in names}
+    return [by_plain.get(_plain(name), name) for name in names]
 
 
 def _looks_like_data(table: str, cells: list[str], names: list[str]) -> bool:

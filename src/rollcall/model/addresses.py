@@ -5,6 +5,12 @@ from socket import AF_INET, AF_INET6, inet_ntop, inet_pton
 from rollcall.model.errors import BadInput
 
 _MAPPED = "::ffff:"
+GATEWAYS = ("gateway_ip", "gateways")  # A subnet's attributes. Version 0.3.0 converted dumps to the second.
+
+
+def address_words(text: str) -> list[str]:
+    """A list of addresses or ranges. It should have spaces between them, but neither can hold a comma or semicolon."""
+    return text.replace(",", " ").replace(";", " ").split()
 
 
 def canonical_ip(text: str) -> str:

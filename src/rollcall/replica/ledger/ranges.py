@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 
-from rollcall.model.addresses import canonical_ip
+from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import Row, unpack_attributes
 
@@ -52,10 +52,14 @@ def listed(row: Row, *names: str) -> list[str]:
     return [word for name in names for word in attributes.get(name, "").split()]
 
 
+def _addresses(row: Row, *names: str) -> list[str]:
+    return address_words(" ".join(listed(row, *names)))
+
+
 def extent(row: Row) -> list[range]:
     """Its range, and the further ones that a real network lists in `cidrs`."""
     spans = [span(row[2])]
-    for cidr in listed(row, "cidrs"):
+    for cidr in _addresses(row, "cidrs"):
         with suppress(ValueError):
             spans.append(span(cidr))
     return united(spans)
@@ -72,12 +76,11 @@ def pool(word: str) -> range:
 
 def pools(row: Row) -> list[range] | None:
     """None if the row names no pool."""
-    return united(map(pool, words)) if (words := listed(row, "allocation_pools")) else None
+    return united(map(pool, words)) if (words := _addresses(row, "allocation_pools")) else None
 
 
 def gateways(row: Row) -> Iterator[str]:
-    """Version 0.3.0 converted dumps to the attribute `gateways`."""
-    for word in listed(row, "gateway_ip", "gateways"):
+    for word in _addresses(row, *GATEWAYS):
         with suppress(BadInput):
             yield canonical_ip(word.partition("/")[0])
 

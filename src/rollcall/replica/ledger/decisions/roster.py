@@ -21,6 +21,7 @@ _decode = msgspec.json.Decoder(list[dict[str, str]]).decode
 def confirm_roster(world: World, what: requests.Roster) -> Result | Chore:
     if what.order:
         order.check(world, what.order)
+    _refuse_two_places(what.hosts)
     chore = Chore("check-roster", [], with_order=what.order is not None)
     if len(what.hosts) > HOSTS_PER_PIECE:
         pieces = (what.hosts[first : first + HOSTS_PER_PIECE] for first in range(0, len(what.hosts), HOSTS_PER_PIECE))
@@ -28,6 +29,16 @@ def confirm_roster(world: World, what: requests.Roster) -> Result | Chore:
         return chore
     _take(world, _rows(what.hosts))
     return confirmed(world, chore)
+
+
+def _refuse_two_places(hosts: list[dict[str, str]]) -> None:
+    """A roster proves a host's place, so neither row can be taken."""
+    places: dict[str, tuple[str, str]] = {}
+    for fields in hosts:
+        host, place = fields.get("host", ""), (fields.get("kind", ""), fields.get("rack", ""))
+        if places.setdefault(host, place) != place:
+            message = f"The roster lists {host} twice, with different racks or kinds."
+            raise BadInput(message, next_step="Keep the row that is true now, and run the command again.")
 
 
 def _rows(hosts: list[dict[str, str]]) -> list[HostRow]:
