@@ -8,7 +8,7 @@ from tests.real.machines.cluster import Site
 from tests.real.machines.guests import boot
 from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_network import service_port, start_dnsmasq
-from tests.real.machines.test_plain_libvirt import bug, provision, roll_call
+from tests.real.machines.test_plain_libvirt import provision, roll_call
 
 
 class DarkSite(Site):
@@ -24,7 +24,6 @@ class DarkSite(Site):
         wait_for("the agents", lambda: self.ask("status")["hosts"].get("covered") == 2 + CONTROL)
 
 
-@bug("the registrar's proof stands although a silent DHCP server has an address that no registrar lists")
 def test_the_address_of_a_silent_dhcp_server_is_not_given_out(hv1):
     boot(hv1, Guest(11))
     machines = {hv1: hypervisor()}
@@ -35,5 +34,9 @@ def test_the_address_of_a_silent_dhcp_server_is_not_given_out(hv1):
         start_dnsmasq(node)
         machines[node] = {"kind": "switch", "sources": [{"type": "dnsmasq", "registrar": registrar}]}
     with DarkSite(machines) as site:
-        wait_for("the registrar's proof", lambda: provision(site).outcome == "created" or roll_call(site))
-        assert provision(site, ip="10.1.0.3").outcome == "refused"
+        wait_for("the store to settle", lambda: site.ask("status")["settled"])
+        roll_call(site)
+        assert provision(site, ip="10.1.0.3").problem.code == ("ip-taken" if CONTROL else "subnet-blocked")
+        if not CONTROL:  # The refusal is for net2 alone.
+            site.run("retire", "--host", "net2", "--yes", "--why", "scrapped")
+            wait_for("a proof", lambda: provision(site).outcome == "created" or roll_call(site))

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from rollcall.model.tables import ANY_SUBNET, COLUMNS, KINDS, Key, Row, unpack_attributes
 from rollcall.model.views import State
-from rollcall.replica.ledger import absences, cards, latest, traces, unplaced, unsure
+from rollcall.replica.ledger import absences, cards, latest, service_ports, traces, unplaced, unsure
 from rollcall.replica.ledger.absences import last_mention as last_mention
 from rollcall.replica.ledger.cables import STORM
 from rollcall.replica.ledger.cover import Windows, join
@@ -204,6 +204,8 @@ def trusted_registrar(world: World, subnet: Subnet) -> Source | None:
     doubted = subnet.name in world.state.untrusted_registrars
     doubted = doubted or "ips" in world.topology.unsure.get(subnet.registrar, ())
     if not source or not source.covered or doubted or not world.topology.binds(source.id, subnet.name):
+        return None
+    if service_ports.may_be_unseen(world, source.host):
         return None
     return None if yet_to_answer(world, subnet) or world.has_unbound(subnet.name) else source
 

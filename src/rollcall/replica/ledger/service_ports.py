@@ -1,0 +1,25 @@
+"""dnsmasq lists no DHCP server's or router's own port. Only the agent of the machine that has such a port shows it."""
+
+from rollcall.model.tables import unpack_attributes
+from rollcall.replica.ledger.world import World
+
+
+def may_be_unseen(world: World, registrar: str) -> bool:
+    """Whether the registrar leaves those out, and a host that may have one has never answered."""
+    row = world.topology.hosts[registrar].row
+    if "omits" not in row[-1] or unpack_attributes(row[-1]).get("omits") != "service-ports":
+        return False
+    if world.cover.kinds("switch").unheard:
+        return True
+    return any(_may_have_some(world, name) for name in world.cover.everyone().unheard)
+
+
+def _may_have_some(world: World, name: str) -> bool:
+    """A name that only a witness gives is passed over: each host of a dark rack has one, as a tunnel's peer."""
+    known = world.state.map
+    listed = filter(None, (known.backup_hosts.get(name), known.roster_hosts.get(name)))
+    return any(
+        not world.topology.hosts[name].kind
+        or ("switch" in row.attributes and "switch" in unpack_attributes(row.attributes).get("roles", "").split())
+        for row in listed
+    )
