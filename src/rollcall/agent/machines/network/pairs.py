@@ -21,7 +21,7 @@ def in_port_security(entries: Iterable[str]) -> set[Pair]:
 
 def in_iptables(timeout_s: float) -> dict[str, set[Pair]]:
     """By `CHAIN_OF_PORT`. Empty if it cannot be read. It may be stale, so check it against the flows."""
-    found = defaultdict(set)
+    found: dict[str, set[Pair]] = defaultdict(set)
     for program, world in zip(("iptables-save", "ip6tables-save"), WORLD, strict=True):
         try:
             rules = run([program], timeout_s).decode(errors="replace")
