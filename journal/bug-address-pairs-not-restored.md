@@ -21,4 +21,4 @@ programs both pairs are now written.
 unchanged port that has a VRRP MAC. So where a port's rules cannot be read, its own MAC matches any.
 
 **Cost.** The old pair stays beside the new one, since the repair removes nothing for not being seen.
-[A part is still open.](bug-hybrid-firewall-hides-pairs.md)
+[The hybrid firewall's MACs came later.](bug-hybrid-firewall-hides-pairs.md)

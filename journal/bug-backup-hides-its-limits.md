@@ -1,4 +1,4 @@
-# Gateways, pools and racks that a table gives are dropped in silence
+# Gateways, pools and racks that a table gives were dropped in silence
 
 **Found by** an independent tester (a model), part: the operator's tools.
 
@@ -10,5 +10,11 @@ Each of these files is accepted with no note, and an address that it rules out i
 | `gateway_ip` is `10.1.0.1,10.1.0.2` | A gateway is never given out, and a malformed backup is refused | `ranges.gateways` skips a word that is no address, so both are lost. Only `subnet add` checks the words |
 | A roster has two rows for a dark host, with r1 and then r2 | Of rows that contradict each other the safer counts, and a roster is a hosts.csv (docs/backups.md) | `_take` in `decisions/roster.py` keeps the last, so the host does not hold up r1. A backup goes through `safer_host` |
 
-**Test.** `tests/outsider/test_backup_hides_its_limits.py`, expected to fail. With `ROLLCALL_CONTROL=1` the header and the list are
-plain, the roster's rows are in the other order, and it passes.
+**Fix.** Further columns that have a meaning are respelled like a table's own. The store splits gateways, pools and `cidrs` at commas and
+semicolons too, from any source. A backup is refused for a gateway that has a digit but is no address. A roster with two places for a
+host is refused: an empty rack, which is the safer in a backup, would say nothing in a roster.
+
+**Tests.** `tests/outsider/test_backup_hides_its_limits.py`, which now takes the store's exit code 3 for the refusal, and
+`tests/backup/test_nothing_dropped.py`.
+
+**Cost.** Such a backup or roster must be corrected first.

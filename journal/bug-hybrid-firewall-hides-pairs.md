@@ -1,11 +1,17 @@
-# Under the hybrid firewall, the repair loses a newer address pair's own MAC, and a newer pair for the whole world
+# Under the hybrid firewall, the repair lost a newer address pair's own MAC, and a newer pair for the whole world
 
-**Found by** reading neutron's `setup_arp_spoofing_protection` while fixing [the pairs](bug-address-pairs-not-restored.md). It was
-not run under neutron.
+**Found by** reading neutron's `setup_arp_spoofing_protection` while fixing [the pairs](bug-address-pairs-not-restored.md).
 
-**Cause.** Table 24 lists a port's addresses and table 25 its MACs, but neither says which belong together. The agent reads only
-the first, so a newer pair is written with the port's own MAC, and the report says only that the port may use the address. For
-`0.0.0.0/0` or `::/0` neutron writes no flow in table 24. The exact pairs are in iptables, which no agent reads.
+**Cause.** Table 24 lists a port's addresses and table 25 its MACs, but neither says which belong together. The agent read only
+the first, so a newer pair was written with the port's own MAC. For `0.0.0.0/0` or `::/0` neutron writes no flow in table 24.
 
-**Not fixed,** for lack of time. Writing every address with every MAC would keep the traffic going, but allows more than the
-owner did. In tests/machines/test_hybrid_ranges.py: test_a_pairs_own_mac_is_read_under_the_hybrid_firewall (expected to fail).
+**Fix.** The flows are exact for a port with one MAC and no such pair. For any other, the agent reads the port's chain in iptables,
+and believes it if it has the flows' MACs and addresses. If not, as when neutron uses another iptables backend than the agent, the port's row
+names what is `unpaired`. Unless the dump has that pair, the repair locks the VM and lists the host under "Keep neutron's agent stopped".
+
+Writing every address with every MAC would have needed no iptables, but allows more than the owner did.
+
+**Tests.** `tests/machines/test_hybrid_ranges.py`, `tests/openstack/test_pairs.py` and `tests/real/machines/test_pairs.py`. The test that was
+expected to fail gave only flows, from which no pair follows. It now gives iptables' rules too, and asks for the exact set.
+
+**Cost.** Each scan reads table 25. On a host with such a port it also runs `iptables-save` and `ip6tables-save`.

@@ -15,5 +15,12 @@ Tests: `tests/real/machines/test_outcomes.py`.
 
 **Cost.** A cloud that only holds neutron's Open vSwitch agent gets no VM from `rollcall provision` on those VLANs.
 
-**Open.** If the daemon is stopped and started again later, it still cuts the port off. Nothing on the host says whether it will
-return. Refusing every VLAN that neutron once wired would end provisioning for the sites that have given neutron up.
+**An agent that returns after the repair.** A VM can be made while that daemon is down, and step 9 of the checklist starts it. The repair
+wrote nothing of such a VM's port. It now adds the port, bound to its host, with its address and without port security, as it runs. A wired
+port of any other VM that nova did not make is listed under "Keep neutron's agent stopped". `tests/real/cloud/test_provisioned.py` shows
+the first under real neutron, and `tests/openstack/test_outside_nova.py` both.
+
+**Open.** If the daemon is started with no repair written since the VM was made, it still cuts the port off. Nothing on the host says
+whether it will return. Refusing every VLAN that neutron once wired would end provisioning for the sites that have given neutron up.
+A port without `iface-id` would be left alone, but neutron gives its VLAN to another network once its own last port has left, and
+the VM would then be on another tenant's network.

@@ -23,3 +23,15 @@ None of these was built.
 - **Keeping the host from the message bus.** That works, but hosts share their login, so it is a firewall rule that the repair's SQL cannot write.
 
 The report and the manual tell the operator to do the last.
+
+## Why no SQL can mend it
+
+neutron 21's source was read for a row that would stop one host's agent before it reaches its ports.
+
+- The agent asks for a port with `bulk_pull` and the port's id. The request names no host, so every host gets the same answer for an id.
+- An id that the database lacks gives an empty list, not an error. Only an error would make the agent retry in place of `port_dead`.
+- The calls that do name the host come first, but cannot stop it. `rpc_loop` logs a failure of `tunnel_sync` and goes on to the ports, and
+  `report_state` only logs one too.
+
+So the repair would have to write an id that nothing reachable knows. What is left is to write no repair while a hypervisor is silent,
+which would let one dark host keep the whole cloud down.
