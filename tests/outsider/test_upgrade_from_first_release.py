@@ -16,29 +16,54 @@ def migrating(host, way):
     return vm_on(host, 5) | {"vms": [row("vms", "v5", host, "", "p", 1, 1, f"migrating-{way}")]}
 
 
-@pytest.mark.parametrize("old", [pytest.param("0.1.0", marks=BUG), "0.2.0"], indirect=True)
+def release_after_the_loss(cloud, old):  # noqa: F811
+    """Of a migration's destination."""
+    cloud.begin({"a": migrating("a", "out"), "b": migrating("b", "in")}, old)
+    cloud.settle(old)
+    cloud.kill("b")
+    until(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+    with cloud.editing("a") as tables:
+        tables.clear()
+        tables["changes"] = [{"remove": migrating("a", "out"), "why": "migrated"}]
+    cloud.settle(old)
+    cloud.cli("retire", "--host", "b", source=old)
+    cloud.settle(old)
+    if cloud.get(0, "read", kind="vm", id="v5")[1]["reason"] == "moving":
+        cloud.cli("abandon", "v5", source=old)
+    cloud.cli("release", "--subnet", "wide", "10.1.0.5", source=old)
+
+
+def upgrade(cloud):
+    stop(cloud)
+    cloud.start(*cloud.replicas)
+    cloud.start_agent("a")
+    cloud.ready()
+    until(lambda: cloud.get(0, "status")[1]["hosts"].get("covered"))
+
+
+def decisions(cloud):
+    return cloud.get(0, "audit", kind="decision")[1]
+
+
+@pytest.mark.parametrize("old", ["0.1.0", "0.2.0"], indirect=True)
 def test_a_release_after_the_loss_of_a_migrations_destination_stands(tmp_path, old):  # noqa: F811
     wish = {"request": "r", "vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "wide", "ip": "10.1.0.5"}
     with Telling(tmp_path, source=old) as cloud:
         with setting_up():
-            cloud.begin({"a": migrating("a", "out"), "b": migrating("b", "in")}, old)
-            cloud.settle(old)
-            cloud.kill("b")
-            until(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
-            with cloud.editing("a") as tables:
-                tables.clear()
-                tables["changes"] = [{"remove": migrating("a", "out"), "why": "migrated"}]
-            cloud.settle(old)
-            cloud.cli("retire", "--host", "b", source=old)
-            cloud.settle(old)
-            if cloud.get(0, "read", kind="vm", id="v5")[1]["reason"] == "moving":
-                cloud.cli("abandon", "v5", source=old)
-            cloud.cli("release", "--subnet", "wide", "10.1.0.5", source=old)
+            release_after_the_loss(cloud, old)
             granted = cloud.post(0, "provision", **wish)[1]
             assert granted["outcome"] == "created"
-            stop(cloud)
-            cloud.start(*cloud.replicas)
-            cloud.start_agent("a")
-            cloud.ready()
-            until(lambda: cloud.get(0, "status")[1]["hosts"].get("covered"))
+            before = decisions(cloud)
+            upgrade(cloud)
         assert cloud.post(0, "provision", **wish)[1] == granted
+        assert decisions(cloud) == before
+
+
+@pytest.mark.parametrize("old", [pytest.param("0.1.0", marks=BUG), "0.2.0"], indirect=True)
+def test_so_it_does_if_nothing_was_provisioned_since(tmp_path, old):  # noqa: F811
+    with Telling(tmp_path, source=old) as cloud:
+        with setting_up():
+            release_after_the_loss(cloud, old)
+            before = decisions(cloud)
+            upgrade(cloud)
+        assert decisions(cloud) == before

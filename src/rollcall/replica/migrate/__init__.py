@@ -8,6 +8,8 @@ snapshot, so a crash at any moment only means doing it again.
 
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from rollcall.model.protocol import log
 from rollcall.replica.ledger.world import World
 
@@ -24,6 +26,7 @@ class Migration:
     def __init__(self) -> None:
         self._old: OldWorld | None = None
         self._opening: list[log.Entry] | None = []  # The log's own entries, until the first data shows whose it is.
+        self._replay: tuple[bytes, list[log.Entry]] | None = b"", []  # All so far, while 0.1.0 may have written it.
 
     @property
     def index(self) -> int:
@@ -31,13 +34,16 @@ class Migration:
         return self._old.state.index if self._old else 0
 
     def takes_snapshot(self, path: str) -> bool:
-        self._old = self._opening = None
+        self._old = self._opening = self._replay = None
         with open(path, "rb") as file:
-            if file.readline(100) in _OLD_SNAPSHOTS:
+            if (magic := file.readline(100)) in _OLD_SNAPSHOTS:
                 from rollcall.replica.migrate.released.ledger import snapshot
 
                 file.seek(0)
                 self._old = snapshot.read(file)
+                if magic == _OLD_SNAPSHOTS[0]:
+                    file.seek(0)
+                    self._replay = file.read(), []
         return self._old is not None
 
     def takes_entry(self, entry: log.Entry) -> bool:
@@ -56,6 +62,10 @@ class Migration:
         for each in (*opening, entry):
             apply(self._old, each)
         self._old.effects = Effects()
+        if self._replay and self._old.state.first_rules:
+            self._replay[1].extend(replace(each, data=bytes(each.data)) for each in (*opening, entry))
+        else:
+            self._replay = None
         return True
 
     def finish(self) -> World | None:
@@ -63,6 +73,8 @@ class Migration:
         old, self._old = self._old, None
         if not old:
             return None
+        from rollcall.replica.migrate import first_release
         from rollcall.replica.migrate.convert import convert
 
-        return convert(old)
+        replay, self._replay = self._replay, None
+        return convert(first_release.as_written(old, *replay) if replay else old)

@@ -235,7 +235,7 @@ def _retire_source(world: World, source: Source) -> None:
             if claim.role == "claim" and claim.number in accompanied:  # It may have hidden another's migration.
                 claims.touch(table, claim.row)
             after = first_rules.arrival(claims, table, claim) if state.first_rules else source.round
-            claims.end(table, claim, Ending(state.index, "retired", after, state.at))
+            claims.end(table, claim, Ending(state.index, "retired", 0 if state.first_release else after, state.at))
 
 
 def _roster(world: World, what: requests.Roster) -> Result:

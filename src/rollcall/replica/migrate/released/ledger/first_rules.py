@@ -28,8 +28,8 @@ def arrival(reported: Reported, table: str, claim: Claim) -> int:
     return 1 if table in PARENT_COLUMN and claim.row[PARENT_COLUMN[table]] else 0  # Its parent's fate decides.
 
 
-def in_flight(history: list[Claim], abandoned: int) -> bool:
-    history = [claim for claim in history if not _is_superseded(claim, history)]
+def in_flight(history: list[Claim], abandoned: int, first_release: bool) -> bool:
+    history = [claim for claim in history if first_release or not _is_superseded(claim, history)]
     endings = [(claim.source.id, claim.ending) for claim in history if claim.ending and claim.ending.why != "changed"]
     stops = [(source, _stopped_at(ending)) for source, ending in endings if ending.why != "migrated"]
     return any(

@@ -248,6 +248,7 @@ class State(msgspec.Struct):
 
     rules: int = FIRST_RULES
     upgraded: set[int] = set()  # Replicas that have said that they have the present rules.
+    first_release: bool = False  # Replay as 0.1.0, in which a retirement ended any migration. No snapshot has this.
 
     @property
     def first_rules(self) -> bool:

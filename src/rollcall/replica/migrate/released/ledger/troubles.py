@@ -200,7 +200,8 @@ class Troubles:
 
     def _in_flight(self, table: str, rows: list[Claim], abandoned: int) -> list[Claim]:
         if self._state.first_rules:
-            return ended_as(rows, "migrated") if first_rules.in_flight(rows, abandoned) else []
+            moving = first_rules.in_flight(rows, abandoned, self._state.first_release)
+            return ended_as(rows, "migrated") if moving else []
         return in_flight(self._claims, table, rows, abandoned)
 
     def _of_parents(self, table: str, claims: list[Claim]) -> list[tuple[Reason, Name]]:
