@@ -1,7 +1,5 @@
 """Elections do not keep a dead gateway's lease alive."""
 
-import pytest
-
 from tests.sim.estates import guest
 from tests.sim.stage import rebuilt
 
@@ -27,7 +25,6 @@ def test_a_dead_gateways_host_is_unreachable_although_no_term_outlasts_a_lease()
     assert others and sim.world.state.gateways.keys() == others
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leader that no gateway renews with lists no silence")
 def test_so_it_is_if_every_gateway_is_dead():
     sim = rebuilt([guest("v", "hv1")], replicas=5)
     sim.clock.run(7)

@@ -17,12 +17,19 @@ class Holders(msgspec.Struct, frozen=True, array_like=True):
     # With these the ledger adds up a silence across elections, each of which would otherwise begin it anew.
     silent_s: dict[str, float] = {}  # Of those that this leader has heard from: at least how long ago.
     elapsed_s: float = 0.0  # It has heard from no other for this long, since its last list or its election.
+    # From the log's last list until this leader's election. It counts only against those that were silent in that list:
+    # the others may have renewed since without an entry.
+    gap_s: float = 0.0
 
 
 def encode(holders: Holders) -> bytes:
     return _PREFIX + msgspec.msgpack.encode(holders)
 
 
+def is_list(data: bytes | memoryview) -> bool:
+    return data[: len(_PREFIX)] == _PREFIX
+
+
 def decode(data: bytes) -> Holders | None:
     """None for the log's other business."""
-    return msgspec.msgpack.decode(data[len(_PREFIX) :], type=Holders) if data[: len(_PREFIX)] == _PREFIX else None
+    return msgspec.msgpack.decode(data[len(_PREFIX) :], type=Holders) if is_list(data) else None

@@ -44,7 +44,8 @@ def keep_leases(world: World, holders: Holders) -> None:
     state = world.state
     state.at = holders.at or state.at
     for name, gateway in sorted(state.gateways.items()):
-        gateway.silent_s = holders.silent_s.get(name, gateway.silent_s + holders.elapsed_s)
+        more_s = holders.elapsed_s + (holders.gap_s if gateway.silent_s else 0)
+        gateway.silent_s = holders.silent_s.get(name, gateway.silent_s + more_s)
         if gateway.silent_s > RUN_OUT_S or (holders.names is not None and name not in holders.names):
             expire(world, name)
 

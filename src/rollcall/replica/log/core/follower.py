@@ -163,4 +163,5 @@ class Follower:
         member.installing, self._incoming = False, None
         if intact:
             member.log.reset(snapshot)
+            member.listed_by = None
             member.commit = self._received = snapshot.index

@@ -43,6 +43,8 @@ class Leader:
         self.leases, self.pace = Leases(member, self._first, self._add), Pace(member)
         self._nonce = member.random.randbytes(16)
         self._add("cold" if cold else "lead", self._nonce)
+        if not cold:  # A cold start ends every lease.
+            self.leases.take_over()
         self._rejoin_at = 0 if member.current else self._add_rejoin(member.id, member.boot)
         for number, peer in member.peers.items():
             if peer.boot:

@@ -15,6 +15,7 @@ from rollcall.replica.log.core.messages import Kind
 # The log must go on growing, or an old copy of it would hold every position that agents remember.
 LIST_EVERY_S = 1.0
 OVERDUE_S = 2.0  # A shorter silence is listed as none, so that ending it takes no entry.
+_A_MOMENT_S = 1e-6
 
 
 @dataclass(slots=True)
@@ -31,8 +32,16 @@ class Leases:
         self._held: dict[str, _Lease] = {}
         self._ended_at = first  # The last entry that may have ended a lease.
         self._inherited: _Lease | None = _Lease(first)  # Stands for all that earlier leaders granted.
+        self._took_over = False
         self._wall = self._listed_at = 0.0
         self._counted_to: float | None = None  # The lists so far cover the time until then.
+
+    def take_over(self) -> None:
+        """Counts the time since the last list. It leaves every holder silent, so the next leader counts this term too."""
+        member = self._member
+        gap = 0.0 if member.listed_by is None else member.clock - member.listed_by
+        self._took_over, self._listed_at = True, member.clock
+        self.awaited = self._add("member", leases.encode(leases.Holders(0, None, {}, _A_MOMENT_S, gap)))
 
     def renew(self, renewal: Renewal) -> int:
         """Returns the index since which this name has held its lease."""
@@ -55,7 +64,7 @@ class Leases:
             self._inherited = None
         if ended or first_list:
             self.awaited = self._ended_at = self._list(now)
-        elif self._held and now >= self._listed_at + LIST_EVERY_S:
+        elif (self._held or (self._took_over and self._inherited)) and now >= self._listed_at + LIST_EVERY_S:
             self._list(now)
 
     def _list(self, now: float) -> int:

@@ -7,6 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from rollcall.model.protocol import leases
 from rollcall.replica.log.core import quorum
 from rollcall.replica.log.core.disk import Jobs, Save, Stored
 from rollcall.replica.log.core.history import History
@@ -78,6 +79,8 @@ class Member:
         self.now = 0.0
         self.clock = 0.0  # Unlike `now`, it counts this process's own stalls.
         self.unix_time = 0.0  # The driver sets it. Only an override goes by it.
+        # By `clock`, the log's last list of leases is no newer. Set at the next tick, since the last may be long ago.
+        self.listed_by: float | None = None
         self.store = StoreProgress()
         self.last_boot_seen_at = 0.0
         self.has_quorum = False
@@ -122,6 +125,8 @@ class Member:
         for index, record in enumerate(records, first):
             if record.ref:
                 self.pool.written(index, record.ref, record.data, self.now)
+            elif record.kind == "member" and leases.is_list(record.data):
+                self.listed_by = None
 
     def save(self, then: Callable[[], None] = lambda: None, **changes: Any) -> None:
         def saved(_: None) -> None:

@@ -74,6 +74,8 @@ class Node:
             if store.applied < (member.commit if 0 < store.ready <= store.applied else member.released):
                 member.store = StoreProgress(store.applied, store.ready, store.busy_s + passed_s)
         self._clock = self.member.clock = clock
+        if self.member.listed_by is None:
+            self.member.listed_by = clock
         self.raft.tick()
 
     def from_peer(self, envelope: Envelope) -> None:
