@@ -37,7 +37,7 @@ class Leases:
         self._counted_to: float | None = None  # The lists so far cover the time until then.
 
     def take_over(self) -> None:
-        """Counts the time since the last list. It leaves every holder silent, so the next leader counts this term too."""
+        """Counts the time since the last list. It calls every holder silent, so the next leader counts this term."""
         member = self._member
         gap = 0.0 if member.listed_by is None else member.clock - member.listed_by
         self._took_over, self._listed_at = True, member.clock
