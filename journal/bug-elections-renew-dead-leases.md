@@ -15,8 +15,8 @@ was simpler, but forgets all of the term in which the gateway died.
 
 **Test.** `tests/sim/test_elections.py`.
 
-**Cost.** One more entry for each gateway after an election. Each election still loses up to 1 s of the count, and the first up to 3 s.
+**Cost.** One more entry for each gateway after an election.
 
-**Still open.** A leader lists nothing while no gateway at all renews with it. If every gateway is dead, leaders that each last under 6 s end no lease.
-Listing then too is one line, and was tried. But an idle log then grows after each election, which failed `test_proposals_of_one_store_commit_in_order`.
-It was left out, since servers bring their own gateways. Its test is expected to fail.
+**With every gateway dead,** a leader listed nothing, so leaders that each lasted under 6 s ended no lease. It now lists each second until the leases that it
+inherited have run out, which is six more entries after an election. A first attempt did that after a cold start too, which inherits none, and so failed
+`test_proposals_of_one_store_commit_in_order`. [The time between terms](bug-short-terms-keep-leases.md) now counts as well.

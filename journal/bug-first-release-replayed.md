@@ -7,13 +7,16 @@ gone from the audit log, and the request that had been `created` was `refused`, 
 
 **Cause.** 0.2.0 made a retirement stop ending a migration, and put no mark in the log. The converter has 0.2.0's rules for both.
 
-**Fix.** None yet. Neither entries nor the log's files say which of the two versions wrote them, and one log may hold both. What could tell them apart is
-later evidence: an agent's report of the create shows that the release was accepted. Replaying under both rules, and keeping the one that
-explains every outcome, has not been tried.
+**Fix.** Neither entries nor the log's files say which of the two versions wrote them, but a later grant does: its writer chose an address that was
+free by its own rules. If 0.2.0's rules void a grant and leave its request waiting, the converter replays the log by 0.1.0's, and keeps that result
+if it leaves fewer such requests and no others (`migrate/first_release.py`). A log on which 0.2.0 or 0.3.0 has already refused the request keeps that meaning.
+
+**Still open.** With no grant after it, the `release` is still undone: its address is withheld again, and the audit log lacks it. No fix is possible. 0.2.0 writes
+the very same entries when it refuses that `release`, and to accept it there would free the address of a VM that may be running.
 
 Three further scripts showed rules splitting in a rolling upgrade from 0.2.0. That cannot arise now: processes of different versions refuse
 each other, so the scripts stop while they wait for a mixed cluster to answer.
 
-**Test.** tests/outsider/test_upgrade_from_first_release.py. Its case for 0.1.0 is expected to fail.
+**Test.** tests/outsider/test_upgrade_from_first_release.py. Its case for 0.1.0 with no provision is expected to fail.
 
-**Cost.** None.
+**Cost.** While it converts a log that 0.1.0 may have written, a store keeps the snapshot and entries in memory, and may replay them twice.
