@@ -1,0 +1,31 @@
+# An export loses gateways and pools, and a rolled-back store overwrites a newer one
+
+**Found by** an independent tester (a model), part: the operator's tools.
+
+## Gateways and pools
+
+**How it shows.** A store refuses 10.1.0.1, since it is a gateway or outside the pools. Its export has neither fact, and a store
+that is rebuilt from that export gives the address to a VM. It takes one of these:
+
+- The backup names one gateway, and an agent another.
+- Two agents report the subnet, only one of them sees its gateway or pools, and that one no longer reports it at the next rebuild.
+
+**The promise.** The export is "exact", and "can serve as the next backup". "A gateway address that any source has ever named is
+never given out" (docs/evidence.md). A controller that is seeded from the SQL export lacks them too.
+
+**Cause.** `_small_table` in `store/archive.py` writes `Subnet.row`, which is the first of the agents' rows in sorted order, and so the
+one with no attributes. The backup fills in only attributes that it lacks. Allocation goes by all rows and by `former_gateways`.
+
+## A rolled-back store
+
+**How it shows.** Restore the store from a copy that is older than the last export. In the phase `rolled-back`, `export` to the same
+folder succeeds once the log has grown past the export's index. The folder loses the VMs and the added subnets that are newer than
+the copy. Of an added subnet's range it may have been the only record.
+
+**The promise.** "A folder is not replaced by an older state" (docs/export.md).
+
+**Cause.** `_why_poorer` in `export/archive.py` compares generations and log indexes, and the indexes of two histories say nothing
+of each other. `Surveys.export` does not look at `rolled_back`. After `epoch advance` the generation is higher, so by the code
+the folder is then replaced at once.
+
+**Tests.** `tests/outsider/test_export_as_the_next_backup.py`, expected to fail. They pass with `ROLLCALL_CONTROL=1`.
