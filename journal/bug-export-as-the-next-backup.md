@@ -16,6 +16,8 @@ never given out" (docs/evidence.md). A controller that is seeded from the SQL ex
 **Cause.** `_small_table` in `store/archive.py` writes `Subnet.row`, which is the first of the agents' rows in sorted order, and so the
 one with no attributes. The backup fills in only attributes that it lacks. Allocation goes by all rows and by `former_gateways`.
 
+**Fix.** Where the other sources say more than that row, the export has the gateways of all, and the pools that allocation goes by.
+
 ## A rolled-back store
 
 **How it shows.** Restore the store from a copy that is older than the last export. In the phase `rolled-back`, `export` to the same
@@ -28,4 +30,10 @@ the copy. Of an added subnet's range it may have been the only record.
 of each other. `Surveys.export` does not look at `rolled_back`. After `epoch advance` the generation is higher, so by the code
 the folder is then replaced at once.
 
-**Tests.** `tests/outsider/test_export_as_the_next_backup.py`, expected to fail. They pass with `ROLLCALL_CONTROL=1`.
+**Fix.** The manifest lists the log's terms, each with a digest of its nonce. A store replaces its own export only if it has the same terms
+up to that export's index. Refusing in the phase `rolled-back` would not do: it ends with `epoch advance`, and begins only if an agent notices.
+
+**Cost.** After a restore or an override that lost what a folder has, exports need another folder. An export of 0.3.0 lists no terms, and is
+judged by generation and index alone. So is a store that was resumed from a snapshot of its memory, which stays in its term.
+
+**Tests.** `tests/outsider/test_export_as_the_next_backup.py`, and the last of `tests/export/test_last_good.py`.

@@ -3,7 +3,7 @@
 import asyncio
 import json
 import sqlite3
-from contextlib import closing
+from contextlib import closing, nullcontext
 
 import pytest
 import zstandard
@@ -68,3 +68,18 @@ def test_a_database_with_a_write_ahead_log_is_not_replaced(tmp_path):
         with pytest.raises(BadInput, match=r"out\.db-wal"):
             write_sqlite(Archive([sample.archive()]), out)
     write_sqlite(Archive([sample.archive()]), out)
+
+
+@pytest.mark.parametrize(
+    ("terms", "index", "replaces"),
+    [
+        ([(1, "a"), (5, "b"), (10, "c")], 20, True),
+        ([(1, "a"), (5, "b"), (8, "c")], 20, False),
+        ([(1, "a"), (5, "c")], 20, False),
+        ([(1, "a"), (5, "b")], 7, False),
+    ],
+)
+def test_the_same_store_replaces_only_an_export_that_its_history_holds(tmp_path, terms, index, replaces):
+    write("csv", out := tmp_path / "out", terms=[(1, "a"), (5, "b")])
+    with nullcontext() if replaces else pytest.raises(Refused, match="this store has lost"):
+        write("csv", out, generation=13, index=index, terms=terms)

@@ -15,16 +15,12 @@ SOURCES = {
     "gateway-of-one-agent": (({}, {}, GATEWAY), ({}, None, GATEWAY)),
     "pool-of-one-agent": (({}, {}, POOL), ({}, None, POOL)),
 }
-open_bug = pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-export-as-the-next-backup.md"
-)
 
 
 def hypervisor(says):
     return "hypervisor", {"subnets": [] if says is None else [SUBNET | says]}
 
 
-@open_bug
 @pytest.mark.parametrize("case", SOURCES)
 def test_what_one_store_never_gives_out_the_next_does_not(tmp_path, case):
     backup, a, b = SOURCES[case][CONTROL]
@@ -44,7 +40,6 @@ def test_what_one_store_never_gives_out_the_next_does_not(tmp_path, case):
         assert provision(cloud, ip="10.1.0.1")["outcome"] == "refused"
 
 
-@open_bug
 def test_a_store_that_was_rolled_back_does_not_replace_a_newer_export(tmp_path):
     """Its log grows again, and so passes the export's index."""
     with rebuilt(tmp_path, {"a": hypervisor({})}, {"subnets": [SUBNET]}) as cloud:

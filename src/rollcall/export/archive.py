@@ -28,6 +28,7 @@ class Manifest(msgspec.Struct):
     hosts_whole: bool = False  # Every rack was accounted for, by its cables or by a roster.
     store: str = ""
     backup: str = ""  # The one that the store was rebuilt from.
+    terms: list[tuple[int, str]] = []  # The log's: each one's first index, and a mark that no other history has.
 
 
 class Archive:
@@ -100,7 +101,13 @@ def _why_poorer(new: Manifest, earlier_text: bytes) -> str:
     if (new.generation, new.index) < (earlier.generation, earlier.index):
         return f"that is newer than this store: generation {earlier.generation}, log index {earlier.index}"
     is_same_store = new.store == earlier.store if earlier.store else new.generation == earlier.generation
+    if is_same_store and earlier.terms and not _continues(new, earlier):
+        return "with changes that this store has lost, by a restore or an override"
     return "" if is_same_store or new.backup else "of another store, and this one was rebuilt with no backup"
+
+
+def _continues(new: Manifest, earlier: Manifest) -> bool:
+    return new.index >= earlier.index and [term for term in new.terms if term[0] <= earlier.index] == earlier.terms
 
 
 def unpack(chunks: Iterable[bytes], directory: Path) -> Manifest:

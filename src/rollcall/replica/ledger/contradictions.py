@@ -16,10 +16,9 @@ def safer_host(one: HostRow, other: HostRow) -> HostRow:
 def safer_subnet(one: SubnetRow, other: SubnetRow) -> SubnetRow:
     if one == other:
         return one
-    allowed = ranges.common(_allowed(one), _allowed(other)) if one.network == other.network else []
-    pools = (f"{ranges.spell(span.start)}-{ranges.spell(span.stop - 1)}" for span in allowed)
+    spans = ranges.common(allowed(one), allowed(other)) if one.network == other.network else []
     attributes = _either(one.attributes, other.attributes) | {
-        "allocation_pools": " ".join(pools) or NO_POOL,
+        "allocation_pools": spell_pools(spans),
         "gateway_ip": " ".join(sorted({*ranges.gateways(one), *ranges.gateways(other)})),
         "cidrs": " ".join(sorted({cidr for row in (one, other) for cidr in (row.cidr, *ranges.listed(row, "cidrs"))})),
     }
@@ -28,7 +27,11 @@ def safer_subnet(one: SubnetRow, other: SubnetRow) -> SubnetRow:
     return SubnetRow(one.subnet, network, cidr, *agreed, pack_attributes(attributes))
 
 
-def _allowed(row: SubnetRow) -> list[range]:
+def spell_pools(spans: list[range]) -> str:
+    return " ".join(f"{ranges.spell(span.start)}-{ranges.spell(span.stop - 1)}" for span in spans) or NO_POOL
+
+
+def allowed(row: SubnetRow) -> list[range]:
     whole, pools = [ranges.usable(row.cidr)], ranges.pools(row)
     return whole if pools is None else ranges.common(whole, pools)
 

@@ -4,6 +4,7 @@ A tar member begins with its size, and a CSV file with the names of all its attr
 through twice, a slice at a time: once to measure it, and once to write it. Only a few slices' text exists at once.
 """
 
+import hashlib
 import tarfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -20,8 +21,8 @@ from numpy.typing import NDArray
 
 from rollcall.common import heap
 from rollcall.export.threads import map_ahead
-from rollcall.model.tables import COLUMNS, row_fields, unpack_attributes
-from rollcall.replica.ledger import proofs
+from rollcall.model.tables import COLUMNS, pack_attributes, row_fields, unpack_attributes
+from rollcall.replica.ledger import contradictions, proofs, ranges
 from rollcall.replica.ledger.chains import within
 from rollcall.replica.ledger.column import Numbers, view
 from rollcall.replica.ledger.reported import JUDGED
@@ -227,6 +228,21 @@ def _proof(world: World, name: str) -> str:
     return proof if isinstance(proof, str) else ""
 
 
+def _limits(world: World, shown: dict[str, str]) -> dict[str, str]:
+    """The gateways and pools that allocation goes by, where other sources say more than the row that is shown."""
+    name, limits = shown["subnet"], {}
+    if not (subnet := world.topology.subnet(name)):
+        return {}
+    said: dict[str, str] = {key: shown[key] for key in ("gateway_ip", "gateways", "allocation_pools") if key in shown}
+    row = subnet.row._replace(attributes=pack_attributes(said))
+    named = (ip for rows in world.spaces.descriptions(name) for each in rows for ip in ranges.gateways(each))
+    if (gateways := {*named, *world.state.map.former_gateways.get(name, ())}) - set(ranges.gateways(row)):
+        limits["gateway_ip"] = " ".join(sorted(gateways))
+    if (spans := world.spaces.allocatable(subnet)) != contradictions.allowed(row):
+        limits["allocation_pools"] = contradictions.spell_pools(spans)
+    return limits
+
+
 def _small_table(world: World, name: str) -> _File:
     topology = world.topology
     if name == "scopes":
@@ -236,9 +252,8 @@ def _small_table(world: World, name: str) -> _File:
         rows = _described(world, name, sorted({*topology.hosts, *topology.map.retired}), readings.judge_host)
         return _from_dicts((*COLUMNS[name], *VERDICT_COLUMNS), rows)
     rows = _described(world, name, topology.subnet_names(), readings.judge_subnet)
-    return _from_dicts(
-        (*COLUMNS[name], *readings.EXPORT_COLUMNS), [row | {"proof": _proof(world, row["subnet"])} for row in rows]
-    )
+    rows = [row | _limits(world, row) | {"proof": _proof(world, row["subnet"])} for row in rows]
+    return _from_dicts((*COLUMNS[name], *readings.EXPORT_COLUMNS), rows)
 
 
 def _elsewhere(world: World, name: str) -> Callable[[], _File]:
@@ -268,6 +283,7 @@ def _members(world: World) -> Iterator[tuple[str, _File]]:
         yield f"{name}.csv", file
     manifest = {"format": FORMAT, "index": state.index, "generation": state.generation, "rows": counts}
     manifest |= {"store": state.store, "backup": state.backup}
+    manifest["terms"] = [(first, hashlib.sha256(nonce).hexdigest()[:16]) for first, _, nonce in state.terms]
     manifest["hosts_whole"] = world.cover.hosts_whole()
     manifest["unshown"] = unshown(world)
     for name, text in (("epoch.txt", b"%d\n" % state.generation), ("manifest.json", msgspec.json.encode(manifest))):
