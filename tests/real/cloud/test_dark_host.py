@@ -5,6 +5,7 @@ import pytest
 from tests.real.cloud import checks
 from tests.real.cloud.checks import refused
 from tests.real.cloud.scene import processes
+from tests.real.lab.nodes import wait_for
 
 
 @pytest.fixture(scope="module")
@@ -46,14 +47,27 @@ def in_use(scene, truth, first_repair):
 @pytest.fixture(scope="module")
 def healed(cloud, operator, in_use):
     """hv2's old daemons were never held, and now find the message bus and a database that lacks their newer VMs."""
-    dark = cloud.hypervisors["hv2"]
-    mark = cloud.log_size(dark, "neutron-openvswitch-agent")
-    # As after a long outage: neutron takes the agent for dead, and has it check all of its ports when it returns.
-    cloud.database.execute("UPDATE neutron.agents SET heartbeat_timestamp = '2001-01-01' WHERE host = 'hv2'")
+    dark, agent = cloud.hypervisors["hv2"], "neutron-openvswitch-agent"
+    mark, recoveries = cloud.log_size(dark, agent), 0
+
+    def take_for_dead():
+        """As after a long outage. neutron then has the agent check all of its ports when it returns."""
+        cloud.database.execute("UPDATE neutron.agents SET heartbeat_timestamp = '2001-01-01' WHERE host = 'hv2'")
+
+    def checks_its_ports():
+        # neutron says so in one reply, which is lost if the agent can send before it can receive.
+        nonlocal recoveries
+        log = dark.log(agent).read_bytes()[mark:]
+        earlier, recoveries = recoveries, log.count(b"Successfully reported state after a previous failure")
+        if recoveries > earlier and b"Agent has just been revived" not in log:
+            take_for_dead()
+        return b"Agent out of sync with plugin" in log
+
+    take_for_dead()
     dark.heal()
     operator.wait_for_hosts()
-    cloud.wait_for_log(dark, "neutron-openvswitch-agent", "Agent out of sync with plugin", mark)
-    cloud.wait_for_log(dark, "neutron-openvswitch-agent", "Configuration for devices up", mark)
+    wait_for("neutron's agent on hv2 to check all of its ports", checks_its_ports)
+    cloud.wait_for_log(dark, agent, "Configuration for devices up", mark)
 
 
 @pytest.fixture(scope="module")
