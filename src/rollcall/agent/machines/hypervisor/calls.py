@@ -15,8 +15,8 @@ import libvirt
 import msgspec
 
 from rollcall.agent.machines.hypervisor import dhcp
-from rollcall.agent.machines.hypervisor.domain import parse
-from rollcall.agent.machines.source import fields_of
+from rollcall.agent.machines.hypervisor.domain import Nic, parse
+from rollcall.agent.machines.source import Fields, fields_of
 from rollcall.model.ids import as_uuid, mac_for
 from rollcall.model.machine import ActionFailed, Blind
 from rollcall.model.signed import Action
@@ -76,7 +76,7 @@ def _carry_out(call: Call) -> None:
             for port in fields_of(rows, "ports"):
                 handle, mac = _existing(connection, port["vm"]), port["mac"] or mac_for(port["port"])
                 domain = parse(handle.XMLDesc(), "")
-                _remove(handle, f"port {port['port']}", partial(_interface_xml, mac))
+                _remove(handle, f"port {port['port']}", partial(_interface_xml, _test_for_card(handle, port, mac)))
                 dhcp.release(connection, domain, mac)
         else:
             end = partial(_stop, call.shutdown_s) if action == "stop" else _delete
@@ -182,18 +182,31 @@ def _remove(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str
 
 def _disk_xml(volume: str, xml: str) -> str:
     device = next((disk.device for disk in parse(xml, "").disks if volume in (disk.volume, disk.stored_as)), None)
-    return _parent_xml(xml, "disk", "target", "dev", device)
-
-
-def _interface_xml(mac: str, xml: str) -> str:
-    return _parent_xml(xml, "interface", "mac", "address", mac.lower())
-
-
-def _parent_xml(xml: str, kind: str, child: str, attribute: str, value: str | None) -> str:
-    for device in fromstring(xml).iterfind(f"devices/{kind}"):
-        if any(each.get(attribute, "") == value for each in device.iterfind(child)):
-            return tostring(device, encoding="unicode")
+    for disk in fromstring(xml).iterfind("devices/disk"):
+        if any(target.get("dev", "") == device for target in disk.iterfind("target")):
+            return tostring(disk, encoding="unicode")
     return ""
+
+
+def _test_for_card(handle: libvirt.virDomain, port: Fields, mac: str) -> Callable[[Nic], bool]:
+    """A MAC is unique only within its network, so of two cards with one MAC, the port's id or device must tell."""
+
+    def has_mac(nic: Nic) -> bool:
+        return nic.mac == mac.lower()
+
+    def is_named(nic: Nic) -> bool:
+        return has_mac(nic) and (nic.port == port["port"] or nic.device == port.get("device"))
+
+    definitions = [parse(handle.XMLDesc(flags), "").nics for flags in (0, libvirt.VIR_DOMAIN_XML_INACTIVE)]
+    with_twins = [nics for nics in definitions if sum(map(has_mac, nics)) > 1]
+    if any(sum(map(is_named, nics)) != 1 for nics in with_twins):
+        raise ActionFailed(f"several cards have MAC {mac}, and nothing tells which is port {port['port']}")
+    return is_named if with_twins else has_mac
+
+
+def _interface_xml(is_it: Callable[[Nic], bool], xml: str) -> str:
+    cards = zip(parse(xml, "").nics, fromstring(xml).iterfind("devices/interface"), strict=True)
+    return next((tostring(element, encoding="unicode") for nic, element in cards if is_it(nic)), "")
 
 
 def _wait_until(condition: Callable[[], bool], seconds: float) -> bool:

@@ -13,7 +13,7 @@ _SHARED_FILESYSTEMS = ("nfs", "cifs", "smb", "ceph", "glusterfs", "gfs", "ocfs",
 _NOVAS_OWN = re.compile(rf"({UUID}_)?disk(\.\w+)*")  # Root, swap, ephemeral and rescue disks, and the config drive.
 
 # How a VM holds an image that is not one of its present disks.
-Role = Literal["", "backing-store", "copy-target", "next-boot"]
+Role = Literal["", "backing-store", "copy-target", "next-boot", "host-device"]
 
 
 @dataclass
@@ -37,8 +37,15 @@ class Disk:
     @property
     def stored_as(self) -> str:
         """The id in its image's name. A volume that cinder has migrated keeps its own id, but gets another image."""
-        named = re.search("/volume-([^/]+)$", self.source) if self.protocol == "rbd" else None
-        return next(iter(volumes_in(self.source)), named[1] if named else "")
+        if self.protocol == "rbd" and (named := re.search("/volume-([^/@]+)(@[^/]*)?$", self.source)):
+            return named[1]
+        found = next(iter(volumes_in(self.source)), "")
+        # What follows the UUID of a volume of cinder's is its driver's own addition.
+        return found[:36] if re.fullmatch(UUID, self.serial) else found
+
+    def is_template_of(self, top: "Disk") -> bool:
+        """A volume's nameless base is storage's own template, and no volume."""
+        return bool(top.volume) and not self.volume
 
     def identify(self) -> str:
         """Nova gives the volume's id as the serial. CloudStack gives its first 20 digits, and names the image by it."""
@@ -49,8 +56,11 @@ class Disk:
 
 
 def volumes_in(text: str) -> list[str]:
-    """The ids in names like `volume-UUID`. The device mapper doubles each hyphen of a logical volume's name."""
-    return re.findall(f"volume-({UUID})", text.replace("--", "-"))
+    """The ids in names like `volume-UUID` or `volume-UUID-copy`.
+
+    The device mapper doubles each hyphen of a logical volume's name, and udev adds `-lun-1` to a target's.
+    """
+    return re.findall(rf"volume-({UUID}(?:[-_](?!lun-\d)[A-Za-z0-9]+)*)", text.replace("--", "-"))
 
 
 def unmatched(disks: Iterable[Disk], is_novas: bool) -> list[Disk]:

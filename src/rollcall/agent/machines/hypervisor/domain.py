@@ -79,6 +79,7 @@ def parse(xml: str, power: str) -> Domain:
     domain.nics = [_nic(element) for element in root.iterfind("devices/interface")]
     domain.disks = [disk for element in root.iterfind("devices/disk") if (disk := _disk(element)).source]
     domain.further_disks = [disk for element in root.iterfind("devices/disk") for disk in _images_behind(element)]
+    domain.further_disks += map(_host_device, root.iterfind("devices/hostdev[@type='scsi']"))
     for element in root.iterfind("metadata/*"):
         if element.tag.startswith(_NOVA_NAMESPACE):
             _read_nova(domain, element)
@@ -137,8 +138,15 @@ def _images_behind(element: Element) -> Iterator[Disk]:
         if image.source:
             yield replace(image, device=top.device, kind=top.kind, role="copy-target")
     for image in map(_disk, element.iterfind(".//backingStore")):
-        if image.volume or (image.source and not top.volume):  # A volume's nameless base is storage's own template.
+        if image.source and not image.is_template_of(top):
             yield replace(image, device=top.device, kind=top.kind, role="backing-store", top=top.name)
+
+
+def _host_device(element: Element) -> Disk:
+    """An iSCSI unit is named as a disk is. One on an adapter of the host's could be any volume."""
+    disk = _disk(element)
+    adapter = _attribute(element, "source/adapter", "name")
+    return replace(disk, kind="lun", source=disk.source or adapter, role="host-device")
 
 
 def _disk(element: Element) -> Disk:

@@ -1,4 +1,4 @@
-"""The addresses that libvirt's own DHCP servers have leased or reserved to a guest, whether it runs or not."""
+"""The addresses that libvirt's own DHCP servers have leased or reserved to a guest, running or not, and their own."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -30,6 +30,17 @@ def network_on(connection: libvirt.virConnect, bridge: str) -> str:
             if described.find("ip/dhcp") is not None and any(b.get("name") == bridge for b in described.iter("bridge")):
                 return str(network.name())
     return ""
+
+
+def own_addresses(connection: libvirt.virConnect) -> dict[str, list[str]]:
+    """Those that each network gives its bridge, as gateway and DHCP server. By the network's name, and the bridge's."""
+    found = defaultdict[str, list[str]](list)
+    with _if_served():
+        for network in connection.listAllNetworks():
+            described = fromstring(network.XMLDesc())
+            for name in (network.name(), *(bridge.get("name", "") for bridge in described.iter("bridge"))):
+                found[name] += addresses_in(ip.get("address", "") for ip in described.iterfind("ip"))
+    return dict(found)
 
 
 def _on_network(connection: libvirt.virConnect, name: str, mac: str, guest: str) -> Iterator[str]:

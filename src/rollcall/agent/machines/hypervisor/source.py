@@ -4,6 +4,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 import libvirt
+import psutil
 
 from rollcall.agent.machines import settings
 from rollcall.agent.machines.hypervisor import departures, nova, qemu
@@ -15,9 +16,11 @@ from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings, plug_of
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.watch import Look, Watch
+from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.witnesses import add_links
 from rollcall.agent.machines.source import Reading, Source, fields_of
+from rollcall.model.ids import subnet_id
 from rollcall.model.machine import Blind
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables, make_row
@@ -75,6 +78,7 @@ class Hypervisor(Source):
         reading.about_host["ghost_ports"] = " ".join(_ghosts(domains, around))
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.
         add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)
+        self._hold_own_addresses(reading, look)
         add_links(reading, "migration", (domain.destination for domain in domains))
         if around.hidden_ports and any(domain.manager == "nova" for domain in domains):
             reading.doubt("ports", around.hidden_ports)
@@ -129,6 +133,14 @@ class Hypervisor(Source):
         watch, self._watch = self._watch, None
         if watch:
             watch.close()
+
+    def _hold_own_addresses(self, reading: Reading, look: Look) -> None:
+        """The host is on its guests' networks too, often as their gateway."""
+        devices = psutil.net_if_addrs() if self._described.networks else {}
+        for name, network in self._described.networks.items():
+            on_device = addresses_in(each.address for each in devices.get(name, ()))
+            for ip in sorted({*look.gateways.get(name, ()), *on_device}):
+                reading.hold(subnet_id(network, ip), ip, role="gateway", device=name)
 
     def _check_addresses(self, reading: Reading, domain: Domain, rows: Tables) -> None:
         """A cloud's port has an address. If nothing here names it, this host cannot vouch that any address is free."""

@@ -95,9 +95,12 @@ class Targets(Source):
             self._unexport(own, client)
 
     def _new_target(self, volume: str, targets: list[Target]) -> int:
-        number = max((target.number for target in targets), default=0) + 1
         name = f"{self._described.iqn_prefix}{self._described.prefix}{volume}"
-        self._admin("new", "target", f"--tid={number}", f"--targetname={name}")
+        # An export that broke off leaves one that serves nothing and admits nobody.
+        number = next((each.number for each in targets if each.name == name and not (each.paths or each.allowed)), 0)
+        if not number:
+            number = max((target.number for target in targets), default=0) + 1
+            self._admin("new", "target", f"--tid={number}", f"--targetname={name}")
         try:
             self._admin("new", "logicalunit", f"--tid={number}", "--lun=1", f"--backing-store={self._path(volume)}")
         except Blind as error:
