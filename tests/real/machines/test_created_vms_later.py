@@ -10,7 +10,7 @@ from tests.real.lab.ceph import start_ceph
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import boot, virsh
 from tests.real.machines.test_agent import hypervisor
-from tests.real.machines.test_plain_libvirt import MAC, bug, card, front, provision, roll_call
+from tests.real.machines.test_plain_libvirt import MAC, card, front, provision, roll_call
 
 __all__ = ["front"]
 A = Guest(11)
@@ -30,7 +30,6 @@ def rbd_disk(ceph, volume, bus="virtio"):
     return f"<disk type='network'><driver type='raw'/>{source}<target dev='sdb' bus='{bus}'/></disk>"
 
 
-@bug("the saved definition of a VM that Rollcall made gives no attachments")
 def test_a_suspended_vm_that_rollcall_made_keeps_a_volume_that_was_attached_live(hv1, bare):
     vm = str(uuid.uuid4())
     boot(hv1, A)  # A new VM's port needs another on its network.
@@ -48,7 +47,6 @@ def test_a_suspended_vm_that_rollcall_made_keeps_a_volume_that_was_attached_live
         assert (outcome, bare.run("rbd", "status", "volumes/volume-data").count("watcher=")) == ("refused", 1)
 
 
-@bug("the ARP entries of a card that Rollcall made are not held")
 @pytest.mark.usefixtures("front")
 def test_an_address_that_the_arp_cache_shows_on_a_vm_that_rollcall_made_is_not_given_out(hv1):
     vm = str(uuid.uuid4())

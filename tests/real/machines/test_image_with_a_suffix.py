@@ -4,12 +4,11 @@ from tests.machines.samples import Guest, some_uuid
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.machines.guests import boot, virsh
 from tests.real.machines.test_created_vms_later import rbd_disk, with_ceph
-from tests.real.machines.test_plain_libvirt import bug, provision, roll_call
+from tests.real.machines.test_plain_libvirt import provision, roll_call
 
 A, B = Guest(11), Guest(12)
 
 
-@bug("a hypervisor cuts the image's name off after the UUID, and storage does not")
 def test_a_stopped_vm_keeps_a_volume_whose_id_goes_on_after_a_uuid(hv1, bare):
     volume = some_uuid("volume") + ("" if CONTROL else "-restored")
     boot(hv1, B)  # A new VM's port needs another on its network.

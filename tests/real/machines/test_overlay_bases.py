@@ -6,7 +6,7 @@ from tests.machines.samples import Guest, some_uuid
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.machines.guests import boot, virsh
 from tests.real.machines.test_created_vms_later import with_ceph
-from tests.real.machines.test_plain_libvirt import bug, provision, roll_call
+from tests.real.machines.test_plain_libvirt import provision, roll_call
 
 A, B = Guest(11), Guest(12)
 
@@ -21,7 +21,6 @@ def image(ceph, name):
     return "json:" + json.dumps({"file": {"driver": "rbd", "pool": "volumes", "image": name, "server": server}})
 
 
-@bug("a volume's nameless base is excused only while its VM runs")
 def test_a_stopped_vm_whose_volume_rests_on_a_template_leaves_other_volumes_free(hv1, bare):
     site = with_ceph(hv1, bare, "free")
     bare.run("rbd", "create", "--size", "1G", "volumes/template")
@@ -35,7 +34,6 @@ def test_a_stopped_vm_whose_volume_rests_on_a_template_leaves_other_volumes_free
         assert provision(site, volume="free").outcome == "created"
 
 
-@bug("a raw base is read as qcow2 if the guest's data looks like it")
 def test_what_a_guest_wrote_to_a_raw_base_is_no_attachment(hv1, bare):
     """Its disk holds a copy of an image, as after `dd`, and then a snapshot is taken."""
     site = with_ceph(hv1, bare, other := some_uuid("other"))

@@ -11,7 +11,7 @@ from tests.real.lab.nodes import lab_folder, wait_for
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import boot, virsh
 from tests.real.machines.test_agent import hypervisor
-from tests.real.machines.test_plain_libvirt import bug, provision, roll_call
+from tests.real.machines.test_plain_libvirt import provision, roll_call
 from tests.real.machines.test_storage import HV1, IQN, tgt
 
 __all__ = ["tgt"]
@@ -29,7 +29,6 @@ def with_tgt(hv, node):
     return Site({hv: hypervisor(volumes=access), node: {"kind": "storage", "sources": [source]}})
 
 
-@bug("a target that has no unit yet is neither used nor removed")
 def test_a_volume_can_be_exported_after_its_agent_died_in_an_export(hv1, tgt, monkeypatch):
     (folder := lab_folder() / "slow").mkdir()
     (folder / "tgtadm").write_text(SLOW.format(tgtadm=shutil.which("tgtadm"), folder=folder))
@@ -53,7 +52,6 @@ def test_a_volume_can_be_exported_after_its_agent_died_in_an_export(hv1, tgt, mo
         assert [answer.outcome for answer in answers].count("created") == 1, answers
 
 
-@bug("a volume that a VM has as a host device is not read")
 def test_a_stopped_vm_keeps_a_volume_that_it_has_as_a_scsi_host_device(hv1, tgt):
     volume = some_uuid("passed through")
     tgt.run("lvcreate", "-an", "-Zn", "-L", "8M", "-n", f"volume-{volume}", "cinder-volumes")

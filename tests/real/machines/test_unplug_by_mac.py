@@ -8,7 +8,7 @@ from tests.real.lab.nodes import CommandFailed
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import virsh
 from tests.real.machines.test_agent import hypervisor
-from tests.real.machines.test_plain_libvirt import bug, roll_call, state
+from tests.real.machines.test_plain_libvirt import roll_call, state
 
 A, B = Guest(11), Guest(12)
 SOUND, DOUBLED = some_uuid("sound"), some_uuid("doubled")
@@ -20,7 +20,6 @@ def card(port, mac, vlan):
     return f"<interface type='bridge'><mac address='{mac}'/>{wiring}<model type='virtio'/></interface>"
 
 
-@bug("`unplug` takes the first card with the port's MAC")
 def test_an_approved_unplug_leaves_the_vms_other_card_with_that_mac(hv1, hv2):
     cards = card(SOUND, B.mac if CONTROL else A.mac, 7) + card(DOUBLED, A.mac, 8)
     virsh(hv1, "define", "/dev/stdin", input=A.xml(version=None, interface=cards))

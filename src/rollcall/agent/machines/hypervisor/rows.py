@@ -94,12 +94,13 @@ class Describer:
 
     def describe(self, domain: Domain, around: Surroundings) -> Reading:
         reading = Reading(self._host)
-        doubts = self._add_ports(reading, domain, around) | _doubts_of_disks(reading, domain)
+        of_ports, of_disks = self._add_ports(reading, domain, around), _doubts_of_disks(reading, domain)
         self._hold_for_next_boot(reading, domain)
         if domain.created:
-            _add_created_vm(reading, domain)
+            _add_created_vm(reading, domain, _as_attributes(of_disks))
         else:
-            _add_vm(reading, domain, {"unsure": " ".join(sorted(doubts)), "unsure_why": "; ".join(doubts.values())})
+            _add_vm(reading, domain, _as_attributes(of_ports | of_disks))
+        _add_attachments(reading, domain)
         _add_further_disks(reading, domain)
         return reading
 
@@ -175,6 +176,10 @@ class Describer:
             for address in domain.created["ips"]:
                 if address["port"] == port:
                     reading.add("ips", address)
+            promised = {address["ip"] for address in domain.created["ips"]}
+            for ip in sorted({*learned.heard, *(ip for _, ip in learned.allowed)} - promised):
+                subnet = subnet_id(learned.network, ip) if learned.network else ANY_SUBNET
+                reading.hold(subnet, ip, port=port, mac=nic.mac, seen="neighbours" if ip in learned.heard else "flows")
 
     def _learn(self, domain: Domain, nic: Nic, port: str, plug: Plug | None, around: Surroundings) -> _Learned:
         learned = self._learned.setdefault(port, _Learned())
@@ -202,13 +207,14 @@ class Describer:
         return learned
 
 
-def _add_created_vm(reading: Reading, domain: Domain) -> None:
+def _as_attributes(doubts: Fields) -> Fields:
+    return {"unsure": " ".join(sorted(doubts)), "unsure_why": "; ".join(doubts.values())}
+
+
+def _add_created_vm(reading: Reading, domain: Domain, doubts: Fields) -> None:
     """With no further attributes: the agent recognises a repeated order by finding exactly its rows."""
     live = {name: domain.fields.get(name, "") for name in ("vcpus", "ram_mb", "leftover")}
-    reading.add("vms", domain.created["vms"][0] | live | {"power": domain.power})
-    ordered = {attachment["volume"]: attachment for attachment in domain.created["attachments"]}
-    for volume in dict.fromkeys(disk.volume for disk in domain.disks if disk.volume):
-        reading.add("attachments", ordered.get(volume, {"volume": volume, "vm": domain.vm}))
+    reading.add("vms", domain.created["vms"][0] | live | doubts | {"power": domain.power})
 
 
 def _add_further_disks(reading: Reading, domain: Domain) -> None:
@@ -237,8 +243,6 @@ def _add_listed(reading: Reading, domain: Domain, ports: list[str], cards: list[
 
 def _doubts_of_disks(reading: Reading, domain: Domain) -> Fields:
     """Storage shows who has a volume open. One that is not open could be any volume, so the whole host is unsure."""
-    if domain.created:
-        return {}
     is_novas = domain.manager == "nova"
     further = disks.unmatched(domain.further_disks, is_novas)
     dormant = disks.unmatched(domain.dormant or (), is_novas) + [disk for disk in further if disk.role == "next-boot"]
@@ -259,9 +263,16 @@ def _add_vm(reading: Reading, domain: Domain, doubts: Fields) -> None:
     listed = [{name: getattr(disk, name) for name in shown} for disk in domain.disks]
     listing = json.dumps(listed, separators=(",", ":")) if listed else ""
     reading.add("vms", domain.fields | doubts | {"vm": domain.vm, "power": domain.power, "disks": listing})
+
+
+def _add_attachments(reading: Reading, domain: Domain) -> None:
+    ordered = {attachment["volume"]: attachment for attachment in domain.created.get("attachments", ())}
     boots_from_volume = domain.manager == "nova" and not domain.fields["image"]
     first = next((disk for disk in domain.dormant or domain.disks if disk.volume), None)  # Local ones come first.
     for volume, disk in {disk.volume: disk for disk in domain.disks + (domain.dormant or []) if disk.volume}.items():
+        if volume in ordered:
+            reading.add("attachments", ordered[volume])
+            continue
         image = disk.stored_as if disk.stored_as != volume else ""
         about = {"device": disk.device, "bus": disk.bus, "protocol": disk.protocol, "source": disk.source}
         about |= {"boot": flag(boots_from_volume and disk is first), "backend_id": image}

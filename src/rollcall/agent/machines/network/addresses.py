@@ -22,6 +22,11 @@ def addresses_in(words: Iterable[str]) -> Iterator[str]:
             yield ip
 
 
+def own_addresses_in(words: Iterable[str]) -> Iterator[str]:
+    """Of a port, where a prefix length gives the size of its network, and makes no range."""
+    return addresses_in(word.partition("/")[0] for word in words)
+
+
 @dataclass(frozen=True, order=True)
 class Range:
     """What neutron calls a subnet."""

@@ -5,7 +5,7 @@ from collections.abc import Hashable, Iterator
 from typing import Any
 
 from rollcall.agent.machines.network import pairs
-from rollcall.agent.machines.network.addresses import Range, addresses_in, canonical_cidr
+from rollcall.agent.machines.network.addresses import Range, addresses_in, canonical_cidr, own_addresses_in
 from rollcall.agent.machines.network.monitor import Session
 from rollcall.agent.machines.network.ovsdb import Record, members, plain_row, select
 from rollcall.agent.machines.settings import Database
@@ -131,13 +131,12 @@ class Mirror:
 
     def _own_addresses(self, port: Record) -> Iterator[tuple[str, str]]:
         """Each with its MAC. A port that OVN routes for says only `router`, and one without security `unknown`."""
-        cidrs = [cidr.partition("/")[0] for cidr in port["external_ids"].get("neutron:cidrs", "").split()]
-        yield from ((ip, "") for ip in addresses_in(cidrs))
+        yield from ((ip, "") for ip in own_addresses_in(port["external_ids"].get("neutron:cidrs", "").split()))
         entries = [entry.split() for entry in members(port["addresses"]) + members(port["dynamic_addresses"])]
         if peer := self._peer(port):
-            entries.append([peer["mac"], *(cidr.partition("/")[0] for cidr in members(peer["networks"]))])
+            entries.append([peer["mac"], *members(peer["networks"])])
         for mac, *words in filter(None, entries):
-            yield from ((ip, mac.lower() if mac != "dynamic" else "") for ip in addresses_in(words))
+            yield from ((ip, mac.lower() if mac != "dynamic" else "") for ip in own_addresses_in(words))
 
     def _floating(self, port: Record) -> set[str]:
         """A floating address has no logical port. It is a NAT rule of a router with a port in its range."""

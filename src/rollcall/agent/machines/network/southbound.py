@@ -9,7 +9,7 @@ from typing import Any
 import structlog
 
 from rollcall.agent.machines.network import pairs
-from rollcall.agent.machines.network.addresses import addresses_in
+from rollcall.agent.machines.network.addresses import own_addresses_in
 from rollcall.agent.machines.network.monitor import Session
 from rollcall.agent.machines.network.ovsdb import Record, members, plain_row, select
 from rollcall.agent.machines.settings import Database
@@ -163,7 +163,7 @@ def _binding(row: Record, network: str, is_physical: bool) -> Binding:
     mac = next((word.lower() for word in words if len(word) == 17 and word.count(":") == 5), "")
     return Binding(
         network,
-        list(addresses_in(words)),
+        list(own_addresses_in(words)),
         mac,
         "".join(members(row["parent_port"])),
         about,
