@@ -6,8 +6,8 @@
 `managedsave`. The volume is given to a second VM. After `virsh start`, Ceph shows two clients with it open. This breaks
 promise 5.
 
-**Cause.** `rows._add_created_vm` reports only `domain.disks`, where `_add_vm` adds `domain.dormant`. By the code, it
-also leaves out the `alias_of` row, and `_doubts_of_disks` never doubts such a VM; those two were not tried.
+**Cause.** `rows._add_created_vm` reports only `domain.disks`, where `_add_vm` adds `domain.dormant`. See also
+[the serial](bug-created-vm-serial.md). `_doubts_of_disks` never doubts such a VM either, which was not tried.
 
 **Test.** tests/real/machines/test_created_vms_later.py, with `-k test_a_suspended_vm_that_rollcall_made`. With
 `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
