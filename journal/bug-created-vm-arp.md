@@ -12,4 +12,5 @@ the first limit in docs/machines.md.
 **Test.** tests/real/machines/test_created_vms_later.py, with `-k test_an_address_that_the_arp_cache_shows`. With
 `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
 
-**Not fixed.**
+**Fix.** A port that Rollcall ordered now holds every further address that the ARP cache, a lease or the firewall shows.
+It costs nothing.

@@ -12,4 +12,6 @@ promise 5.
 **Test.** tests/real/machines/test_created_vms_later.py, with `-k test_a_suspended_vm_that_rollcall_made`. With
 `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
 
-**Not fixed.**
+**Fix.** The cause was a second, shorter copy of the code for attachments. `_add_attachments` now serves every VM, and
+only a volume that was ordered keeps its ordered row. A created VM is doubted as any other is. The cost: one that has
+gained a nameless disk and is stopped now blocks volumes, as other VMs do.

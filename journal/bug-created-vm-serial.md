@@ -12,4 +12,4 @@ is refused. This breaks promise 5.
 **Test.** tests/real/machines/test_created_vm_serial.py. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and
 passes.
 
-**Not fixed.**
+**Fix.** With [the saved volume](bug-created-vm-saved-volume.md), which has the same cause.

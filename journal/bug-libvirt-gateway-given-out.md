@@ -11,4 +11,6 @@ address, which is the guests' gateway and DHCP server, is granted to a new VM. T
 **Test.** tests/real/machines/test_unheld_addresses.py, with `-k test_the_own_address_of_a_libvirt_network`. With
 `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
 
-**Not fixed.**
+**Fix.** For each name in `networks`, the source holds the addresses of libvirt's network, running or not, and those on
+the device of that name: a plain bridge had the same fault. An address outside every subnet leaves the cloud `complete`,
+which a further test shows. It costs one listing of networks in each scan, which was not measured.

@@ -11,4 +11,5 @@ reads `absent`, and is granted. OVN then has two ports with it. This breaks prom
 **Test.** tests/real/machines/test_unheld_addresses.py, with `-k test_the_address_of_a_logical_port`. With
 `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
 
-**Not fixed.**
+**Fix.** `own_addresses_in` drops the prefix length of a port's own addresses, in both databases. In port security, a
+prefix still makes a range. It costs nothing.

@@ -12,4 +12,4 @@ excuses a volume's nameless base, but `bases` does not.
 **Test.** tests/real/machines/test_overlay_bases.py, with `-k test_a_stopped_vm_whose_volume_rests`. With
 `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
 
-**Not fixed.**
+**Fix.** Both paths use `Disk.is_template_of`. A base that is named as a volume is still held. It costs nothing.

@@ -11,4 +11,4 @@ tries the same name again.
 **Test.** tests/real/machines/test_tgt_corners.py, with `-k test_a_volume_can_be_exported`. With `ROLLCALL_CONTROL=1` it
 leaves out the trigger, and passes.
 
-**Not fixed.**
+**Fix.** An export takes over a target of its name that serves nothing and admits nobody. It costs nothing.

@@ -11,4 +11,6 @@ stays. This breaks promise 1.
 
 **Test.** tests/real/machines/test_unplug_by_mac.py. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
 
-**Not fixed.**
+**Fix.** If either definition has two cards with the MAC, the card is chosen by the port's id or device, once, before
+anything changes. If neither tells, the step fails and nothing is changed, which is the cost. Choosing anew at each call
+would have removed the second card as soon as the first had gone.

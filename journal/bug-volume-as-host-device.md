@@ -10,4 +10,5 @@ its restart. The volume is given to a second VM. No host is unsure. This breaks 
 **Test.** tests/real/machines/test_tgt_corners.py, with `-k test_a_stopped_vm_keeps`. With `ROLLCALL_CONTROL=1` it
 leaves out the trigger, and passes.
 
-**Not fixed.**
+**Fix.** A SCSI host device is a further disk with the role `host-device`. The cost: one that sits on an adapter of the
+host's has no name, so while its VM is stopped it blocks volumes, as any nameless disk does.

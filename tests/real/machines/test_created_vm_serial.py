@@ -6,7 +6,7 @@ from tests.machines.samples import Guest, some_uuid
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.machines.guests import boot, virsh
 from tests.real.machines.test_created_vms_later import rbd_disk, with_ceph
-from tests.real.machines.test_plain_libvirt import bug, provision, roll_call
+from tests.real.machines.test_plain_libvirt import provision, roll_call
 
 A, B = Guest(11), Guest(12)
 
@@ -20,7 +20,6 @@ def second_use(site, hv, ceph, volume, domain):
     return outcome, ceph.run("rbd", "status", f"volumes/volume-{volume}").count("watcher=")
 
 
-@bug("a VM that Rollcall made reports a disk by its serial alone")
 def test_a_stopped_vm_that_rollcall_made_keeps_a_volume_with_another_serial(hv1, bare):
     site, vm = with_ceph(hv1, bare, volume := some_uuid("image")), A.vm if CONTROL else str(uuid.uuid4())
     disk = rbd_disk(bare, volume, "scsi").replace("</disk>", f"<serial>{some_uuid('serial')}</serial></disk>")
