@@ -13,3 +13,7 @@ excuses a volume's nameless base, but `bases` does not.
 `ROLLCALL_CONTROL=1` it leaves out the trigger, and passes.
 
 **Fix.** Both paths use `Disk.is_template_of`. A base that is named as a volume is still held. It costs nothing.
+
+**A wrong first attempt** excused every base in which no id was found. But a header names an RBD image as `json:{...}`,
+which was not parsed, so volume `data` passed for a template and was given out. `test_unseen_users.py` caught that. RBD
+names are now parsed, and a name in any other form is never excused.

@@ -2,9 +2,13 @@
 
 import contextlib
 import os
+import re
 import struct
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
+from typing import Literal
+
+import msgspec
 
 from rollcall.agent.machines.hypervisor.disks import Disk, is_local_file
 
@@ -15,6 +19,17 @@ _OLD_HEADER_BYTES, _LENGTH_AT = 72, 100  # Since version 3, the header gives its
 _BACKING_FORMAT = 0xE2792ACA
 _MAX_NAME_BYTES, _MAX_DEPTH = 1023, 200  # QEMU's limit, and libvirt's.
 _MAX_CLUSTER_BYTES = 2 << 20  # The header, its extensions and the name are in the first cluster.
+_UNREAD = "network"  # The protocol of a name in another form, which may be any volume's.
+
+
+class _Rbd(msgspec.Struct):
+    driver: Literal["rbd"]
+    pool: str
+    image: str
+
+
+class _Options(msgspec.Struct):
+    file: _Rbd
 
 
 def bases(disks: Iterable[Disk]) -> Iterator[Disk]:
@@ -27,13 +42,24 @@ def bases(disks: Iterable[Disk]) -> Iterator[Disk]:
             name, format = _backing(disk.source)
             if not name:
                 break
-            is_path = ":" not in name.partition("/")[0]
-            source = os.path.join(os.path.dirname(disk.source), name) if is_path else name
-            protocol = "network" if not is_path else "block" if source.startswith("/dev/") else "file"
+            protocol, source = _located(name, disk.source)
             disk = Disk(top.device, kind=top.kind, protocol=protocol, source=source, format=format, top=top.name)
             disk.volume = disk.identify()
-            if not disk.is_template_of(top):
+            if protocol == _UNREAD or not disk.is_template_of(top):
                 yield replace(disk, role="backing-store")
+
+
+def _located(name: str, above: str) -> tuple[str, str]:
+    """Its protocol and source, as libvirt would give them."""
+    if ":" not in name.partition("/")[0]:
+        path = os.path.join(os.path.dirname(above), name)
+        return "block" if path.startswith("/dev/") else "file", path
+    if image := re.match("rbd:([^:]+)", name):
+        return "rbd", image[1]
+    with contextlib.suppress(msgspec.DecodeError):
+        file = msgspec.json.decode(name.removeprefix("json:"), type=_Options).file
+        return "rbd", f"{file.pool}/{file.image}"
+    return _UNREAD, name
 
 
 def _backing(path: str) -> tuple[str, str]:
