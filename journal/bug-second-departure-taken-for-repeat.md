@@ -2,14 +2,15 @@
 
 **Found by** an independent tester (a model), part: the agent, clients and connectors.
 
-**How it shows.** A VM leaves a, and its port is detached on b. While a is cut off, the VM returns, gets the port back,
+**How it showed.** A VM leaves a, and its port is detached on b. While a is cut off, the VM returns, gets the port back,
 and leaves again. The agent of a restarts with its disk. The VM is `moving`, but its address reads `reserved`. `release`
 frees it, a new VM gets it, and the arrival makes a conflict. This breaks promise 4 and 5.
 
 **Cause.** `Inventory.resume` sends the rows, but `changes._told_before` drops each that once ended on this host with
 the same cause, although the passage is new. So the detachment on b stays the last word in `flights.went_along`.
 
-**Test.** tests/outsider/test_second_departure_taken_for_repeat.py. With `ROLLCALL_CONTROL=1` it leaves out the trigger,
-and passes.
+**Test.** tests/outsider/test_second_departure_taken_for_repeat.py.
 
-**Not fixed.**
+**Fix.** If a traveller's last passage is a new departure, the rows that left with it are news (`changes._left_anew`).
+
+**Cost.** A port that it took along only the first time is also held until it arrives.

@@ -1,7 +1,5 @@
 """See journal/bug-second-departure-taken-for-repeat.md."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, decide, guest, provision, roll_call, setting_up
@@ -10,9 +8,6 @@ from tests.outsider.test_departures import start_gateway, stop_gateway
 IP = "10.1.0.5"
 
 
-@pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="rows that left once before pass for repeats"
-)
 def test_a_vm_that_left_a_host_twice_keeps_a_port_that_it_got_back_there(tmp_path):
     web = {host: guest("web", host, IP) for host in "ab"}
     bare = {host: {"vms": tables["vms"]} for host, tables in web.items()}

@@ -1,4 +1,4 @@
-"""Arrivals that end no flight. `ROLLCALL_CONTROL=1` omits the triggers."""
+"""Arrivals that no scan catches. `ROLLCALL_CONTROL=1` omits the triggers."""
 
 import subprocess
 
@@ -8,7 +8,7 @@ from tests.real.lab.nodes import wait_for
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import boot, migrate, virsh
 from tests.real.machines.test_agent import hypervisor
-from tests.real.machines.test_plain_libvirt import bug, roll_call, state
+from tests.real.machines.test_plain_libvirt import roll_call, state
 
 A = Guest(11)
 
@@ -23,7 +23,6 @@ def delete(site, node):
     roll_call(site)
 
 
-@bug("an arrival that only the rows show has no aliases, so it does not match the destination's address")
 def test_a_vm_that_arrived_while_the_agent_was_down_is_absent_once_deleted(hv1, hv2):
     boot(hv1, A)
     with Site({hv1: hypervisor(), hv2: hypervisor()}) as site:
@@ -38,7 +37,6 @@ def test_a_vm_that_arrived_while_the_agent_was_down_is_absent_once_deleted(hv1, 
         assert state(site, "vm", A.vm) == "absent"
 
 
-@bug("a return onto a leftover is no arrival unless a scan catches it under way")
 def test_a_vm_that_returned_onto_its_leftover_is_absent_once_deleted(hv1, hv2):
     """A quick migration does it too. With the agent paused, no scan can catch this one."""
     boot(hv1, A)

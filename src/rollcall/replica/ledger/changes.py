@@ -96,15 +96,13 @@ def _change_rows(world: World, saved: SavedReport) -> None:
     for departure, (cause, tables) in zip(report.departures, departures, strict=True):
         if 0 < departure.version <= (saved.heard or 0):
             continue  # It was in a saved report, whether or not its rows are still remembered.
-        repeats = () if departure.version else told
-        news: Tables = (
-            tables
-            if not repeats
-            else {
-                table: [row for row in rows if (table, row) in gone or _departure(table, row, cause) not in repeats]
+        news = tables
+        if told and not departure.version:
+            fresh = gone | _rows_of(_left_anew(report, travelled, cause), tables)
+            news = {
+                table: [row for row in rows if (table, row) in fresh or _departure(table, row, cause) not in told]
                 for table, rows in tables.items()
             }
-        )
         left.append((cause, news))
         old = gone | _rows_of(repeated, tables) if repeated else gone
         passed = (
@@ -117,6 +115,7 @@ def _change_rows(world: World, saved: SavedReport) -> None:
             state.removed_index = max(state.removed_index, index)
     repeated.difference_update(travellers(removed), travellers(arrivals))
     stays.take_untold(world, source, saved, left, arrivals, travelled | repeated)
+    stays.take_returns(world, source, saved, removed, arrivals)
 
     for subnet in subnets:
         if world.topology.binds(source.id, subnet) != was_registrar[subnet]:
@@ -129,6 +128,12 @@ def _rows_of(things: set[Traveller], tables: Tables) -> set[tuple[str, Row]]:
     ports = {row[0] for row in tables.get("ports", ()) if row[2] in vms or ("ports", row[0]) in things}
     owners = {"vms": (0, vms), "attachments": (1, vms), "ports": (0, ports), "ips": (2, ports)}
     return {(table, row) for table, (at, ids) in owners.items() for row in tables.get(table, ()) if row[at] in ids}
+
+
+def _left_anew(report: Report, travelled: set[Traveller], why: Why) -> set[Traveller]:
+    """Those whose last passage is a departure with this cause, and is news. Their rows may have left before too."""
+    last = {(passage.table, passage.id): passage for passage in report.passages}
+    return {thing for thing in travelled if last[thing].after is None and last[thing].why == why}
 
 
 def _alters(report: Report) -> bool:

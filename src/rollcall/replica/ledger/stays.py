@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from rollcall.model.machine import UNCOUNTED, Why
 from rollcall.model.protocol.agent import Passage
-from rollcall.model.tables import Tables
-from rollcall.model.travellers import Traveller, travellers
+from rollcall.model.tables import Tables, unpack_attributes
+from rollcall.model.travellers import POWER, Traveller, travellers
 from rollcall.replica.ledger import flights
 from rollcall.replica.ledger.absences import NO_PROOF
 from rollcall.replica.ledger.state import Itinerary, SavedReport, Source, Stay
@@ -73,7 +73,7 @@ def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, 
     elif after is not None and not arriving:
         return  # What nobody saw begin matters only once it ends.
     if not stay or before is None:
-        stay = Stay(source.host, seen=arriving, aliases=tuple(passage.aliases))
+        stay = Stay(source.host, seen=arriving, aliases=tuple(passage.aliases or _aliases(world, source)))
     powers = {before, after} - {None, "migrating-in"}
     stay.landed |= bool(powers) or passage.why == "migrated"
     stay.ran |= bool(powers - {"stopped"}) or before == "migrating-in"
@@ -97,6 +97,19 @@ def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, 
         world.travelled.append(passage.id)
     if any(stay.why == "migrated" for stay in stays):
         world.claims.touch(passage.table, (passage.id,))
+
+
+def _aliases(world: World, source: Source) -> list[str]:
+    row = world.state.map.reported_hosts.get(source.id)
+    return unpack_attributes(row.attributes).get("aliases", "").split() if row else []
+
+
+def take_returns(world: World, source: Source, saved: SavedReport, removed: Tables, came: Tables) -> None:
+    """A VM that runs in place of the definition which it had left behind has arrived, seen under way or not."""
+    leftovers = {row[0] for row in removed.get("vms", ()) if unpack_attributes(row[-1]).get("leftover")}
+    for row in came.get("vms", ()) if leftovers else ():
+        if row[0] in leftovers and row[POWER] in ("running", "paused"):
+            _follow(world, source, saved, Passage("vms", row[0], "migrating-in", row[POWER]), "")
 
 
 def has_reported(world: World, retired_host: str) -> bool:
