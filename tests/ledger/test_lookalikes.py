@@ -93,11 +93,6 @@ def test_a_restart_needs_no_operator():
     assert replaced(0, paused=False).read("vm", "web") == replaced(100).read("vm", "web") == "absent"
 
 
-@undecidable("once the first machine's connection has ended, a second says what the first would say after a reboot")
-def test_a_copy_of_a_disconnected_agent_does_not_prove_its_vms_gone():
-    assert replaced(100, paused=False, place="elsewhere").read("vm", "web") != "absent"
-
-
 def test_a_process_in_the_same_place_is_a_restart_even_with_no_memory():
     desk = cloud(vm("web", "hv1", ip=IP))
     desk.cut("hv1")

@@ -2,10 +2,19 @@
 
 import pytest
 
+from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
-from tests.ledger.desk import vm
+from rollcall.replica.queries import queue
+from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_lookalikes import replaced
 from tests.ledger.test_parts_in_flight import IP, VOLUME, cloud
+from tests.sim.truth import merged
+
+FIRST, REBOOTED, REINSTALLED = "kernel/7/board", "later/7/board", "later/8/board"
+OTHERS = ["other/7/other-board", "kernel/8/board"]
+WEB = vm("web", "hv1", ip=IP)
+SERVED = rows(subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24", "registrar": "sw1"}])
+BINDING = rows(ips=[{"subnet": "s", "ip": IP, "port": "web-port", "host": "sw1"}])
 
 
 def first_machine_answers():
@@ -21,7 +30,6 @@ def test_a_vm_that_turns_up_on_its_own_host_is_live():
     assert first_machine_answers().read("vm", "web") == "live"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an arrival on another host ends that flight")
 def test_a_vm_that_turned_up_on_its_own_host_and_was_then_deleted_is_absent():
     desk = first_machine_answers()
     desk.report("hv1", removed=vm("web", "hv1", ip=IP), why="deleted")
@@ -30,7 +38,6 @@ def test_a_vm_that_turned_up_on_its_own_host_and_was_then_deleted_is_absent():
     assert (desk.read("vm", "web"), desk.read("scope", "cloud")) == ("absent", "complete")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only VMs and ports are doubted after a usurpation")
 def test_a_copy_of_a_paused_storage_agent_does_not_prove_its_volumes_gone():
     desk = cloud()
     desk.send(gateway.Quiet(desk.connections["st1"], True))
@@ -40,3 +47,92 @@ def test_a_copy_of_a_paused_storage_agent_does_not_prove_its_volumes_gone():
     desk.roll_call()
     assert desk.read("volume", "vol") != "absent"
     assert desk.read("scope", "cloud") != "complete"
+
+
+def start(desk, host, place, name=""):
+    """A new agent, in this place."""
+    number = desk.connections[name or host] = 1000 + desk.world.state.index
+    desk.send(gateway.Opened(number, agent.Hello(host, f"boot-{number}", 1, 100, 0, place), "serial"))
+
+
+def succeed(desk, host, place, **report):
+    desk.cut(host)
+    start(desk, host, place)
+    desk.restart()
+    desk.report(host, **report)
+    desk.restart()
+    desk.roll_call()
+
+
+def emptied(host, held, place):
+    """The host's connection has ended, and an agent in this place reports nothing."""
+    desk = Desk(rows(hosts=[host_row(host)]))
+    start(desk, host, FIRST)
+    desk.report(host, merged(rows(hosts=[host_row(host)]), held))
+    desk.settle()
+    succeed(desk, host, place, removed=held)
+    return desk
+
+
+@pytest.mark.parametrize("place", OTHERS)
+def test_a_copy_of_a_disconnected_agent_does_not_prove_its_vms_gone(place):
+    desk = emptied("hv1", WEB, place)
+    assert desk.read("vm", "web") == desk.read("ip", IP, "s") == "unknown moving"
+    desk.decide(requests.Abandon(vm="hv1"))
+    assert desk.read("vm", "web") == "absent"
+
+
+@pytest.mark.parametrize("place", [FIRST, REBOOTED, REINSTALLED, "later/7/", ""])
+def test_the_same_machine_needs_no_operator(place):
+    assert emptied("hv1", WEB, place).read("vm", "web") == "absent"
+    assert emptied("st1", VOLUME, place).read("volume", "vol") == "absent"
+
+
+@pytest.mark.parametrize("place", [FIRST, REBOOTED])
+def test_the_first_machine_says_what_became_of_its_vm(place):
+    desk = emptied("hv1", WEB, OTHERS[0])
+    succeed(desk, "hv1", place)
+    assert (desk.read("vm", "web"), desk.read("scope", "cloud")) == ("absent", "complete")
+    desk = emptied("hv1", WEB, OTHERS[0])
+    succeed(desk, "hv1", place, passed=WEB, why="migrated")
+    assert desk.read("vm", "web") == "unknown moving"
+
+
+def test_the_copys_own_twin_does_not_speak_for_the_first_machine():
+    desk = emptied("hv1", WEB, OTHERS[0])
+    succeed(desk, "hv1", OTHERS[0], added=WEB)
+    desk.report("hv1", removed=WEB, why="deleted")
+    desk.roll_call()
+    assert desk.read("vm", "web") == "unknown moving"
+
+
+def test_the_first_machine_may_return_beside_the_copy():
+    desk = emptied("hv1", WEB, OTHERS[0])
+    start(desk, "hv1", FIRST, "first")
+    challenge = desk.world.state.index
+    for name in ("hv1", "first"):
+        desk.say(name, agent.Proof(challenge))
+    desk.report("first", merged(rows(hosts=[host_row("hv1")]), WEB))
+    desk.cut("hv1")
+    desk.decide(requests.Retire(hosts=["hv1"]))
+    desk.roll_call()
+    assert desk.read("vm", "web") == "live"
+    desk.report("first", removed=WEB, why="deleted")
+    desk.roll_call()
+    assert desk.read("vm", "web") == "absent"
+
+
+@pytest.mark.parametrize("returns", [False, True])
+@pytest.mark.parametrize(
+    ("host", "held", "thing", "gone"),
+    [("st1", VOLUME, ("volume", "vol"), "absent"), ("sw1", SERVED | BINDING, ("ip", IP, "s"), "reserved")],
+)
+def test_volumes_and_bindings_wait_for_the_first_machine_or_the_operator(host, held, thing, gone, returns):
+    desk = emptied(host, held, OTHERS[0])
+    assert desk.read(*thing) == "unknown unconfirmed"
+    assert [f"rollcall abandon {host}"] in [item.commands for item in queue.queue(desk.world)]
+    if returns:
+        succeed(desk, host, REBOOTED)
+    else:
+        desk.decide(requests.Abandon(vm=host))
+    assert desk.read(*thing) == gone

@@ -8,12 +8,12 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 from math import inf
-from pathlib import Path
 from random import Random
 from typing import TypeVar
 
 import structlog
 
+from rollcall.agent import place
 from rollcall.agent.connection import Connection, Route
 from rollcall.agent.core.core import REST_S, TICK_S, AgentCore
 from rollcall.agent.core.effects import Act, Dial, Effect, HangUp, Judged, Look, Now, Save, Send, StopDialling
@@ -61,11 +61,6 @@ def _now() -> Now:
     return Now(time.clock_gettime(time.CLOCK_BOOTTIME), time.time())
 
 
-def _place(credentials: Path) -> str:
-    """This run of the kernel, and this very folder: a copy of either is somewhere else."""
-    return f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}/{credentials.stat().st_ino}"
-
-
 class Agent:
     def __init__(
         self,
@@ -110,7 +105,7 @@ class Agent:
         memory = self._state.read()
         self._departures.read()
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
-        self._core.place = _place(config.credentials)
+        self._core.place = str(place.find(config.credentials))
         self._set_deadline()
         if self._threads in (self._savers, self._probes):
             self._threads.keep_spare()

@@ -271,7 +271,7 @@ def revoke(
 
 
 def abandon(
-    vm: Annotated[str, typer.Argument(help="The id of the VM, or of a port that has no VM.")],
+    vm: Annotated[str, typer.Argument(help="The id of the VM or of a port with no VM, or a displaced host.")],
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,

@@ -79,8 +79,10 @@ def _change_rows(world: World, saved: SavedReport) -> None:
     causes = {(table, row): why for why, tables in departures for table, rows in tables.items() for row in rows}
     any_left = removals.end_rows(claims, source, removed, arrivals, causes, ending)
     thinned = [row[0] for tables in (removed, *(left for _, left in departures)) for row in tables.get("ips", ())]
+    unbound = _subnets_lacking(removed, arrivals, causes) if saved.displaces else set()
     if bulk:
         addresses_left, thinned = removals.end_addresses(claims, source, report, ending)
+        unbound = set(thinned if addresses_left else ())
         any_left |= addresses_left
     claims.add(report.added, origin)
     for subnet in dict.fromkeys(thinned):
@@ -88,6 +90,12 @@ def _change_rows(world: World, saved: SavedReport) -> None:
             state.vanished[subnet], any_left = max(state.vanished.get(subnet, 0), index), True
     if any_left:
         state.removed_index = max(state.removed_index, index)
+    if saved.displaces:
+        staying = {row[0] for row in arrivals.get("volumes", ())}
+        if any(row[0] not in staying and not causes.get(("volumes", row)) for row in removed.get("volumes", ())):
+            saved.displaces.tables += ["volumes", "attachments"]
+        if any(was_registrar.get(name, world.topology.binds(source.id, name)) for name in unbound):
+            saved.displaces.tables.append("ips")
 
     gone = {(table, row) for table, rows in removed.items() for row in rows}
     told = _told_before(world, source, causes) if origin.sequence == 1 and not origin.first else set()
@@ -120,6 +128,12 @@ def _change_rows(world: World, saved: SavedReport) -> None:
     for subnet in subnets:
         if world.topology.binds(source.id, subnet) != was_registrar[subnet]:
             claims.recast(source, subnet)
+
+
+def _subnets_lacking(removed: Tables, arrivals: Tables, causes: dict[tuple[str, Row], Why]) -> set[str]:
+    """Those of which an address has left with no cause."""
+    staying = {row[:2] for row in arrivals.get("ips", ())}
+    return {row[0] for row in removed.get("ips", ()) if row[:2] not in staying and not causes.get(("ips", row))}
 
 
 def _rows_of(things: set[Traveller], tables: Tables) -> set[tuple[str, Row]]:

@@ -2,7 +2,7 @@
 
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.ledger import dropped, jobs, sessions
+from rollcall.replica.ledger import displaced, dropped, jobs, sessions, stays
 from rollcall.replica.ledger.changes import change_rows
 from rollcall.replica.ledger.state import Connection, Provenance, SavedReport, Source
 from rollcall.replica.ledger.world import World
@@ -21,8 +21,18 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     alters = report.added or report.removed or report.departures or report.passages
     standing = report.obeys and not report.unfit, report.unfit[:300], report.legacy
     is_news = alters or report.sequence == 1 or (source.obeys, source.unfit, source.legacy) != standing
+    hello, is_baseline = connection.hello, report.sequence == 1
+    former = displaced.by(world, source, hello) if is_baseline else None
+    saved = SavedReport(report, origin, source.heard_version, source.boot, former)
+    own = displaced.returning(world, source.host, hello) if is_baseline else []
+    resumed = stays.resume(world, source.host, own) if own else {}
     if alters:
-        change_rows(world, SavedReport(report, origin, source.heard_version, source.boot))
+        change_rows(world, saved)
+    if resumed:
+        stays.settle(world, source, saved, resumed)
+    if former:
+        displaced.keep(world, source.host, former)
+    source.place = hello.place
     restarted = not source.heard or source.heard[0] != source.boot
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin

@@ -9,6 +9,7 @@ from rollcall.model.protocol.agent import Hello, Order, Report
 from rollcall.model.requests import Provision
 from rollcall.model.signed import Signed
 from rollcall.model.tables import Row
+from rollcall.model.travellers import Traveller
 from rollcall.replica.ledger.rows import HostRow, SubnetRow
 
 K = TypeVar("K")
@@ -69,11 +70,22 @@ class Itinerary(msgspec.Struct, array_like=True):
     marks: list[str] = []  # Of the passages that they come from, so that a repeat does not count twice.
 
 
+class Displaced(msgspec.Struct, array_like=True):
+    """A machine that may still have what its successor's first report lacked. See `displaced`."""
+
+    boot: str  # Of its last agent.
+    place: str
+    index: int  # Of that report.
+    travellers: dict[Traveller, str] = {}  # Each with its power.
+    tables: list[str] = []  # Of which it may have other rows.
+
+
 class SavedReport(msgspec.Struct, frozen=True, array_like=True):
     report: Report
     origin: Provenance
     heard: int | None = None  # The version of its process's previous saved report: 0 if none, None if unknown.
     boot: str = ""  # That process.
+    displaces: Displaced | None = None  # To be filled in with what the report lacks.
 
 
 class Connection(msgspec.Struct, array_like=True):
@@ -157,6 +169,7 @@ class Source(msgspec.Struct):
     windows: list[Window] = []  # Of its last few sessions. They outlast its silence.
     overdue: bool = False  # It counts as silent until it has answered a call that came after its baseline.
     unfit: str = ""  # Why it takes no commands, although it would obey.
+    place: str = ""  # Where `last_report` came from.
     usurped: int = 0  # When a process that may be elsewhere last replaced one that was silent on an open connection.
     tells_intents: bool = False  # By its last report.
 
@@ -298,6 +311,7 @@ class Map(msgspec.Struct):
     usage: dict[int, tuple[int, int, int]] = {}  # source -> VMs, vcpus, RAM
     backup_holders: dict[str, None] = {}  # Hosts of the backup's VMs that its list of hosts lacked when they came.
     unsure_vms: dict[str, list[Row]] = {}  # By VM: its current rows that say `unsure`.
+    displaced: dict[str, list[Displaced]] = {}  # By host.
     former_gateways: dict[str, set[str]] = {}  # By subnet: all that its ended rows named.
 
 

@@ -10,7 +10,7 @@ from rollcall.model.tables import Tables, unpack_attributes
 from rollcall.model.travellers import POWER, Traveller, travellers
 from rollcall.replica.ledger import flights
 from rollcall.replica.ledger.absences import NO_PROOF
-from rollcall.replica.ledger.state import Itinerary, SavedReport, Source, Stay
+from rollcall.replica.ledger.state import Displaced, Itinerary, SavedReport, Source, Stay
 from rollcall.replica.ledger.topology import Topology
 from rollcall.replica.ledger.world import World
 
@@ -49,17 +49,50 @@ def take_untold(
     """Passages that only the rows show: they happened while no agent ran, or have dropped out of its journal."""
     before = {thing: (power, why) for why, tables in left for thing, power in travellers(tables).items()}
     after = travellers(came)
-    # The process that reported them may only be paused, and this one on another machine. Then they are still there.
-    usurped = source.last_report is not None and source.last_report.log_index <= source.usurped
     for thing in before | after:
         if thing not in told:
             power, why = before.get(thing, _NOT_THERE)
-            why = "migrated" if usurped and not why and thing not in after else why
-            if after.get(thing) == "stopped" and power not in (None, "stopped", "migrating-in"):
-                # It may have moved away unseen, and left its definition behind.
-                _follow(world, source, saved, Passage(*thing, power, None), "")
-                power = None
-            _follow(world, source, saved, Passage(*thing, power, after.get(thing), why), "")
+            if saved.displaces and power is not None and not why and thing not in after:
+                why, saved.displaces.travellers[thing] = "migrated", power
+            _follow_untold(world, source, saved, Passage(*thing, power, after.get(thing), why))
+
+
+def _follow_untold(world: World, source: Source, saved: SavedReport, passage: Passage) -> None:
+    if passage.after == "stopped" and passage.before not in (None, "stopped", "migrating-in"):
+        # It may have moved away unseen, and left its definition behind.
+        _follow(world, source, saved, replace(passage, after=None, why=""), "")
+        passage = replace(passage, before=None)
+    _follow(world, source, saved, passage, "")
+
+
+def resume(world: World, host: str, records: list[Displaced]) -> dict[Traveller, tuple[Stay, str]]:
+    """A displaced machine is about to report, so these stays did not end after all. Each comes with its last power."""
+    resumed = {}
+    for record in records:
+        for thing, power in record.travellers.items():
+            for stay in flights.stays_of(world.state, *thing):
+                if (stay.host, stay.left, stay.why) == (host, record.index, "migrated"):
+                    stay.left, stay.after, stay.why = 0, 0, ""
+                    _go_on(world, thing, stay)
+                    resumed[thing] = stay, power
+    return resumed
+
+
+def settle(world: World, source: Source, saved: SavedReport, resumed: dict[Traveller, tuple[Stay, str]]) -> None:
+    """After that report. Its rows are no arrivals, and what it lacks and has not told of left with no cause."""
+    for thing, (stay, power) in resumed.items():
+        if not stay.left:
+            _go_on(world, thing, stay)
+            own = [claim.row for claim in world.claims.current(thing[0], thing[1:]) if claim.source is source]
+            now = travellers({thing[0]: own}).get(thing)
+            _follow_untold(world, source, saved, Passage(*thing, power, now))
+
+
+def _go_on(world: World, thing: Traveller, stay: Stay) -> None:
+    """Makes it its host's one open stay."""
+    itinerary = world.state.itineraries[thing[0]].setdefault(thing[1], Itinerary())
+    itinerary.stays = [*(other for other in itinerary.stays if other.left or other.host != stay.host), stay]
+    world.claims.touch(thing[0], thing[1:])
 
 
 def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, mark: str) -> None:

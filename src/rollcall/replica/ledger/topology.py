@@ -242,11 +242,21 @@ class Topology:
             host.kind, self.kinds[host.place] = (sys.intern(row.kind), KIND_CODES[row.kind]) if row else ("", 0)
         host.row, host.expected, host.reported = row or host.row, bool(row), host.known_from == "agent"
         self.dirty_racks.add(host.rack)
-        if (row and row.attributes) or self.unsure or self.needs_witness:
+        if (row and row.attributes) or self.unsure or self.needs_witness or self.map.displaced:
             self._note_attributes(host.name, host, row.attributes if row else "")
 
+    def displaced_tables(self, name: str) -> list[str]:
+        """Those of which a machine that reported under this name before may have more rows."""
+        return [table for record in self.map.displaced.get(name, ()) for table in record.tables]
+
+    def redoubt(self, name: str) -> None:
+        """Call after a change to those."""
+        self.locate(name)
+        self.reach_changes += 1
+
     def _note_attributes(self, name: str, host: Host, attributes: str) -> None:
-        if attributes and host.reported and (tables := unsure_of(host.row)):
+        own = unsure_of(host.row) if attributes else []
+        if host.reported and (tables := list(dict.fromkeys([*own, *self.displaced_tables(name)]))):
             self.unsure[name] = tables
         else:
             self.unsure.pop(name, None)

@@ -54,6 +54,11 @@ def host_view(world: World, name: str) -> HostView:
             view.detail = f"{', '.join(source.legacy)} could still act"
         elif source.reachable and world.state.signed and not source.obeys:
             view.detail = "takes no commands until the epoch is renewed"
+    if (tables := world.topology.displaced_tables(name)) and world.topology.answers(name):
+        lacking = " and ".join(word for table, word in (("volumes", "volumes"), ("ips", "bindings")) if table in tables)
+        view.detail = (
+            f"another machine may have reported under this name before, and still have {lacking} that it lacks"
+        )
     if not view.detail and name in world.topology.unsure and world.topology.answers(name):
         view.detail = why_unsure(known.row)
     if not sources:

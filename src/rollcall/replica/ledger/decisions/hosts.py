@@ -2,7 +2,7 @@
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
-from rollcall.replica.ledger import jobs, sessions, stays
+from rollcall.replica.ledger import displaced, jobs, sessions, stays
 from rollcall.replica.ledger.absences import NO_PROOF
 from rollcall.replica.ledger.decisions.common import Result, name_some
 from rollcall.replica.ledger.hashing import among, hash_text
@@ -90,6 +90,7 @@ def retire_some(world: World, hosts: list[str]) -> list[str]:
         if host not in topology.sources:
             state.map.retired[host] = state.index
             state.attested.pop(host, None)
+            displaced.give_up(world, host)
         topology.locate(host)
     state.removed_index = state.changed_index = state.index
     _write_off(world)

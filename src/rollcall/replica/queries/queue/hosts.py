@@ -33,6 +33,10 @@ _HOST_ADVICE = {
     "attested": ["When it is back, `readmit` it. Until then the cloud cannot be complete.", _RETIRE],
     "blind": ["Mend what the agent reads, or its [machine] settings: this item then clears by itself."],
     "clone": ["Enrol one of them under its own name, or stop its agent. Then `retire` forgets the silent copy."],
+    "displaced": [
+        "If a second machine has its credentials, enrol that under its own name, and restore the first: this then clears.",
+        "If the first is gone for good, or there was only one, `abandon` it. Whatever only it held then reads absent.",
+    ],
     "declined": ["If a newer store exists, use that one. `epoch advance` fences every other store out."],
     "returned": ["Addresses given out while it was attested may now be claimed twice. They will appear here."],
     "unsure": ["What it could hold reads unknown. Mend what the agent reads: this item then clears by itself."],
@@ -105,6 +109,8 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
     if view.attested:
         return "returned", view.rack
     source = world.topology.agent(view.host)
+    if source and source.reachable and world.topology.displaced_tables(view.host):
+        return "displaced", view.host
     if source and source.reachable and source.unfit:
         return "unfit", ""
     if source and source.reachable and world.state.signed and (source.legacy or not source.obeys):
@@ -152,10 +158,11 @@ def _is_lone_switch(world: World, views: list[HostView]) -> bool:
 
 def _host_item(world: World, cause: str, name: str, views: list[HostView]) -> QueueItem:
     names = [view.host for view in views]
-    whole_rack = bool(name) and cause != "clone" and set(world.topology.racks.get(name, ())) == set(names)
+    in_rack = bool(name) and cause not in ("clone", "displaced")
+    whole_rack = in_rack and set(world.topology.racks.get(name, ())) == set(names)
     which = ["--rack", name] if whole_rack else [word for host in names for word in ("--host", host)]
     who = f"Rack {name} ({len(names)} hosts)" if whole_rack else names[0] if len(names) == 1 else f"{len(names)} hosts"
-    who += f" in rack {name}" if name and not whole_rack and cause != "clone" else ""
+    who += f" in rack {name}" if in_rack and not whole_rack else ""
     alike: dict[str, list[str]] = {}
     for view in views:
         alike.setdefault(view.detail or view.status, []).append(view.host)
@@ -170,6 +177,7 @@ def _host_item(world: World, cause: str, name: str, views: list[HostView]) -> Qu
         "unsure": (f"{who}: the agent cannot see everything", [command("explain", "host", names[0])]),
         "unfit": (f"{who}: the agent takes no commands", [command("explain", "host", names[0])]),
         "clone": (f"Two machines report as {who}", [command("retire", *which)]),
+        "displaced": (f"Another machine may have taken the place of {who}", [command("abandon", names[0])]),
         "declined": (f"{who}: the agent refuses this store", [command("epoch", "advance")]),
         "returned": (f"{who}: back after being attested as off", [command("readmit", *which)]),
         "legacy": (f"{who}: old management daemons could still act", [command("plan", "hold", "--out", "hold.json")]),

@@ -1,0 +1,30 @@
+"""Finding out where this agent runs."""
+
+import hashlib
+from functools import cache
+from pathlib import Path
+
+from rollcall.model.places import Place
+
+_BURNT_IN = "0"  # A card's `addr_assign_type`.
+
+
+def find(credentials: Path) -> Place:
+    kernel = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return Place(kernel, str(credentials.stat().st_ino), hardware(Path("/sys/class")))
+
+
+@cache
+def hardware(devices: Path) -> str:
+    """The board's UUID, which some vendors repeat and only root may read, with the lowest MAC of a real card."""
+    cards = (card for card in devices.glob("net/*") if (card / "device").exists())
+    macs = (_text(card / "address") for card in cards if _text(card / "addr_assign_type") == _BURNT_IN)
+    marks = _text(devices / "dmi/id/product_uuid") + min(filter(None, macs), default="")
+    return marks and hashlib.sha256(marks.encode()).hexdigest()[:16]
+
+
+def _text(path: Path) -> str:
+    try:
+        return path.read_text(errors="replace").strip()
+    except OSError:
+        return ""

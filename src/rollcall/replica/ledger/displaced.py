@@ -1,0 +1,61 @@
+"""A second machine with a host's credentials takes over its rows. What its first report lacks may still be on the first.
+
+Each such VM or port gets a flight. If it lacks volumes or bindings, the host is unsure of those. Both end when the
+first machine reports again, or by the operator's word.
+"""
+
+from msgspec.structs import replace
+
+from rollcall.model.places import Place
+from rollcall.model.protocol.agent import Hello
+from rollcall.replica.ledger.state import Displaced, Source
+from rollcall.replica.ledger.world import World
+
+MOST_MACHINES = 8  # For one host. An earlier one can no longer be told from a stranger.
+
+
+def _is_same(boot: str, place: str, hello: Hello) -> bool | None:
+    return boot == hello.boot or Place.parse(place).is_same_machine(Place.parse(hello.place))
+
+
+def by(world: World, source: Source, hello: Hello) -> Displaced | None:
+    """An empty record, if the source's rows may be those of another machine than this process's."""
+    if not source.last_report:
+        return None
+    boot = source.heard[0] if source.heard else ""
+    if (same := _is_same(boot, source.place, hello)) is None:
+        same = source.last_report.log_index > source.usurped
+    return None if same else Displaced(boot, source.place, world.state.index)
+
+
+def returning(world: World, host: str, hello: Hello) -> list[Displaced]:
+    """Takes away the records of this process's machine."""
+    records = world.state.map.displaced.get(host, [])
+    if own := [record for record in records if _is_same(record.boot, record.place, hello)]:
+        _set(world, host, [record for record in records if record not in own])
+    return own
+
+
+def keep(world: World, host: str, record: Displaced) -> None:
+    if record.travellers or record.tables:
+        records = [*world.state.map.displaced.get(host, ()), record]
+        if len(records) > MOST_MACHINES:
+            first, second, *rest = records
+            tables, travellers = sorted({*first.tables, *second.tables}), first.travellers | second.travellers
+            records = [replace(second, boot="", place="", tables=tables, travellers=travellers), *rest]
+        _set(world, host, records)
+
+
+def give_up(world: World, host: str) -> list[Displaced]:
+    if records := world.state.map.displaced.get(host, []):
+        _set(world, host, [])
+    return records
+
+
+def _set(world: World, host: str, records: list[Displaced]) -> None:
+    state, known = world.state, world.state.map.displaced
+    known.pop(host, None)
+    if records:
+        known[host] = records
+    state.changed_index = state.index
+    world.topology.redoubt(host)
