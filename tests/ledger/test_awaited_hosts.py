@@ -153,7 +153,6 @@ def test_a_rack_is_not_complete_while_it_shares_an_address_with_a_silent_host():
     assert desk.read("scope", "rack:r1") == "complete"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only storage nodes and the backup's host are awaited")
 def test_a_volume_may_have_moved_to_a_silent_hypervisor_that_serves_others():
     desk = with_hv1(listing("hv2", "st1"), rows(volumes=[{"volume": "vol", "host": "st1"}]))
     desk.join("st1")
@@ -161,3 +160,17 @@ def test_a_volume_may_have_moved_to_a_silent_hypervisor_that_serves_others():
     desk.cut("hv2")
     desk.roll_call()
     assert desk.read("volume", "vol") != "absent"
+    desk.restart()
+    assert desk.read("volume", "vol") != "absent"
+    desk.join("hv2")
+    desk.cut("hv1")
+    desk.roll_call()
+    assert desk.read("volume", "vol") == "absent"
+
+
+def test_a_volume_may_have_moved_to_a_hypervisor_that_serves_others_in_the_backup():
+    volumes = rows(volumes=[{"volume": "vol", "host": "st1"}, {"volume": "local", "host": "hv2"}])
+    desk = with_hv1(listing("hv2", "st1"), volumes)
+    desk.join("st1")
+    desk.roll_call()
+    assert desk.read("volume", "vol") == "unknown unconfirmed"

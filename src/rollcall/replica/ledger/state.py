@@ -312,6 +312,8 @@ class Map(msgspec.Struct):
     backup_holders: dict[str, None] = {}  # Hosts of the backup's VMs that its list of hosts lacked when they came.
     unsure_vms: dict[str, list[Row]] = {}  # By VM: its current rows that say `unsure`.
     displaced: dict[str, list[Displaced]] = {}  # By host.
+    volume_hosts: dict[str, None] = {}  # Those that have ever reported a volume,
+    backup_volume_hosts: dict[str, None] = {}  # and those on which the backup puts one.
     former_gateways: dict[str, set[str]] = {}  # By subnet: all that its ended rows named.
 
 
