@@ -6,10 +6,9 @@ from tests.outsider.cloud import Cloud, slow
 from tests.outsider.estate import row, write_tables
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-replaced-backup-undoes-release.md")
 
 
-@pytest.mark.parametrize("replaced", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("replaced", [True, False])
 def test_a_released_address_stays_free(tmp_path, replaced):
     backup = {
         "subnets": [row("subnets", "s", "n", "10.1.0.0/24", "", "")],

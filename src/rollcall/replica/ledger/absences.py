@@ -6,13 +6,17 @@ Only a host's own answer counts here. One that is attested as off may still hold
 from itertools import chain
 from typing import NamedTuple
 
+import numpy as np
+
 from rollcall.model.protocol.agent import Report
 from rollcall.model.protocol.gateway import Answered, Batch, Said
 from rollcall.model.tables import KINDS, Key, Row
 from rollcall.replica.ledger import entries, flights
+from rollcall.replica.ledger.chains import under
+from rollcall.replica.ledger.column import view
 from rollcall.replica.ledger.columns import PARENT_COLUMN
 from rollcall.replica.ledger.cover import Windows
-from rollcall.replica.ledger.reported import JUDGED, Claim
+from rollcall.replica.ledger.reported import CURRENT, JUDGED, Claim
 from rollcall.replica.ledger.state import Proof, Release
 from rollcall.replica.ledger.world import World
 
@@ -54,9 +58,15 @@ def _last_claim(rows: list[Claim]) -> int:
     return last_mention([claim for claim in rows if claim.role == "claim"])
 
 
-def _mention(world: World, rows: list[Claim], listed: bool) -> Mention:
+def _mention(rows: list[Claim], listed_at: int = 0) -> Mention:
     records = [row for row in rows if row.role != "claim"]
-    return Mention(_last_claim(rows), max(last_mention(records), world.state.backup_index * listed))
+    return Mention(_last_claim(rows), max(last_mention(records), listed_at))
+
+
+def _listed_at(world: World, backup: list[Row]) -> int:
+    """When the last of these rows of ips came. One that a replacement only repeats is no news."""
+    state = world.state
+    return max((state.listed_since.get(row[:3], state.backup_index) for row in backup), default=0)
 
 
 def anywhere(world: World, table: str) -> Windows:
@@ -188,11 +198,12 @@ def forget_proofs(world: World) -> None:
 def proven(world: World, proof: Proof, rows: list[Claim], backup: list[Row]) -> Proof | None:
     """This proof, if it showed something that is in doubt now to be nowhere, and that has not been heard of since."""
     known = (rows or backup) and not any(not claim.ending and claim.row[2] for claim in rows)
-    return proof if known and proof.index and _mention(world, rows, bool(backup)).settled_by(proof) else None
+    mention = _mention(rows, world.state.backup_index if backup else 0)
+    return proof if known and proof.index and mention.settled_by(proof) else None
 
 
-def _loose_rows(world: World, rows: list[Claim], backup: list[Row]) -> tuple[list[Claim], bool]:
-    """The ended rows that gave an address to a port which was not then seen deleted; and whether the backup does.
+def _loose_rows(world: World, rows: list[Claim], backup: list[Row]) -> tuple[list[Claim], list[Row]]:
+    """The ended rows that gave an address to a port which was not then seen deleted; and the backup's that do.
     What was deleted after a migration may have been a copy, while the port itself went to a host that is silent."""
     deleted = {claim.row[2]: _end(claim) for claim in rows if claim.role == "claim" and _why(claim) == "deleted"}
 
@@ -202,7 +213,7 @@ def _loose_rows(world: World, rows: list[Claim], backup: list[Row]) -> tuple[lis
             return bool(port) and world.claims.provenance("ips", claim).log_index > deleted.get(port, 0)
         return port not in deleted or _why(claim) not in ("deleted", "changed")
 
-    listed = any(row[2] and row[2] not in deleted for row in backup)
+    listed = [row for row in backup if row[2] and row[2] not in deleted]
     return [claim for claim in rows if claim.ending and is_loose(claim)], listed
 
 
@@ -212,7 +223,8 @@ def loose_ends(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> 
     if not (rows or backup):
         return Mention()
     freed, (loose, listed) = world.state.released.get((key[0], key[1]), 0), _loose_rows(world, rows, backup)
-    return _mention(world, [row for row in loose if _end(row) > freed], listed and world.state.backup_index > freed)
+    listed_at = _listed_at(world, listed)
+    return _mention([row for row in loose if _end(row) > freed], listed_at if listed_at > freed else 0)
 
 
 def last_left(world: World, key: Key, rows: list[Claim]) -> int:
@@ -235,15 +247,38 @@ def is_unreleased(world: World, key: Key, rows: list[Claim], backup: list[Row]) 
     if key[1] in state.spared.get(key[0], ()):
         return True
     release = state.releases.get(key[0], _NO_RELEASE)
-    freed = max(release.index, state.released.get((key[0], key[1]), 0))
-    if any(not claim.ending or _end(claim) > freed for claim in rows) or (backup and state.backup_index > freed):
+    freed = _freed(world, key)
+    if any(not claim.ending or _end(claim) > freed for claim in rows) or not _frees(world, freed, backup):
         return True
-    if last_left(world, key, rows):
-        return True
-    hosts = _listed_hosts(world, backup)
-    if any(not has_answered(world, host) or accounted_after(world, host) >= freed for host in hosts):
-        return True
-    return not loose_ends(world, key, rows, backup).settled_by(release.proof)
+    return bool(last_left(world, key, rows)) or not loose_ends(world, key, rows, backup).settled_by(release.proof)
+
+
+def _freed(world: World, key: Key) -> int:
+    """The last release of the address, or of its subnet."""
+    state = world.state
+    return max(state.releases.get(key[0], _NO_RELEASE).index, state.released.get((key[0], key[1]), 0))
+
+
+def _frees(world: World, release: int, backup: list[Row]) -> bool:
+    """Whether the release at this index came after these rows, and after their hosts were accounted for."""
+    if _listed_at(world, backup) > release:
+        return False
+    return all(
+        has_answered(world, host) and accounted_after(world, host) < release for host in _listed_hosts(world, backup)
+    )
+
+
+def keep_releases(world: World) -> None:
+    """Call before the backup is dropped, so that the same rows in another one do not undo them."""
+    state, listed, claims = world.state, world.backup.columns, world.claims
+    if not (state.releases or state.released):
+        return
+    unused = np.ones(len(listed.keys["ips"]), np.bool_)
+    at, rows = under(claims.columns.index["ips"], view(listed.keys["ips"]))
+    unused[at[view(claims.status["ips"])[rows] == CURRENT]] = False
+    for row in sorted(listed.rows("ips", np.flatnonzero(unused), 3)):
+        if _frees(world, _freed(world, row), [row]):
+            state.listed_since.setdefault(row, state.backup_index)
 
 
 def _displaces_the_backup(world: World, table: str, device: Claim) -> bool:
@@ -274,7 +309,7 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
     release = world.state.releases.get(key[0], _NO_RELEASE).proof
     freed = world.state.released.get((key[0], key[1]), 0)
     loose = [row for row in _loose_rows(world, rows, [])[0] if _end(row) > freed]
-    loose = [row for row in loose if not _mention(world, [row], False).settled_by(release)]
+    loose = [row for row in loose if not _mention([row]).settled_by(release)]
     kept += {row.role: row for row in sorted(loose, key=_end) if unclaimed or _end(row) >= proof.round}.values()
     if len(ended) == len(rows) and is_unreleased(world, key, rows, []):
         kept += {claim.role: claim for claim in ended}.values()  # It stays reserved.

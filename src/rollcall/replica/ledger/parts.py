@@ -6,7 +6,7 @@ indexed the others, so that no entry waits for that.
 """
 
 from rollcall.model import requests
-from rollcall.replica.ledger import entries
+from rollcall.replica.ledger import absences, entries
 from rollcall.replica.ledger.state import State
 from rollcall.replica.ledger.world import World
 
@@ -47,6 +47,7 @@ def change_backup(world: World, order: requests.Rebuild) -> None:
         state.backup_read_as = state.backup
     else:
         state.backup_read_as = ""
+        absences.keep_releases(world)
         world.backup.clear()
         world.backup.foresee(order.rows)
         world.claims.columns.foresee({table: rows * 9 // 8 for table, rows in order.rows.items()})  # Some come twice.

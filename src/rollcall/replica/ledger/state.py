@@ -8,7 +8,7 @@ from rollcall.model import views
 from rollcall.model.protocol.agent import Hello, Order, Report
 from rollcall.model.requests import Provision
 from rollcall.model.signed import Signed
-from rollcall.model.tables import Row
+from rollcall.model.tables import Key, Row
 from rollcall.model.travellers import Traveller
 from rollcall.replica.ledger.rows import HostRow, SubnetRow
 
@@ -357,6 +357,7 @@ class State(msgspec.Struct):
     untrusted_reaches: dict[str, str] = {}
     releases: dict[str, Release] = {}  # By subnet.
     released: dict[tuple[str, str], int] = {}
+    listed_since: dict[Key, int] = {}  # Released rows of earlier backups, by subnet, address and port: when each came.
     abandoned: dict[str, int] = {}
     revoked: set[str] = set()
     revocations: list[Signed] = []  # Those that the operator signed.

@@ -189,6 +189,8 @@ class Likeness:
             return self._traits.add(at, _looked_up(hosts, self._unheard))
         ports, index = listed.hashes("ips", 2, rows), listed.index["ports"]
         self._traits.add(at, ports == np.uint64(BLANK))
+        if since := self._world.state.listed_since:
+            self._traits.add(at, _looked_up(listed.hashes("ips", (0, 1, 2), rows), since))
         known = np.flatnonzero((places := index.newest(ports)) >= 0)
         places = places[known]
         self._traits.add(at[known], (index.before(places) >= 0) * (places + 1))
