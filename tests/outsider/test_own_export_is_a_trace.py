@@ -1,7 +1,5 @@
 """An export that the store makes for a new VM is taken for a trace of a VM that was proven absent long before."""
 
-import pytest
-
 from tests.outsider.small_cloud import (
     CONTROL,
     SUBNET,
@@ -30,7 +28,6 @@ def test_a_vm_that_is_gone_can_be_made_again_with_its_volume_and_its_released_ad
         assert (answer["outcome"], state(cloud, "vm", "old")) == ("created", "absent"), answer
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-own-export-is-a-trace.md")
 def test_a_vm_stays_absent_when_a_later_user_of_its_volume_is_deleted(tmp_path):
     with rebuilt(tmp_path, MACHINES, BACKUP) as cloud:
         with setting_up():
@@ -44,4 +41,4 @@ def test_a_vm_stays_absent_when_a_later_user_of_its_volume_is_deleted(tmp_path):
                 del tables["changes"]
             roll_call(cloud)
             assert state(cloud, "vm", made["vm"]) == "absent"
-        assert state(cloud, "vm", "old") == "absent"
+        assert (state(cloud, "vm", "old"), state(cloud, "scope", "cloud")) == ("absent", "complete")

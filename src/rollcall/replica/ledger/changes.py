@@ -35,9 +35,30 @@ def change_rows(world: World, saved: SavedReport) -> None:
     if world.topology.registrars and not saved.origin.first:
         ports = blocks.decode([*report.removed, *report.added], ("ports",)).get("ports", ())
         cards.changed(world.claims, source, {row[0] for row in ports}, known)
+    if source.tasks or (world.state.own_exports and report.removed):
+        _note_own_exports(world, source, saved)
     world.claims.recast_guests(source)
     if world.claims.may_bind(source):
         _end_guests_claims(world, source, saved)
+
+
+def _note_own_exports(world: World, source: Source, saved: SavedReport) -> None:
+    """Those that a provision has just made, if another VM once had the volume. See `traces.is_made_later`."""
+    state, claims, report = world.state, world.claims, saved.report
+    gone, new = (
+        dict.fromkeys((row[0], row[2]) for row in blocks.decode(packed, ("exports",)).get("exports", ()))
+        for packed in (report.removed, report.added)
+    )
+    for key in gone.keys() - new.keys():
+        state.own_exports.pop(key, None)
+    for task in source.tasks:
+        if task.vm and task.order.action == "export":
+            job = state.jobs[task.vm]
+            for volume, client in (key for key in new if key not in gone and key[0] in job.volume_ids):
+                own = claims.names.own("attachments", (volume,))
+                was_used = claims.find("attachments", own) or world.backup.find("attachments", own)
+                if was_used and world.topology.hosts_named(client) == [job.host]:
+                    state.own_exports[volume, client] = job.asked
 
 
 def _end_guests_claims(world: World, source: Source, saved: SavedReport) -> None:

@@ -359,6 +359,7 @@ class State(msgspec.Struct):
     released: dict[tuple[str, str], int] = {}
     listed_since: dict[Key, int] = {}  # Released rows of earlier backups, by subnet, address and port: when each came.
     abandoned: dict[str, int] = {}
+    own_exports: dict[Key, int] = {}  # By volume and client: when the provision that made it was asked for.
     revoked: set[str] = set()
     revocations: list[Signed] = []  # Those that the operator signed.
     secret: bytes = b""  # See `gateway.core.receipts`. Empty until a generation begins under 0.4.0 or later.

@@ -82,8 +82,9 @@ def _with_traces(world: World, side: Columns, vms: Hashes) -> tuple[Flags, Flags
     sure[owners[bound[~reported]]] = doubtful[owners[bound[reported]]] = True
     owners, rows = children(world, side, "attachments", vms)
     volumes = view(side.keys["attachments"])[rows]
-    renamed = within(volumes, np.fromiter(world.claims.names.hashes, np.uint64))
-    sure[owners[within(volumes, unexplained(world, volumes[~renamed]))]] = doubtful[owners[renamed]] = True
+    odd = within(volumes, np.fromiter(world.claims.names.hashes, np.uint64))
+    odd |= within(volumes, hashed([key[0] for key in world.state.own_exports]))
+    sure[owners[within(volumes, unexplained(world, volumes[~odd]))]] = doubtful[owners[odd]] = True
     doubtful[owners[within(volumes, attached(world, volumes))]] = True
     return sure, doubtful
 

@@ -141,14 +141,14 @@ def owners(world: World, port: str) -> set[str]:
 
 
 def of(world: World, vm: str, exports: Callable[[str, Leaving], list[Claim]] | None = None) -> list[Claim]:
-    """The bindings and exports that keep a VM from being absent. `exports` may remember `awaiting_exports`."""
+    """The bindings and exports that keep a VM from being absent. `exports` may remember `exports_for`."""
     if not (left := _left_with_no_cause(world, vm)):
         return _to_destinations(world, vm)
     claims, had = world.claims, _devices(world, vm)
     ports = [port for (port,) in had["ports"] if not claims.current("ports", (port,))]
     found = [binding for port in ports for binding in claims.bindings_to(port, searched_until(world))]
     for volume, _ in had["attachments"]:
-        found += exports(volume, left) if exports else awaiting_exports(world, volume, left)
+        found += exports(volume, left) if exports else exports_for(world, volume, left)
     return found
 
 
@@ -169,6 +169,15 @@ def searched_until(world: World) -> int:
 
 def awaiting_exports(world: World, volume: str, left: Leaving) -> list[Claim]:
     return unexplained_exports(world, volume) + latecomers.exports(world, volume, left)
+
+
+def exports_for(world: World, volume: str, left: Leaving) -> list[Claim]:
+    return [export for export in awaiting_exports(world, volume, left) if not is_made_later(world, export, left)]
+
+
+def is_made_later(world: World, export: Claim, left: Leaving) -> bool:
+    """The store made it for another VM, which was asked for only after this one had left."""
+    return left.told < world.state.own_exports.get((export.row[0], export.row[2]), 0)
 
 
 def explaining(world: World, volume: str) -> set[int]:

@@ -113,8 +113,7 @@ class Tracker:
             self._due.update(self._unbound)
             self._unbound, self._searched = set(), searched
         if self._index != world.state.index:
-            unused = cache(lambda volume: traces.unexplained_exports(world, volume)[:1])  # One is enough.
-            self._exports = cache(lambda volume, left: unused(volume) or latecomers.exports(world, volume, left)[:1])
+            self._exports = cache(partial(_one_export, world, cache(partial(traces.unexplained_exports, world))))
             flying = {vm for (vm,) in world.troubles.flying["vms"]}
             self._due.update(flying ^ self._flying)
             for host in [host for host, (call, _) in self._witnesses.items() if traces.last_call(world, host) != call]:
@@ -171,6 +170,15 @@ class Tracker:
         if subnets:
             self._subnets_of[vm] = subnets
             self.subnets.update(subnets)
+
+
+def _one_export(world: World, unused: Callable[[str], list[Claim]], volume: str, left: Leaving) -> list[Claim]:
+    """Of `traces.exports_for`. One is enough."""
+
+    def first(exports: list[Claim]) -> list[Claim]:
+        return list(islice((export for export in exports if not traces.is_made_later(world, export, left)), 1))
+
+    return first(unused(volume)) or first(latecomers.exports(world, volume, left))
 
 
 _trackers: WeakKeyDictionary[World, Tracker] = WeakKeyDictionary()
