@@ -1,4 +1,4 @@
-"""A second machine with a host's credentials takes over its rows. What its first report lacks may still be on the first.
+"""A second machine with a host's credentials takes over its rows. What its first report lacks may be on the first.
 
 Each such VM or port gets a flight. If it lacks volumes or bindings, the host is unsure of those. Both end when the
 first machine reports again, or by the operator's word.

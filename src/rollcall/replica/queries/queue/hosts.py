@@ -34,7 +34,7 @@ _HOST_ADVICE = {
     "blind": ["Mend what the agent reads, or its [machine] settings: this item then clears by itself."],
     "clone": ["Enrol one of them under its own name, or stop its agent. Then `retire` forgets the silent copy."],
     "displaced": [
-        "If a second machine has its credentials, enrol that under its own name, and restore the first: this then clears.",
+        "If a second machine has its credentials, enrol that under its own name. This clears when the first is back.",
         "If the first is gone for good, or there was only one, `abandon` it. Whatever only it held then reads absent.",
     ],
     "declined": ["If a newer store exists, use that one. `epoch advance` fences every other store out."],
