@@ -18,10 +18,17 @@ The second asked only for the memory. Its tests passed and the tester's script d
 The third also doubted a process in the same place that had only lost its memory. A storm then left a deleted VM `moving`, since the old connection's
 gateway had died before it could tell of the close.
 
-**Test.** `tests/ledger/test_lookalikes.py` and `tests/agent/test_place.py`.
+That left a second machine that came after the first's connection had ended, since it says what the first would say after a reboot. So the place now has a third
+part, the hardware: a digest of the board's UUID and the lowest burnt-in MAC. `/etc/machine-id` would not do, as a cloned disk takes it along. The ledger keeps the
+place of each source's last report. Other hardware, or another folder under the same kernel, is another machine whether or not the connection was open, and the same
+hardware after a reboot is not. Giving the newcomer a source of its own, as a clone, was dropped: after a changed card every VM there would read as a conflict.
 
-**Cost.** A VM that vanishes with no cause needs `abandon` if its host, within 90 s of falling silent, comes back rebooted or reinstalled.
+**Test.** `tests/ledger/test_usurped_host.py`, `tests/ledger/test_lookalikes.py` and `tests/agent/test_place.py`.
 
-**Still open.** Once the first machine's connection has ended, a second says just what the first would say after a reboot.
-`test_a_copy_of_a_disconnected_agent_does_not_prove_its_vms_gone` is expected to fail. An identity of the hardware in the hello would tell most apart. That was not built:
-it needs a source that survives a reinstall and differs between cloned VMs, and a command for a replaced board.
+The expected-to-fail test gave the first machine no place, which is also what an agent of 0.3.0 says just before its upgrade. Its successor gives both machines one.
+
+**Cost.** What vanishes with no cause while the agent is down needs `abandon` if the board or the first card was changed meanwhile, or if the credentials' folder was
+made anew with no reboot. A quick reboot no longer needs it.
+
+**What nothing tells.** Two machines that show neither a UUID nor a real card, or the same ones, pass for one once the first's connection has ended.
+So does a second machine that follows an agent of 0.3.0.

@@ -9,15 +9,16 @@ refused for good with `ip-taken`. The export stays, so the volume is refused too
 is no longer `complete`. With the volume alone the VM is made, but `old` turns `unknown` when that later VM is deleted
 and its export is left. No fault is needed.
 
-See tests/outsider/test_own_export_is_a_trace.py, which passes without the trigger (`ROLLCALL_CONTROL=1`).
+See tests/outsider/test_own_export_is_a_trace.py.
 
 **Cause.** `traces.unexplained_exports` counts every export that no attachment explains, even one that the store itself
 made after the proof of absence. `jobs._lost_address` then finds the address held by that trace, between the export and
 the create.
 
-**Fix, in part.** Once a provision has exported its volume, only rows that are newer than the request count against its volume and its
+**Fix.** Once a provision has exported its volume, only rows that are newer than the request count against its volume and its
 address. So it is carried out. Checking a grant again at each step had first made this worse, and refused the volume alone too.
 
-**Still open.** `old` reads `unknown` while such an export has no user, until `plan leftovers` removes it. That errs on the safe side.
-Leaving the store's own exports out of `traces` was considered and not built: lists work traces out in bulk and keep them between entries,
-so the ledger would need a lasting record of who ordered each export.
+The ledger also notes each export that a provision makes of a volume that another VM once had, for as long as the export lasts. It is no trace of a VM that had left
+before that request came (`traces.is_made_later`). It still is one of the new VM, and `plan leftovers` still offers it. Lists put such volumes' VMs to the rule one by one.
+
+**Cost.** An entry for each such export.

@@ -9,8 +9,11 @@ V18.
 
 **Cause.** The doubt is kept as a migration with no id, and `flights._ends` lets only a stay on another host end one.
 
-**Test.** `tests/ledger/test_usurped_host.py`, expected to fail.
-It replaces the finder's test on real processes, whose outcome depended on timing.
+**Fix.** The ledger remembers which machine was displaced, and what it had. When that machine reports again, also beside the copy, those stays go on as if they had never
+ended, and its own report says what became of each (`stays.resume` and `stays.settle`). A reboot of the same hardware opens no flight at all.
 
-**Not fixed.** Letting the same host end the flight was rejected on paper: the copy could then start and delete its own twin of the
-VM, and the paused machine's would read `absent`. The arrival has to be tied to the machine that was replaced.
+Letting any arrival on the same host end the flight was rejected: the copy could then start and delete its own twin of the VM, and the paused machine's would read `absent`.
+
+**Test.** `tests/ledger/test_usurped_host.py`.
+
+**Cost.** A record for each of a host's last eight displaced machines.

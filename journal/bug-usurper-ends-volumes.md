@@ -8,8 +8,11 @@ Its volume, which was still there, read `absent`. So does a local volume of a hy
 **Cause.** Only `stays.take_untold` reads `Source.usurped`, so only VMs and ports are doubted. Every other row of the paused
 machine ends as after a restart.
 
-**Test.** `tests/ledger/test_usurped_host.py`, expected to fail.
-It replaces the finder's test on real processes, whose outcome depended on timing.
+**Fix.** If the first report of another machine lacks a volume, the host is unsure of volumes and attachments (`ledger/displaced.py`). It then counts as silent for those,
+so the exports that it lacks prove nothing either. A registrar's bindings had the same fault, and make it unsure of addresses. The doubt ends when the first machine
+reports again, with `abandon HOST`, which the queue offers, or when the host is retired. A flight for each volume was dropped, since that covers no export or binding.
 
-**Not fixed**, and not tried. Volumes have no flights, and `abandon` takes none. So a fix needs a doubt of their own, and a command
-that ends it.
+**Test.** `tests/ledger/test_usurped_host.py`.
+
+**Cost.** While the doubt stands, no deleted volume reads `absent`; for a registrar, its subnets wait as if it were silent. A storage or registrar agent that is moved to
+another machine needs one `abandon` if a volume or a binding was removed meanwhile.

@@ -58,11 +58,13 @@ def test_a_registrar_that_only_an_agent_names_is_waited_for():
 )
 def test_what_the_backup_puts_on_a_silent_host_of_another_kind_is_unknown(host, kind, table, held):
     desk = with_hv1(listing(host), held("here", host), held("gone", "hv1"))
-    assert (desk.read(kind, "here"), desk.read(kind, "gone")) == ("unknown unconfirmed", "absent")
-    assert sorted(census.take(desk.world, table).label) == [census.ABSENT, census.UNCONFIRMED]
+    # A hypervisor that has one volume may have gained the other. A storage node runs no VMs.
+    gone, label = ("unknown unconfirmed", census.UNCONFIRMED) if kind == "volume" else ("absent", census.ABSENT)
+    assert (desk.read(kind, "here"), desk.read(kind, "gone")) == ("unknown unconfirmed", gone)
+    assert sorted(census.take(desk.world, table).label) == [label, census.UNCONFIRMED]
     desk.join(host)
     desk.roll_call()
-    assert desk.read(kind, "here") == "absent"
+    assert desk.read(kind, "here") == desk.read(kind, "gone") == "absent"
 
 
 def test_a_deleted_copy_says_nothing_of_the_vm_on_an_attested_host():
