@@ -11,6 +11,7 @@ the same cause, although the passage is new. So the detachment on b stays the la
 
 **Test.** tests/outsider/test_second_departure_taken_for_repeat.py.
 
-**Fix.** If a traveller's last passage is a new departure, the rows that left with it are news (`changes._left_anew`).
+**Fix.** If a traveller's last passage is a new migration, the ports, addresses and attachments of its last departure are news (`changes._taken_anew`).
+The first attempt took every row of any new departure for news. The simulator (`close` 11) then showed a deleted VM in an earlier state than it had been read in.
 
-**Cost.** A port that it took along only the first time is also held until it arrives.
+**Cost.** None.

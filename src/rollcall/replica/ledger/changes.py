@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from rollcall.model import blocks
 from rollcall.model.machine import Why
 from rollcall.model.protocol.agent import Report
-from rollcall.model.tables import COLUMNS, Row, Tables
+from rollcall.model.tables import COLUMNS, Row, Tables, row_key
 from rollcall.model.travellers import Traveller, travellers
 from rollcall.replica.ledger import cards, removals, stays
 from rollcall.replica.ledger.absences import NO_PROOF
@@ -122,12 +122,13 @@ def _change_rows(world: World, saved: SavedReport) -> None:
     told = _told_before(world, source, causes) if origin.sequence == 1 and not origin.first else set()
     repeated = {(passage.table, passage.id) for passage in report.passages} - travelled
     left: list[tuple[Why, Tables]] = [("", removed)]
-    for departure, (cause, tables) in zip(report.departures, departures, strict=True):
+    anew = _taken_anew(report, travelled, departures, removed) if told else []
+    for place, (departure, (cause, tables)) in enumerate(zip(report.departures, departures, strict=True)):
         if 0 < departure.version <= (saved.heard or 0):
             continue  # It was in a saved report, whether or not its rows are still remembered.
         news = tables
         if told and not departure.version:
-            fresh = gone | _rows_of(_left_anew(report, travelled, cause), tables)
+            fresh = gone | anew[place]
             news = {
                 table: [row for row in rows if (table, row) in fresh or _departure(table, row, cause) not in told]
                 for table, rows in tables.items()
@@ -165,10 +166,23 @@ def _rows_of(things: set[Traveller], tables: Tables) -> set[tuple[str, Row]]:
     return {(table, row) for table, (at, ids) in owners.items() for row in tables.get(table, ()) if row[at] in ids}
 
 
-def _left_anew(report: Report, travelled: set[Traveller], why: Why) -> set[Traveller]:
-    """Those whose last passage is a departure with this cause, and is news. Their rows may have left before too."""
+def _taken_anew(
+    report: Report, travelled: set[Traveller], departures: list[tuple[Why, Tables]], removed: Tables
+) -> list[set[tuple[str, Row]]]:
+    """For each departure, the rows that went along with a migration which is news. They may have left before too.
+    That is only a traveller's last one, and only what no removed row speaks for."""
     last = {(passage.table, passage.id): passage for passage in report.passages}
-    return {thing for thing in travelled if last[thing].after is None and last[thing].why == why}
+    flying = {thing for thing in travelled if last[thing].after is None and last[thing].why == "migrated"}
+    ended = {(table, row_key(table, row)) for table, rows in removed.items() for row in rows}
+    found = []
+    for cause, tables in reversed(departures):
+        own = flying.intersection(travellers(tables)) if cause == "migrated" else set()
+        flying -= own
+        rows = _rows_of(own, tables)
+        found.append(
+            {(table, row) for table, row in rows if table != "vms" and (table, row_key(table, row)) not in ended}
+        )
+    return found[::-1]
 
 
 def _alters(report: Report) -> bool:
