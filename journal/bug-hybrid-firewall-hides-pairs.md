@@ -14,4 +14,7 @@ Writing every address with every MAC would have needed no iptables, but allows m
 **Tests.** `tests/machines/test_hybrid_ranges.py`, `tests/openstack/test_pairs.py` and `tests/real/machines/test_pairs.py`. The test that was
 expected to fail gave only flows, from which no pair follows. It now gives iptables' rules too, and asks for the exact set.
 
+One recovery was also run under neutron 21 with `iptables_hybrid`. A VRRP pair, a range, `0.0.0.0/0` and `::/0` were all newer than the dump.
+The repaired table of pairs equalled the lost one, and no VM was locked. That run is not among the tests.
+
 **Cost.** Each scan reads table 25. On a host with such a port it also runs `iptables-save` and `ip6tables-save`.
