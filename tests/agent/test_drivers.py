@@ -27,6 +27,7 @@ from rollcall.model.protocol.agent import (
     SLOT_BYTES,
     Blinded,
     Command,
+    Declined,
     FromAgent,
     Held,
     Hello,
@@ -37,6 +38,7 @@ from rollcall.model.protocol.agent import (
     ToAgent,
 )
 from rollcall.model.protocol.gateway import MAX_FRAME_BYTES, Attach, Closed, FromGateway, Opened, Turned
+from rollcall.model.signed import Generation, sign
 from tests.agent.fakes import Machine, Store, bindings, flat, guest
 
 
@@ -466,3 +468,28 @@ def test_the_state_file_is_overwritten_only_while_the_other_slot_is_sound(tmp_pa
 def test_the_agent_imports_no_numpy():
     code = "import sys, rollcall.agent.driver; sys.exit('numpy' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", code], check=False).returncode == 0
+
+
+@pytest.mark.parametrize("memory", ["lost", "old"])
+def test_an_agent_obeys_no_replaced_store_whatever_becomes_of_its_memory(play, memory):
+    async def script(site):
+        machine, state, first = Machine("hv"), site.folder / "state-hv", site.store.generation
+
+        async def run_until(condition):
+            site.store.items.clear()
+            agent = site.start_agent(machine)
+            await until(condition)
+            agent.kill()
+            await until(lambda: not site.store.connections)
+
+        await run_until(lambda: site.store.logged(Report))
+        old = (state / MEMORY_FILE).read_bytes()
+        site.store.generation = sign(Generation(101, "successor", time.time()), site.authority.operator_key)
+        await run_until(lambda: site.store.logged(Report))
+        (state / MEMORY_FILE).write_bytes(old if memory == "old" else b"")
+        site.store.generation = first
+        await run_until(lambda: site.store.logged(Report) or site.store.logged(Declined))
+        assert not site.store.logged(Report)
+        assert {(each.code, each.generation) for each in site.store.logged(Declined)} == {("older-generation", 101)}
+
+    play(script)

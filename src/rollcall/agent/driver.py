@@ -21,7 +21,7 @@ from rollcall.agent.core.fence import rehearse
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.rows import count
 from rollcall.agent.departures import Departures
-from rollcall.agent.memory import StateFile
+from rollcall.agent.memory import GenerationFile, StateFile
 from rollcall.agent.threads import Savers, Threads, attempt
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import tls
@@ -94,6 +94,7 @@ class Agent:
         self._timer_at = inf
         self._polled_at = -inf
         self._state = StateFile(config.state)
+        self._generation = GenerationFile(config.credentials)
         self._departures = Departures(config.state)
         self._unsaved: tuple[Change, ...] = ()
         self._disk = threading.Lock()
@@ -106,6 +107,7 @@ class Agent:
         self._departures.read()
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
         self._core.place = str(place.find(config.credentials))
+        self._core.fence.recall(self._generation.read())
         self._set_deadline()
         if self._threads in (self._savers, self._probes):
             self._threads.keep_spare()
@@ -365,6 +367,7 @@ class Agent:
     def _write(self, memory: Memory) -> None:
         with self._disk:
             if not self._killed.is_set():
+                self._generation.write(memory.signed)
                 self._state.write(memory)
 
     def _write_departures(self) -> None:

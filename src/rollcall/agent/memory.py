@@ -5,12 +5,14 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import structlog
 
 from rollcall.agent.core.memory import SLOT_BYTES, Memory, decode, encode, is_whole, offset
 from rollcall.common import disk
+from rollcall.model.signed import Signed
 
-MEMORY_FILE = "memory"
+MEMORY_FILE, GENERATION_FILE = "memory", "generation.json"
 
 log = structlog.get_logger()
 
@@ -62,6 +64,32 @@ class StateFile:
             return True
         finally:
             os.close(file)
+
+
+class GenerationFile:
+    """A second copy of the signed generation, for when the memory is lost or old.
+
+    It lies with the credentials, so an agent that can connect at all has it. Nothing waits for it to be synced.
+    """
+
+    def __init__(self, credentials: Path) -> None:
+        self._path = credentials / GENERATION_FILE
+        self._tried: Signed | None = None
+
+    def read(self) -> Signed | None:
+        with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+            self._tried = msgspec.json.decode(self._path.read_bytes(), type=Signed)
+        return self._tried
+
+    def write(self, signed: Signed | None) -> None:
+        if signed in (None, self._tried):
+            return
+        self._tried, fresh = signed, self._path.with_suffix(".new")
+        try:
+            fresh.write_bytes(msgspec.json.encode(signed))
+            fresh.replace(self._path)
+        except OSError as error:
+            log.warning("cannot note the generation beside the credentials", path=str(self._path), error=str(error))
 
 
 def read_memory(directory: Path) -> Memory | None:

@@ -1,5 +1,6 @@
 """The first two guards, epoch and continuity: whom the agent may obey, given what it remembers."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from rollcall.agent.core.memory import Memory
 from rollcall.model.errors import Forbidden
 from rollcall.model.protocol.agent import Declined, Position, Welcome
-from rollcall.model.signed import FRESH_FOR_S, Generation, sign, verify
+from rollcall.model.signed import FRESH_FOR_S, Generation, Signed, sign, verify
 
 
 class Trust(Enum):
@@ -43,10 +44,18 @@ class Fence:
         self._generation_revision = 0
         self._latest_session = 0  # Of the remembered generation.
         self._operator = operator
+        self._floor = Generation(0, "", 0)
+        self._signed_floor: Signed | None = None
+
+    def recall(self, signed: Signed | None) -> None:
+        """A generation that this agent has obeyed, though its memory may be lost or older."""
+        with suppress(Forbidden):  # It was enrolled with another site since.
+            if signed and (floor := verify(signed, Generation, self._operator)).number > self.generation:
+                self._floor, self._signed_floor = floor, signed
 
     @property
     def generation(self) -> int:
-        return self.memory.generation if self.memory else 0
+        return max(self._floor.number, self.memory.generation if self.memory else 0)
 
     @property
     def generation_synced(self) -> bool:
@@ -62,21 +71,22 @@ class Fence:
             offered = verify(welcome.generation, Generation, self._operator)
         except Forbidden:
             return Decline("bad-signature")
+        store = memory.store if memory and memory.generation == self.generation else self._floor.store
+        if offered.number < self.generation:
+            return Decline("continuity" if offered.store == store else "older-generation")
+        if store and offered.number == self.generation and offered.store != store:
+            return Decline("other-store")
         if memory is None:
             # A signature from the far future means that this clock is wrong, and then it cannot tell old from new.
             fresh = abs(unix - offered.signed_at) <= FRESH_FOR_S
             return Admit(Trust.OBEY if fresh else Trust.UNPROVEN, offered.number, offered.store)
-        if offered.number < memory.generation:
-            return Decline("continuity" if offered.store == memory.store else "older-generation")
-        if offered.number == memory.generation:
-            if offered.store != memory.store:
-                return Decline("other-store")
-            if objection := self._check_continuity(welcome, asked, memory):
-                return objection
+        if offered.number == memory.generation and (objection := self._check_continuity(welcome, asked, memory)):
+            return objection
         return Admit(Trust.OBEY, offered.number, offered.store)
 
     def declining(self, welcome: Welcome, code: str, asked: Memory | None) -> Declined:
-        position, signed = asked.position if asked else Position(), self.memory.signed if self.memory else None
+        position, memory = asked.position if asked else Position(), self.memory
+        signed = memory.signed if memory and memory.generation == self.generation else self._signed_floor
         return Declined(welcome.session, code, self.generation, position, signed)
 
     def adopt(self, admit: Admit, welcome: Welcome) -> None:
