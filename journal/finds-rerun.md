@@ -1,0 +1,44 @@
+# The 200 scripts that show bugs of 0.3.0, run on 0.4.0
+
+Independent testers (models) wrote the scripts. Each has a control, which leaves the trigger out. A script counts as right only if its control is.
+
+| Commit | Run | Right | Show their bug | Cannot run |
+| --- | --- | --- | --- | --- |
+| b5546ad | With triggers | 191 | 6 | 3 |
+| b5546ad | Controls | 194 | 3 | 3 |
+| 74a8771 | With triggers | 194 | 3 | 3 |
+
+Each count takes a script's last result, after the changes below. A script was run again only after its set-up had changed. At 74a8771 only
+the controls of the ten scripts that read dumps were run, and they are right.
+
+## Not right
+
+| Script | Reason | Journal |
+| --- | --- | --- |
+| field/router_pair_reads_as_conflict | Open at both commits | [bug-router-pair](bug-router-pair.md) |
+| machines/dnsmasq_second_server_closes_subnet | The grant that it expects could give an address twice | [bug-silent-dhcp-server](bug-silent-dhcp-server.md) |
+| log/deaf_replica_blocks_cold_start, and its control | It expects four of five to end a cold start, which can lose a write | [bug-cold-start-left-one-out](bug-cold-start-left-one-out.md) |
+| The controls of log/full_disk_blocks_cold_start and log/full_disk_blocks_rejoin | They kill the fifth replica, so likewise. With the full disk both are right | The same |
+| operator/downgraded_replica_counts_as_upgraded, rebuild_in_mid_upgrade_splits_rules and rules_stay_split_after_upgrade | They cannot run: replicas of two versions refuse each other | [migration](migration.md) |
+| machines/dnsmasq_registrar_misses_conflict | Shows at b5546ad only | [bug-dnsmasq-binds-cards](bug-dnsmasq-binds-cards.md) |
+| operator/upgrade_from_first_release | Shows at b5546ad only | [bug-first-release-replayed](bug-first-release-replayed.md) |
+| operator/doctor_reads_unloaded_certificate | Shows at b5546ad only | [bug-doctor-reads-unloaded-certificate](bug-doctor-reads-unloaded-certificate.md) |
+
+## What was adapted
+
+No expectation was changed. Many scripts expect a refusal, and this version refuses more, so most changes keep a script from passing for
+another reason than its own. The environment needs `libvirt-python`, also for field/.
+
+| Where | Change | Why |
+| --- | --- | --- |
+| The rigs of ledger, log, history and field | `roster confirm` after the rig's rebuild; in field only if that exits with 0, and then `call` | Or nothing reads `absent` or `complete` |
+| clients/rig.py `run`, guards/rig.py `cli`, machines/rig.py `Site.call` and `Site.rebuild` | The same after every `rebuild`; in clients only if it exits with 0 and does not observe | Some scripts run the command themselves |
+| ledger/rig.py `wish`, log/rig.py `provision` | The default `vm` is `str(uuid.uuid4())` | Or `vm-id-unproven` hides the result |
+| `provision` in the rigs of ledger, guards, history and machines | After `vm-id-unproven`, ask again with a random UUID, unless the script gave the request's id or a whole request | The same |
+| machines/rig.py `Site.hypervisor` | `unlisted_addresses = "witnessed"` for defined_disk_*, detach_*, rbd_* and tgt* | Or a stopped VM blocks the subnet before the volume is judged. Their refusals are now `volume-taken` |
+| operator/rig.py `restart` | To upgrade all replicas, stop them and the agents, and then start them all | There is no rolling upgrade |
+| field/rig.py `sql_dump` | neutron gets an empty `ml2_port_binding_levels`, and `ipallocationpools` with a pool for each subnet | A dump that lacks a table is refused, and a subnet with no pool is full |
+| clients/killed_convert_passes_for_backup, clients/dump_beside_table_ignored | The dump gets those of `agents`, `subnets`, `ports`, `allowedaddresspairs` and the two above that it lacks, and a pool if it has a subnet | The same |
+| clients/openstack_export_not_staged | Its dump is tests/openstack/data/zed.sql.gz | Its own lacks tables |
+| field/router_pair_reads_as_conflict | Each card has a `virtualport` with an `interfaceid` | A card with no port id keeps `cloud` from being complete, in the control too |
+| log/returner_reads_old_history | It waits for three connections, and stalls the two quieter ones | Replicas have a third lane |
