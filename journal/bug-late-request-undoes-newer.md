@@ -31,4 +31,5 @@ refused. `rebuild` retries by itself.
 
 **Still open** (`tests/ledger/test_late_limits.py`, expected to fail). A raw request with no `after` can land late: nothing in it tells it from
 a new one, and refusing it would break programs written for 0.3.0. And `rebuild --roster` is two entries, so the roster stays if the order
-never counts. One entry for both would need a long roster's slices to run inside the order, which has not been tried.
+never counts. A fix was written in which the ledger carries the order out with the roster's last slice, and the API checks that order's
+signature. Its tests passed, but one run of them stalled on a busy machine for a reason that was not found, so it was left out.
