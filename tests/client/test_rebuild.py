@@ -95,11 +95,11 @@ def test_a_malformed_backup_is_refused_before_anything_is_sent(replicas, backup)
     assert not any(service.calls for service in replicas.services)
 
 
-def test_the_roster_goes_first_and_observing_signs_nothing(replicas, backup):
+def test_the_roster_carries_the_order_and_observing_signs_nothing(replicas, backup):
     rebuild(replicas.client(), roster=backup / "hosts.csv", observe=True)
     sent = [(name, arguments[0]) for name, arguments in replicas.services[0].calls if name != "status"]
-    assert [name for name, _ in sent] == ["decide", "rebuild"]
-    assert sent[0][1].what.hosts[0]["host"] == "h1" and sent[1][1].generation is None
+    assert [name for name, _ in sent] == ["decide"]
+    assert sent[0][1].what.hosts[0]["host"] == "h1" and sent[0][1].what.order.generation is None
 
 
 @pytest.mark.parametrize(("now", "error"), [({"settled": False}, Unavailable), ({"phase": "rolled-back"}, Refused)])

@@ -19,9 +19,10 @@ from rollcall.common.net import pki, tls
 from rollcall.common.net.link import Link, frame
 from rollcall.gateway.core import rates
 from rollcall.model import blocks, requests
-from rollcall.model.errors import Forbidden, Refused
+from rollcall.model.errors import Forbidden, Refused, RollcallError
 from rollcall.model.machine import Change
 from rollcall.model.protocol import agent, gateway
+from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import make_row
 from tests.faults.rig import until
 
@@ -228,6 +229,13 @@ def set_power(rig, vm, host, old, new):
     before, after = ({"vms": [make_row("vms", fields | {"power": power})]} for power in (old, new))
     rig.site.files.machine(rig.site.plan.layout.machines.index(host)).append(Change(before, after))
     until(lambda: rig.client.read(requests.Ref(kind="vm", id=vm)).fields["power"] == new, f"{vm} to be {new}")
+
+
+def test_an_order_that_comes_with_a_roster_needs_the_operators_signature_too(rig):
+    status = rig.client.status()
+    signed = sign(Generation(status.generation + 1, status.store, time.time()), Ed25519PrivateKey.generate())
+    with pytest.raises(RollcallError, match="did not sign"):
+        rig.client.decide(requests.Roster(order=requests.Rebuild(generation=signed)))
 
 
 def test_forged_replayed_and_outdated_approvals_change_nothing_and_are_audited(rig):

@@ -200,9 +200,12 @@ def _begin(
         generation = _generation(status, key, unsigned.backup_epoch) if key else None
         order = msgspec.structs.replace(unsigned, generation=generation, after=status.index)
         try:
-            if roster:  # It comes first, or the store could call a scope complete without waiting for its hosts.
-                client.decide(msgspec.structs.replace(roster, order=order), "rebuild --roster", after=status.index)
-            status = msgspec.structs.replace(status, index=client.rebuild(order).index)
+            if roster:
+                both = msgspec.structs.replace(roster, order=order)
+                decided = client.decide(both, "rebuild --roster", after=status.index)
+            else:
+                decided = client.rebuild(order)
+            status = msgspec.structs.replace(status, index=decided.index)
             break
         except Refused as error:  # An agent with a higher generation, or another run of this, came in between.
             if error.code not in ("older-generation", "overtaken") or not tries_left:

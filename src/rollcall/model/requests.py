@@ -118,7 +118,7 @@ class Roster(Act, frozen=True, kw_only=True, omit_defaults=True):
     """The list of hosts is whole: those known so far, and these rows of hosts.csv."""
 
     hosts: list[dict[str, str]] = []
-    order: Rebuild | None = None  # One that is to follow. If that would be refused, so is this.
+    order: Rebuild | None = None  # To be carried out with it. If that is refused, so is this.
 
 
 class Seal(Act, frozen=True, kw_only=True):

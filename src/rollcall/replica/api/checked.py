@@ -15,9 +15,12 @@ class Checked(Proxy):
         super().__init__(link)
         self._key, self.backup_part = operator, parts.save
 
-    async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> object:
-        if order.generation:
+    def _verify_order(self, order: requests.Rebuild | None) -> None:
+        if order and order.generation:
             verify(order.generation, Generation, self._key)
+
+    async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> object:
+        self._verify_order(order)
         return await self._ask("rebuild", order, who, serial=serial)
 
     async def decide(self, decision: requests.Decision, who: str, *, serial: str) -> object:
@@ -25,6 +28,8 @@ class Checked(Proxy):
             verify(decision.what.generation, Generation, self._key)
         elif isinstance(decision.what, requests.Revoke) and decision.what.signed:
             verify(decision.what.signed, Revocation, self._key)
+        elif isinstance(decision.what, requests.Roster):
+            self._verify_order(decision.what.order)
         elif isinstance(decision.what, requests.Apply):
             approvals = decision.what.approvals
             await asyncio.to_thread(lambda: [verify(approval, Approval, self._key) for approval in approvals])

@@ -8,7 +8,7 @@ many bytes of reports do. See journal/what-a-read-waits-for.md.
 from itertools import islice
 
 from rollcall.model.protocol import gateway
-from rollcall.model.requests import is_being_read
+from rollcall.model.requests import Roster, is_being_read
 from rollcall.replica.ledger import entries, parts, prefetch
 from rollcall.replica.ledger.world import Expected, World
 
@@ -62,4 +62,6 @@ def _may_finish_backup(world: World, entry: entries.Entry, came: set[int]) -> bo
     if isinstance(entry, entries.BackupPart) and parts.wanted(state, entry.backup, entry.number):
         came.add(entry.number)
         return state.backup_missing <= came and not is_being_read(state.backup)
+    if isinstance(entry, entries.Decide) and isinstance(entry.decision.what, Roster):
+        return entry.decision.what.order is not None
     return isinstance(entry, entries.Begin)

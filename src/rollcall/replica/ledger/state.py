@@ -6,7 +6,7 @@ import msgspec
 
 from rollcall.model import views
 from rollcall.model.protocol.agent import Hello, Order, Report
-from rollcall.model.requests import Provision
+from rollcall.model.requests import Provision, Rebuild
 from rollcall.model.signed import Signed
 from rollcall.model.tables import Key, Row
 from rollcall.model.travellers import Traveller
@@ -290,7 +290,7 @@ class Chore(msgspec.Struct):
     who: str = ""
     why: str = ""
     racks: list[str] = []  # To be retired with the last slice.
-    with_order: bool = False  # A roster that was sent ahead of a rebuild's order.
+    order: Rebuild | None = None  # It came with a roster, and is carried out with the last slice.
 
 
 class Map(msgspec.Struct):

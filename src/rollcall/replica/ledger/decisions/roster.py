@@ -22,7 +22,7 @@ def confirm_roster(world: World, what: requests.Roster) -> Result | Chore:
     if what.order:
         order.check(world, what.order)
     _refuse_two_places(what.hosts)
-    chore = Chore("check-roster", [], with_order=what.order is not None)
+    chore = Chore("check-roster", [], order=what.order)
     if len(what.hosts) > HOSTS_PER_PIECE:
         pieces = (what.hosts[first : first + HOSTS_PER_PIECE] for first in range(0, len(what.hosts), HOSTS_PER_PIECE))
         chore.items = [msgspec.json.encode(piece).decode() for piece in pieces]
@@ -71,7 +71,9 @@ def _is_good(piece: str) -> bool:
 def checked(world: World, chore: Chore) -> Chore:
     for bad in chore.done:
         _rows(_decode(bad))
-    return Chore("roster", chore.items, with_order=chore.with_order)
+    if chore.order:
+        order.check(world, chore.order)
+    return Chore("roster", chore.items, order=chore.order)
 
 
 def take_some(world: World, pieces: list[str]) -> list[str]:
@@ -81,9 +83,15 @@ def take_some(world: World, pieces: list[str]) -> list[str]:
 
 
 def confirmed(world: World, chore: Chore | None = None) -> Result:
-    """One that comes with an order does not speak for the store's backup, which that order or the next may drop."""
-    hosts, with_order = world.topology.hosts, chore and chore.with_order
-    for name in [host.name for host in hosts.values() if host.known_from == "backup" and not with_order]:
+    """One that comes with an order does not speak for the store's backup, which that order or the next may drop.
+
+    The order comes last, or the store could call a scope complete without waiting for the roster's hosts.
+    """
+    hosts, ordered = world.topology.hosts, chore.order if chore else None
+    if ordered:
+        order.check(world, ordered)
+    for name in [host.name for host in hosts.values() if host.known_from == "backup" and not ordered]:
         world.topology.witness(name)  # It is on the confirmed list now, even if the backup is replaced.
-    world.state.roster = True
-    return f"Confirmed the list of {len(hosts)} hosts", len(hosts)
+    world.state.roster, count = True, len(hosts)
+    summary = f"Confirmed the list of {count} hosts"
+    return f"{summary}. {order.begin(world, ordered)[0]}" if ordered else summary, count
