@@ -29,7 +29,11 @@ run again with a link that passes that request and delays the decision, and the 
 **Cost.** One status request before each decision. Of two decisions on one subject that are under way at once, the second is
 refused. `rebuild` retries by itself.
 
-**Still open** (`tests/ledger/test_late_limits.py`, expected to fail). A raw request with no `after` can land late: nothing in it tells it from
-a new one, and refusing it would break programs written for 0.3.0. And `rebuild --roster` is two entries, so the roster stays if the order
-never counts. A fix was written in which the ledger carries the order out with the roster's last slice, and the API checks that order's
-signature. Its tests passed, but one run of them stalled on a busy machine for a reason that was not found, so it was left out.
+**`rebuild --roster`** was two entries, so the roster stayed if the order never counted. It is now one decision, and the ledger carries the order out
+with the roster's last slice (`decisions/roster.py`). The API checks that order's signature as it does any other's. The audit log has one record for both.
+A roster of over 1,000 hosts is taken in slices. If a rival order lands between two of them, it is refused and not confirmed, but its rows so far stay,
+so those hosts are waited for. `rebuild` then tries again by itself. One run of this change's tests stalled on a busy machine with two tests
+unfinished, for a reason that was not found.
+
+**Still open** (`tests/ledger/test_late_limits.py`, expected to fail). A raw request with no `after` can land late. No fix is possible: its bytes
+are those of a new request, and refusing both would break programs written for 0.3.0.
