@@ -13,3 +13,7 @@ second, and leave, which takes a round trip, has always lapsed when it comes. Or
 not give up either, since `lapsed_renewals` counts only renewals that had run out on arrival.
 
 **Test.** `tests/outsider/test_create_on_a_slow_link.py`. With `ROLLCALL_CONTROL=1` the round trip is 2.4 s at most, and it passes.
+
+**Fix.** Only a lapse of 2 s or more voids leave, or drops a create that waits for it. The act itself still needs a valid lease.
+
+**Cost.** Leave may be 2 s older than a lease.

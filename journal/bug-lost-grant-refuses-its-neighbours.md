@@ -13,3 +13,7 @@ planner. `Placement._step` refuses any that was placed over `STALE_S` ago, and c
 
 **Test.** `tests/outsider/test_lost_grant_refuses_its_neighbours.py`. With `ROLLCALL_CONTROL=1` the other host reports another
 address, and it passes.
+
+**Fix.** Time in the queue of an agent that answers does not count towards `STALE_S`.
+
+**Cost.** The planner looks through the host's tasks for each such job. Not measured.

@@ -129,7 +129,7 @@ def test_the_stores_leave_to_create_does_not_outlast_the_lease():
     world.run()
     session = agent.core.lines[0].session
     assert session.has_saved(2) and agent.held
-    session.lease_until = world.time  # As after a pause.
+    session.lease_until = world.time - 5  # As after a pause.
     agent.hear(Ping(session.number, world.time, 6.0, 1, Position()))
     agent.release()
     assert [report.intent for report in agent.sent(Report)].count("make") == 2 and len(agent.machine.acts) == 1

@@ -5,8 +5,6 @@ import re
 import socket
 import time
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import random_id
 from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, roll_call, setting_up
@@ -48,7 +46,6 @@ def code_of_a_provision(cloud, name):
     return until(ended, 90)
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="its leave lapses before it comes")
 def test_a_slow_host_either_makes_the_vm_or_says_that_it_takes_no_commands(tmp_path):
     with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud, SlowAgent(cloud, "a") as link:
         with setting_up():

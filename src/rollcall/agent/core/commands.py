@@ -72,7 +72,8 @@ class Commands:
     def prepare_create(self, now: Now) -> None:
         """Only the create that is next, since a crash leaves in doubt each one whose intent the store has."""
         while not self._running and (job := next(iter(self._waiting.values()), None)) and job.lacks_leave:
-            if job.revision > self._fence.synced or not self._lapses(job, now):
+            is_hopeless = job.session.lapsed_renewals or job.session.has_long_lapsed(now.steady)
+            if job.revision > self._fence.synced or not (is_hopeless and self._lapses(job, now)):
                 self._ask_leave(job)
                 return
 

@@ -24,6 +24,7 @@ from rollcall.model.protocol.agent import (
 from rollcall.model.tables import Tables
 
 MAX_OUTCOMES = 256  # In one report.
+BRIEF_LAPSE_S = 2.0  # On a slow link each renewal may run out before the next comes.
 TOO_SLOW = "its messages take longer to arrive than a lease lasts"
 
 
@@ -42,7 +43,7 @@ class Session:
         self.disk_trouble = self._told_unfit = ""
         self.is_slow = False  # It has given up on a command for want of a lease, and has had none since.
         self.lapsed_renewals = 0  # In a row, that had run out when they arrived.
-        self.gaps = 0  # How often the lease had run out before a renewal came.
+        self.gaps = 0  # How often the lease had long run out when a renewal came.
         self.sequence = 0  # Of the last report built.
         # The store has heard of every step before this one. If it was rolled back, that is less than it acknowledged.
         self.version = acknowledged if welcome.heard is None else min(acknowledged, welcome.heard)
@@ -74,8 +75,11 @@ class Session:
     def owes_fitness(self) -> bool:
         return self.unfit != self._told_unfit
 
+    def has_long_lapsed(self, now: float) -> bool:
+        return self.lease_until + BRIEF_LAPSE_S <= now
+
     def renew(self, until: float, now: float) -> None:
-        self.gaps += self.lease_until <= now
+        self.gaps += self.has_long_lapsed(now)
         self.lease_until = max(self.lease_until, until)
         self.lapsed_renewals = self.lapsed_renewals + 1 if self.lease_until <= now else 0
         self.is_slow &= self.lapsed_renewals > 0

@@ -84,6 +84,14 @@ def _answered(world: World, calls: Calls) -> bool:
     return calls.everyone < 0 or world.cover.progress().round > calls.everyone
 
 
+def _waits_its_turn(world: World, job: Job) -> bool:
+    """Its create is queued at an agent that answers, which is no interruption."""
+    source = world.topology.agent(job.host) if job.orders and not job.doubt else None
+    if not (source and source.reachable):
+        return False
+    return any(task.vm == job.request.vm and task.intent == "awaited" for task in source.tasks)
+
+
 def _new_draft(world: World, vm: str, now: float) -> Draft:
     """A job that came with a choice needs the planner only if that fails, or takes long."""
     if not (choice := world.state.choices.get(vm)):
@@ -122,7 +130,7 @@ class Placement:
         planned: list[entries.Planned] = []
         for vm, draft in self._drafts.items():
             job = jobs[vm]
-            if job.host and not draft.placed_at:
+            if job.host and (not draft.placed_at or _waits_its_turn(world, job)):
                 draft.placed_at = now
             if looks and job.doubt and now >= draft.look_at:
                 looks -= 1
