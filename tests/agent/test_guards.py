@@ -379,7 +379,9 @@ def test_continuity_an_agent_that_has_become_slow_keeps_its_lease():
     world.run(20)
     assert world.time < agent.core.lines[0].session.lease_until <= world.gateway.core.uplink.lease_until
     world.store.order(CREATE)
-    world.run(agent.late_s + 0.2)  # Its intent has to reach the store.
+    world.run()
+    assert agent.sent(Report)[-1].intent == CREATE.id  # It asks at once, and acts as soon as the store has heard.
+    world.run(agent.late_s)
     assert len(agent.did(Act)) == 1
 
 

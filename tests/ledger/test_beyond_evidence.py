@@ -3,6 +3,7 @@
 import pytest
 
 from tests.ledger.desk import Desk, host_row, rows
+from tests.ledger.test_usurped_host import WEB, emptied
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
 unseen = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-what-nobody-knows.md")
@@ -26,3 +27,27 @@ def test_a_rack_is_not_complete_without_a_silent_host_that_its_switch_misses():
     desk.join("hv")
     desk.settle()
     assert desk.read("scope", "rack:r1") != "complete"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-clone-of-a-paused-host.md")
+def test_a_second_machine_that_shows_no_hardware_of_its_own_does_not_prove_the_firsts_vms_gone():
+    """The first is cut off, and still runs the VM."""
+    assert emptied("hv1", WEB, "other/7/").read("vm", "web") != "absent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-hosts-not-awaited.md")
+def test_a_volume_that_moved_to_a_silent_hypervisor_as_its_first_is_not_absent():
+    desk = Desk(rows(hosts=[host_row(host) for host in ("hv", "dark", "st")], volumes=[{"volume": "v", "host": "st"}]))
+    desk.join("hv")
+    desk.join("st")
+    desk.settle()
+    assert desk.read("volume", "v") != "absent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-refuses-made-vm.md")
+def test_a_restored_store_does_not_refuse_a_request_whose_vm_is_on_a_silent_host():
+    """It is from before the request, which made its VM on `dark`."""
+    desk = Desk(rows(hosts=[host_row("hv"), host_row("dark")], subnets=[SUBNET]))
+    desk.join("hv")
+    desk.settle()
+    assert desk.provision("made", subnet="s").outcome != "refused"
