@@ -14,8 +14,10 @@ host's present rack. A host that was moved from r1 to r2 since the backup still 
 
 **Cause.** The bundle writes the backup's rack into `agent.toml` (`agent/bundle/manifest.py`, `machine`), so five-day-old data comes
 back as the agent's own word. `Topology._describe` puts that above the roster. `Cables.strangers` counts a host in the roster's rack,
-or in its cable's, only while it is silent. By the code, a cable to the switch of r2 does not help either. Nothing tells the operator
-that the two disagree.
+or in its cable's, only while it is silent. Nothing tells the operator that the two disagree.
 
 **Test.** `tests/outsider/test_bundle_keeps_old_rack.py`, expected to fail. With `ROLLCALL_CONTROL=1` the backup has the present
 rack, and it passes.
+
+**It needs no bundle and no roster.** An agent that names no rack is in the backup's. While it answers, a provision in r2 does not
+call it, even if whole cables show it at the switch of r2. `tests/outsider/test_cabled_host_not_called.py` shows that, likewise.
