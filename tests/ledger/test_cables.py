@@ -1,4 +1,4 @@
-"""Which racks are accounted for, and where a silent host is awaited. Subnet `sN` reaches rack `rN` only."""
+"""Which racks are accounted for, and where a host is awaited. Subnet `sN` reaches rack `rN` only."""
 
 from random import Random
 
@@ -43,6 +43,20 @@ def awaiting(desk, name="x"):
         subnets = (desk.world.topology.subnet(each["subnet"]) for each in SUBNETS)
         return " ".join(subnet.name for subnet in subnets if name in desk.world.cover.reach(subnet).missing)
 
+    return also_after_a_restart(desk, ask)
+
+
+def calling(desk, name="x"):
+    """The subnets whose roll call includes the host, here too with a snapshot."""
+
+    def ask():
+        subnets = (desk.world.topology.subnet(each["subnet"]) for each in SUBNETS)
+        return " ".join(subnet.name for subnet in subnets if name in (desk.world.cover.members(subnet) or [name]))
+
+    return also_after_a_restart(desk, ask)
+
+
+def also_after_a_restart(desk, ask):
     world, answer = desk.world, ask()
     desk.restart()
     assert ask() == answer
@@ -149,6 +163,69 @@ PLACES = {
 def test_a_dark_host_is_awaited_where_it_could_be(case):
     expected, cables, options = PLACES[case]
     assert awaiting(fleet(cables, **options)) == expected
+
+
+MOVED, SHARED, NAMELESS = WHOLE | {"sw1": "a", "sw2": "b x"}, {"sw2": "a b x", "sw3": "c"}, {"now_in": {"x": ""}}
+# The subnets that call it, and those that may put a VM on it.
+ANSWERING = {
+    "at home": ("s1", "s1", WHOLE, {}),
+    "it names no rack, and its cable is at home": ("s1", "s1", WHOLE, NAMELESS),
+    "a roster puts it elsewhere": ("s1 s2", "", {}, {"roster": {"x": "r2"}}),
+    "it names no rack, and a roster moves it": ("s2", "s2", {}, NAMELESS | {"roster": {"x": "r2"}}),
+    "cabled elsewhere": ("s1 s2", "", MOVED, {}),
+    "it names no rack, and is cabled elsewhere": ("s1 s2", "", MOVED, NAMELESS),
+    "cabled elsewhere than the roster says": ("s1 s2", "s1", MOVED, {"roster": {"x": "r1"}}),
+    "cabled to two racks": ("s1 s2", "s1", WHOLE | {"sw2": "b x"}, {}),
+    "two racks share its switch": ("s1 s2", "s1", SHARED, {"racks": without("sw1")}),
+    "a roster picks one": ("s1", "s1", SHARED, {"racks": without("sw1"), "roster": {"x": "r1"}}),
+    "a bare roster confirms its own word": ("s1", "s1", {}, BARE),
+    "only the backup places it": ("s1 s2", "s1", {"sw3": "c"}, NAMELESS | BARE),
+}
+
+
+@pytest.mark.parametrize("case", ANSWERING)
+def test_a_host_that_answers_counts_where_it_could_be(case):
+    expected, hosting, cables, options = ANSWERING[case]
+    desk = fleet(cables, dark=(), **options)
+    assert calling(desk) == expected
+    for name in ("s1", "s2", "s3"):
+        asked = desk.world.state.index
+        desk.roll_call(*(host for host in desk.connections if host != "x"))
+        assert desk.world.cover.reach(desk.world.topology.subnet(name)).covered(asked) == (name not in expected)
+        outcome = desk.provision(name, subnet=name, host="x")
+        assert outcome.outcome == "created" if name in hosting else outcome.problem.code == "host-out-of-reach"
+    rack = options.get("now_in", {}).get("x", "r1")
+    desk.report("x", rows(hosts=[host_row("x", rack) | {"unsure": "ips"}]), rows(hosts=[host_row("x", rack)]))
+    assert awaiting(desk) == expected
+
+
+def test_a_host_whose_cable_is_pulled_may_answer_from_any_rack_without_whole_cables():
+    desk = fleet({"sw1": "a x", "sw3": "c"}, dark=(), roster={})
+    assert calling(desk) == "s1"
+    desk.report("sw1", removed=links("sw1", "x"))
+    assert calling(desk) == "s1 s2"
+
+
+def test_a_vm_that_hides_its_ports_holds_up_every_rack_that_its_host_could_be_in():
+    desk, hider = fleet(MOVED, dark=()), rows(vms=[{"vm": "hider", "host": "x", "unsure": "ports"}])
+    assert awaiting(desk) == ""
+    desk.report("x", hider)
+    assert awaiting(desk) == "s1 s2"
+    desk.report("x", removed=hider, why="deleted")
+    assert awaiting(desk) == ""
+
+
+def test_a_host_in_dispute_takes_vms_once_its_setting_is_mended():
+    desk = fleet({}, dark=(), roster={"x": "r2"})
+    problem = desk.provision("early", subnet="s2", host="x").problem
+    assert "on record in rack r1, but the roster puts it in r2" in problem.message and "`rack`" in problem.next_step
+    desk.report("x", rows(hosts=[host_row("x", "r2")]), rows(hosts=[host_row("x", "r1")]))
+    assert calling(desk) == "s2" and desk.provision("late", subnet="s2", host="x").outcome == "created"
+
+
+def test_a_subnet_that_reaches_both_racks_may_use_a_host_in_dispute():
+    desk = fleet(MOVED, dark=(), stated=[SUBNETS[0] | {"racks": "r1 r2"}])
+    assert desk.provision("new", subnet="s1", host="x").outcome == "created"
 
 
 @pytest.mark.parametrize(("cables", "expected"), [({"sw2": "b sw9"}, "s1 s2"), ({}, "s1 s2 s3")])
@@ -300,3 +377,4 @@ def test_what_is_cached_never_changes_the_answer(seed):
             plugged ^= {(host, peer)}
         for name in (random.choice(hosts), "alias", UNLISTED):
             awaiting(desk, name)
+            calling(desk, name)

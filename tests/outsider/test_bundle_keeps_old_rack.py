@@ -5,22 +5,17 @@ import json
 import subprocess
 import sys
 
-import pytest
-
 from tests.outsider import machine
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row, write_tables
-from tests.outsider.small_cloud import CONTROL, guest, provision, roll_call, setting_up
+from tests.outsider.small_cloud import guest, provision, roll_call, setting_up
 
 PRESENT = {"a": "r1", "b": "r2", "moved": "r2"}
-IN_THE_BACKUP = PRESENT | ({} if CONTROL else {"moved": "r1"})
+IN_THE_BACKUP = PRESENT | {"moved": "r1"}
 SUBNETS = {
     "a": row("subnets", "only-r1", "n1", "10.1.0.0/24", "r1", ""),
     "b": row("subnets", "only-r2", "n2", "10.2.0.0/24", "r2", ""),
 }
-open_bug = pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-bundle-keeps-old-rack.md"
-)
 
 
 def hosts(racks):
@@ -63,13 +58,11 @@ def by_the_runbook(folder):
         yield cloud
 
 
-@open_bug
 def test_no_vm_is_put_on_a_host_that_its_subnet_does_not_reach(tmp_path):
     with by_the_runbook(tmp_path) as cloud:
         assert provision(cloud, subnet="only-r1", host="moved")["outcome"] == "refused"
 
 
-@open_bug
 def test_an_address_that_the_moved_host_hides_is_not_given_out(tmp_path):
     """It says that it cannot see all of its addresses, so it counts as silent for them."""
     with by_the_runbook(tmp_path) as cloud:
@@ -81,7 +74,6 @@ def test_an_address_that_the_moved_host_hides_is_not_given_out(tmp_path):
         assert provision(cloud, subnet="only-r2", ip="10.2.0.7", host="b")["outcome"] == "refused"
 
 
-@open_bug
 def test_an_address_that_the_moved_host_has_just_taken_is_not_given_out(tmp_path):
     """Only a roll call makes it scan, and the provision must call every host in the subnet's reach."""
     with by_the_runbook(tmp_path) as cloud:

@@ -1,10 +1,8 @@
-"""A host that answers counts only in the backup's rack, although whole cables show it in another."""
-
-import pytest
+"""A host that answers counts in the rack where its cable shows it, although the backup has it in another."""
 
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row, write_tables
-from tests.outsider.small_cloud import CONTROL, guest, provision, roll_call, setting_up
+from tests.outsider.small_cloud import guest, provision, roll_call, setting_up
 
 SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "r2", "")
 
@@ -13,14 +11,13 @@ def switch(name, *peers):
     return "switch", {"links": [row("links", name, peer) for peer in peers]}
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-bundle-keeps-old-rack.md")
 def test_a_provision_calls_a_host_that_is_cabled_into_the_subnets_reach(tmp_path):
     """Its agent names no rack, and scans only for a roll call."""
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {"subnets": [SUBNET]}), "moved": ("hypervisor", {})}
     machines |= {"sw1": switch("sw1", "a"), "sw2": switch("sw2", "b", "moved")}
     with Cloud(tmp_path) as cloud:
         with setting_up():
-            cloud.add_agents(machines, racks={"b": "r2", "sw2": "r2", "moved": "r2" if CONTROL else "r1"})
+            cloud.add_agents(machines, racks={"b": "r2", "sw2": "r2", "moved": "r1"})
             cloud.kill("moved")
             config = tmp_path / "agents/moved/agent.toml"
             lines = [line for line in config.read_text().splitlines() if not line.startswith("rack =")]

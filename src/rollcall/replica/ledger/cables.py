@@ -1,4 +1,4 @@
-"""The first two rules of evidence: which racks are accounted for, and where a silent host may be.
+"""The first two rules of evidence: which racks are accounted for, and where a host may be.
 
 A switch *serves* its own rack, and the rack of each hypervisor that it leads to and that has reported. A rack's cables
 are *whole* if the switches that serve it answer, list cables, and lead to every hypervisor that reported from it.
@@ -7,6 +7,9 @@ A rack is *accounted for* if its cables are whole or a roster is confirmed.
 A silent host counts in its rack on record, in the rack that a roster gives it, and in those served by a switch that
 leads to it. With neither cable nor roster it is *unplaced*, and counts in every rack whose cables are not whole. If
 its own rack is accounted for without it, it is *lost* too, and counts in every subnet.
+
+A host that answers may have moved as well, since its `rack` setting can be as old as the backup. It counts in the same
+racks, but is never lost, and only a pulled cable or the lack of that setting leaves it unplaced.
 
 A change to a host costs as much as it has cables, and to a switch as much as it serves racks.
 """
@@ -37,6 +40,8 @@ class Cables:
         self._missed, self._sent_here = Pairs(), Pairs()
         self._adrift = Pairs()  # The unplaced of all racks, by SILENT or OFF.
         self._behind = Pairs()  # By switch: the silent hosts that it leads to.
+        self._heard_behind = Pairs()  # And those that answer.
+        self._roaming = Pairs()  # Under "": the unplaced that answer.
         self._put_off: dict[Host, None] = {}  # Those that were rewired in a storm.
         self._silent: dict[Host, None] = {}
         self._racks_of_switch = defaultdict[str, set[str]](set)  # All that have ever depended on it.
@@ -45,6 +50,7 @@ class Cables:
         self._blank: set[str] = set()  # Racks whose switches list nothing, which matters once a subnet reaches them.
         self._reach_changes = -1
         self._few: dict[str, list[str]] = {}
+        self._unpicked: dict[str, list[str]] = {}  # By switch, of `_heard_behind`.
         self._untraced: set[str] = set()  # Racks whose entries in `_gaps` and `_lost` may be out of date.
 
     def refresh(self) -> bool:
@@ -67,7 +73,7 @@ class Cables:
                     found[rack] = names
                 else:
                     found.pop(rack, None)
-        self._few = {}
+        self._few, self._unpicked = {}, {}
         return True
 
     def switches(self, rack: str) -> Mapping[str, int]:
@@ -92,9 +98,39 @@ class Cables:
         found = {host for rack in named for host in self._sent_here[rack]}
         for switch in {switch for rack in named for switch in self._serving[rack]}:
             found.update(self._behind_switch(switch))
-        if self._roster and any(rack in self._gaps for rack in named):  # Or else those gaps block.
+        if self._may_hold_unplaced(named):
             found.update(islice(chain(self._adrift[SILENT], self._adrift[OFF]), MOST_NAMED))
         return sorted(host for host in found if hosts[host].rack not in named)
+
+    def visitors(self, racks: tuple[str, ...]) -> list[str]:
+        """Likewise those that answer. Each has its own word to give, so none is left out."""
+        named, hosts = [rack for rack in racks if rack], self._topology.hosts
+        found = {host for rack in named for host in self._rostered[rack] if hosts[host].answers}
+        for switch in {switch for rack in named for switch in self._serving[rack]}:
+            if switch not in self._unpicked:
+                self._unpicked[switch] = [h for h in self._heard_behind[switch] if not self._is_picked(h, switch)]
+            found.update(self._unpicked[switch])
+        if self._may_hold_unplaced(named):
+            found.update(self._roaming[""])
+        return sorted(host for host in found if hosts[host].rack not in racks)
+
+    def _may_hold_unplaced(self, racks: list[str]) -> bool:
+        """With no roster, a rack's gaps block it anyway."""
+        return self._roster and any(rack in self._gaps for rack in racks)
+
+    def rival_racks(self, name: str) -> dict[str, str]:
+        """Where a roster or else a cable puts a host, if not in its rack on record, each with the witness.
+
+        A rack may use another's switch, so a cable says so only if the rack's own switch leads to others alone."""
+        host = self._topology.hosts[name]
+        if (row := self._topology.map.roster_hosts.get(name)) and row.rack:
+            return {row.rack: "the roster"} if row.rack != host.rack else {}
+        racks = {self._rack_of(switch): switch for switch in self._topology.cables(name)}
+        if not racks or host.rack in racks:
+            return {}
+        if not any(users > 1 and self._rack_of(s) == host.rack for s, users in self._serving[host.rack].items()):
+            return {}
+        return {rack: f"its cable to {switch}" for rack, switch in racks.items() if rack}
 
     def is_beside_hypervisors(self, name: str) -> bool:
         """Whether cables place a silent host that has no rack. What only a core switch names may serve any rack."""
@@ -190,10 +226,14 @@ class Cables:
         pulled = silent and not cables and topology.was_unplugged(name)  # That says nothing against its rack's list.
         if reported and not cables and kind in ("hypervisor", "") and not pulled:
             facts.append((self._uncabled, rack, name))
-        if (row := topology.map.roster_hosts.get(name)) and row.rack:
-            facts.append((self._rostered, row.rack, name))
+        if rostered := (row := topology.map.roster_hosts.get(name)) and row.rack:
+            facts.append((self._rostered, rostered, name))
         if not silent:
             self._silent.pop(host, None)
+            for switch in cables:
+                facts.append((self._heard_behind, switch, name))
+            if not (cables or rostered) and (not topology.own_rack(host) or topology.was_unplugged(name)):
+                facts.append((self._roaming, "", name))
             return tuple(facts)
         self._silent[host] = None
         for switch in cables:

@@ -357,6 +357,23 @@ def room(world: World, source: Source, vm: str = "") -> tuple[int, int]:
     )
 
 
+def _check_reach(world: World, subnet: Subnet, host: str, rack: str) -> Obstacle | None:
+    """The subnet must reach every rack that the host is said to be in."""
+    rivals = world.cover.rival_racks(host) if rack else {}
+    reached = [each in subnet.racks for each in (rack, *rivals)]
+    if all(reached):
+        return None
+    if not any(reached):
+        return Obstacle("host-out-of-reach", f"Subnet {subnet.name} does not reach {host}", "Choose another host.")
+    others = ", and ".join(f"{witness} puts it in {other}" for other, witness in rivals.items())
+    message = f"Subnet {subnet.name} may not reach {host}: it is on record in rack {rack}, but {others}"
+    next_step = (
+        "Choose another host, or give its present rack both in `rollcall roster confirm FILE` and in its agent's "
+        "`rack` setting, if it has one."
+    )
+    return Obstacle("host-out-of-reach", message, next_step)
+
+
 def check_host(world: World, subnet: Subnet, host: str, job: Job) -> Obstacle | None:
     request, known = job.request, world.topology.hosts.get(host)
     if not known or known.kind not in ("hypervisor", ""):
@@ -364,8 +381,8 @@ def check_host(world: World, subnet: Subnet, host: str, job: Job) -> Obstacle | 
     source = commandable(world, host, "hypervisor")
     if isinstance(source, Obstacle):
         return source
-    if subnet.racks and known.rack not in subnet.racks:
-        return Obstacle("host-out-of-reach", f"Subnet {subnet.name} does not reach {host}", "Choose another host.")
+    if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack)):
+        return obstacle
     vcpus, ram = room(world, source, request.vm)
     if vcpus < request.vcpus or ram < request.ram_mb:
         return Obstacle("no-room", f"{host} has only {vcpus} vcpus and {ram} MiB free", "Choose another host.")
