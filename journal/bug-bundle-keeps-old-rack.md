@@ -1,23 +1,38 @@
-# A host that has changed racks stays in its old one, whatever the roster says
+# A host that had changed racks counted only in its old one while it answered
 
 **Found by** an independent tester (a model), part: the operator's tools.
 
-**How it shows.** Follow the runbook: `enroll bundle --roster backup/hosts.csv`, `rebuild`, and `roster confirm hosts.csv` with every
-host's present rack. A host that was moved from r1 to r2 since the backup still reads r1. The queue is empty and the cloud `complete`.
+**How it showed.** Follow the runbook: `enroll bundle --roster backup/hosts.csv`, `rebuild`, and `roster confirm hosts.csv` with every
+host's present rack. For a host that was moved from r1 to r2 since the backup:
 
-- A provision in a subnet of r2 does not call that host. If it has taken the address since its last scan, the address is given out
-  twice, with the proof `roll-call`.
-- If the host is `unsure` of its addresses, the subnets of r2 stay open.
-- A VM of a subnet that reaches only r1 is created on it.
+- A provision in a subnet of r2 did not call it. If it had taken the address since its last scan, the address was given out twice.
+- If it was `unsure` of its addresses, the subnets of r2 stayed open.
+- A VM of a subnet that reaches only r1 was created on it.
 
-**The promise.** 4 and 5; "FILE also settles their racks" in docs/cli.md; and the proof `roll-call` in docs/architecture.md.
+It needed no bundle and no roster. An agent that names no rack was in the backup's, even if whole cables showed it at the switch of r2.
 
-**Cause.** The bundle writes the backup's rack into `agent.toml` (`agent/bundle/manifest.py`, `machine`), so five-day-old data comes
-back as the agent's own word. `Topology._describe` puts that above the roster. `Cables.strangers` counts a host in the roster's rack,
-or in its cable's, only while it is silent. Nothing tells the operator that the two disagree.
+**The promise.** 4 and 5, and the proof `roll-call` in docs/architecture.md.
 
-**Test.** `tests/outsider/test_bundle_keeps_old_rack.py`, expected to fail. With `ROLLCALL_CONTROL=1` the backup has the present
-rack, and it passes.
+**Cause.** The second [rule of evidence](moved-hosts.md) doubted only a silent host's place. One that answered was taken to know its
+rack, but that is a setting, which the bundle copies from the backup, or else the backup's own row.
 
-**It needs no bundle and no roster.** An agent that names no rack is in the backup's. While it answers, a provision in r2 does not
-call it, even if whole cables show it at the switch of r2. `tests/outsider/test_cabled_host_not_called.py` shows that, likewise.
+**Fix.** `Cables.visitors` counts a host that answers in the roster's rack and in those that its switch serves. If nothing but the
+backup places it, or its cable was pulled, it counts in every rack whose cables are not whole. `Cover` waits for those hosts and
+calls them. `check_host` wants the subnet to reach every rack in `Cables.rival_racks` as well, and its refusal says what to mend.
+
+| Option not taken | Why |
+| --- | --- |
+| Leave the rack out of the bundle | The backup's row then places the host just the same, and one that the backup lacks has no rack at all |
+| Let the roster outrank the agent | The roster may be the older one: `rebuild --roster` is often given an old file, and hosts move after it is confirmed |
+| Place no VM on a host whose switch is in another rack | Racks share switches, and such a cloud would need a roster file where it needs none today |
+
+**Cost.** Racks that share a switch call each other's hosts for a provision with no registrar, until a roster file picks a rack for
+each. That includes the old rack of a moved host, which calls the new one's. With no cables, no `rack` settings and no roster file, such a
+provision calls everyone. A host in dispute takes no VM in a subnet of only one of its racks. No format changes.
+
+**What remains.** `rollcall hosts` shows the rack on record, and the queue has no item for a dispute. A stale setting that no cable
+or roster row contradicts is believed, as `roster confirm` with no file says it may be. A moved host whose old rack has no other cabled
+hypervisor looks like one that shares a switch: it is called in both racks, but can get a VM of the old one.
+
+**Tests.** `tests/outsider/test_bundle_keeps_old_rack.py`, `tests/outsider/test_cabled_host_not_called.py`, and
+`test_a_host_that_answers_counts_where_it_could_be` with those after it in `tests/ledger/test_cables.py`.
