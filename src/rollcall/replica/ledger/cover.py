@@ -165,16 +165,20 @@ class Cover:
         if self._storm:
             return _IN_STORM
         strangers = [_of(self._roll.part(hosts))] if (hosts := self._cables.strangers(racks)) else []
-        return _together(*[self._rack(rack, table) for rack in racks], *strangers)
+        visitors = [self._among(hosts, table)] if (hosts := self._cables.visitors(racks)) else []
+        return _together(*[self._rack(rack, table) for rack in racks], *strangers, *visitors)
+
+    def _among(self, hosts: list[str], table: str) -> _Group:
+        doubts = self._topology.unsure or self._topology.unsure_guests.by_owner
+        unsure = [host for host in hosts if self._is_unsure(host, table)] if doubts else []
+        return _of(self._roll.part(hosts)).lacking(unsure)
 
     def _rack(self, rack: str, table: str) -> _Group:
         if (found := self._racks.setdefault(rack, {}).get(table)) is None:
             hosts = list(self._topology.racks.get(rack, ()))
             if not rack:
                 hosts = [h for h in hosts if self._topology.answers(h) or not self._cables.is_beside_hypervisors(h)]
-            doubts = self._topology.unsure or self._topology.unsure_guests.by_owner
-            unsure = [host for host in hosts if self._is_unsure(host, table)] if doubts else []
-            found = self._racks[rack][table] = _of(self._roll.part(hosts)).lacking(unsure)
+            found = self._racks[rack][table] = self._among(hosts, table)
         return found
 
     def rack(self, rack: str) -> Windows:
@@ -213,7 +217,8 @@ class Cover:
         self._refresh_cables()
         racks = ("", *subnet.racks)
         hosts = (host for rack in racks for host in self._topology.racks.get(rack, ()))
-        return tuple(dict.fromkeys((*hosts, *self._witnesses(racks), subnet.registrar)))
+        visitors = [] if self._storm else self._cables.visitors(racks)
+        return tuple(dict.fromkeys((*hosts, *visitors, *self._witnesses(racks), subnet.registrar)))
 
     def remedy(self, subnet: Subnet) -> tuple[str, str]:
         """What a refusal should add if more than silence in its own racks blocks the subnet, and the next step."""
@@ -249,6 +254,11 @@ class Cover:
         """Why the host, while it is silent, is awaited outside its rack as well. Empty if it is not."""
         self._refresh_cables()
         return "" if self._storm else self._cables.describe(host)
+
+    def rival_racks(self, host: str) -> dict[str, str]:
+        """Where the host is said to be other than in its rack on record, each with who says so."""
+        self._refresh_cables()
+        return {} if self._storm else self._cables.rival_racks(host)
 
     def unlisted_racks(self) -> dict[str, str]:
         """Racks that only a roster or more cables can account for, each with the reason."""
