@@ -66,7 +66,7 @@ class Topology:
         self.kinds = array("B")
         self.unlocated: dict[str, None] = {}  # Names in a large backup, of which `locate` has yet to hear.
         self.dirty_hosts: dict[Host, None] = {}  # For `Roll`, which empties it,
-        self.dirty_racks: set[str] = set()  # as it does the racks of hosts that were described anew,
+        self.dirty_racks: set[str] = set()  # as it does the racks of hosts whose row or doubts changed,
         self.answered: dict[Host, None] = {}  # and the hosts of which only a round has changed.
         self.rewired: dict[Host, None] = {}  # For `Cables`, likewise.
         self.registrars: dict[str, set[int]] = {}  # By subnet: sources whose own report makes them its registrar.
@@ -422,6 +422,7 @@ class Topology:
             del self.map.unsure_vms[row[0]]
         self._count_guest(row, change)
         self.touch(row[1])
+        self.dirty_racks.add(self.record(row[1]).rack)
 
     def _count_guest(self, row: Row, change: int) -> None:
         for table in unsure_of(row):
