@@ -1,0 +1,14 @@
+# The block device under a stopped VM's overlay is taken for a template
+
+**Found by** an independent tester (a model), part: recent changes to the real sources.
+
+**How it shows.** A stopped VM has a local qcow2 file with a UUID as its serial. Its base is an iSCSI unit under
+`/dev/disk/by-path`, of the volume `data`. That volume is given to a second VM, which can then overwrite the base. This breaks
+promise 5. Before stopped VMs' templates were excused, the host was unsure and the request was refused.
+
+**Cause.** `overlays.bases` drops a base if the top has a name and the base has none (`Disk.is_template_of`). Only an RBD name is
+known to be no volume's when it is not recognised. A device such as `/dev/mapper/mpatha`, or one whose volume's id is no UUID,
+may be any volume.
+
+**Test.** tests/real/machines/test_hidden_by_new_rules.py. The lab has no iSCSI in its kernel, so the first VM is only defined.
+With `ROLLCALL_CONTROL=1` the overlay has no serial, and the test passes.
