@@ -12,3 +12,6 @@ may be any volume.
 
 **Test.** tests/real/machines/test_hidden_by_new_rules.py. The lab has no iSCSI in its kernel, so the first VM is only defined.
 With `ROLLCALL_CONTROL=1` the overlay has no serial, and the test passes.
+
+**Fix.** Of the bases in a header, only an RBD image can pass for a template. The cost: any other nameless base that is
+not a local file blocks volumes while its VM is stopped.

@@ -11,3 +11,6 @@ headers' formats were read, it was refused.
 from a `<backingStore>` of the definition, whose format libvirt does take.
 
 **Test.** tests/real/machines/test_hidden_by_new_rules.py. With `ROLLCALL_CONTROL=1` the header has the format, and it passes.
+
+**Fix.** A base is read as qcow2 unless the header above it names another format. The cost: under an old header, what a
+guest wrote to a raw base can still hold a volume needlessly.

@@ -13,3 +13,6 @@ This breaks promise 5, and docs/machines.md: "The host's own addresses on each b
 device's, and such a network has no `<ip>`. psutil lists a labelled address under its label.
 
 **Test.** tests/real/machines/test_hosts_other_addresses.py. With `ROLLCALL_CONTROL=1` it leaves out the triggers, and passes.
+
+**Fix.** `leases.own_addresses` lists every device's addresses without their labels, and gives each libvirt network
+those of its bridge. It costs nothing.

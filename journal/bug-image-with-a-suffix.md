@@ -12,7 +12,6 @@ whole name. Storage takes the whole rest of the name as the id.
 **Test.** tests/real/machines/test_image_with_a_suffix.py. With `ROLLCALL_CONTROL=1` it leaves out the trigger, and
 passes.
 
-**Fix.** An RBD image's id is the whole rest of its name, as on storage. For other disks and for a QEMU command line,
-words joined to the UUID by `-` or `_` belong to the id, but for udev's `-lun-N`. A disk that is not RBD and has a UUID
-as its serial is cinder's, whose drivers add words of their own, so it is read as before. Holding both ids was rejected:
-the second would be written into the repair as the volume's image. It costs nothing.
+**Fix.** An RBD image's id is the whole rest of its name, as on storage. An iSCSI or block disk with no UUID as its
+serial holds both ids. A first attempt took the longer id alone for every disk, and [gave out a volume whose partition
+was in use](bug-partition-taken-for-a-volume.md), which has the cost.

@@ -14,9 +14,10 @@ more than 10 s behind the one that sends, the word is lost, and never comes agai
 That this is what happened in CI is inferred. Holding that one reply back gives the same error: a rule in the lab drops packets
 with the text `revived` until 13 s after the heartbeat was renewed.
 
-**Fix.** If the agent logs that it reports again after a failure, and was not revived, the fixture makes the heartbeat old again.
+**Fix.** If the agent logs that it reports again after a failure, and was not revived, the fixture keeps making the heartbeat old.
 The deadline is the same, and so is all that the tests assert. With the reply held back, the old fixture failed and the new one
-passed, in one run each.
+passed, in one run each. That version tried once for each recovery. An independent tester (a model) checked the cause against neutron's source,
+found the fixture as strict, and named three ways in which a single try could be lost. So it now tries until the agent is revived.
 
 **A failed attempt to show it.** Pausing neutron's server over two reports did not lose the reply: the first report that the server
 handled afterwards was one that the agent still waited for.

@@ -15,3 +15,7 @@ nothing is in doubt, although no storage knows that name.
 
 **Test.** tests/real/machines/test_hidden_by_new_rules.py. The lab has no device mapper, so the first VM is only defined.
 With `ROLLCALL_CONTROL=1` it has the whole device, and the test passes.
+
+**Fix.** `volumes_in` gives the bare UUID again, so that is always held. An iSCSI or block disk whose name goes on,
+other than with `-lun-N` or `-partN`, holds the longer id too. The cost: a copy named so reads as a second user of its
+original.

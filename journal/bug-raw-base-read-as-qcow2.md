@@ -11,5 +11,5 @@ data chooses which path the agent reports or opens.
 **Test.** tests/real/machines/test_overlay_bases.py, with `-k test_what_a_guest_wrote`. With `ROLLCALL_CONTROL=1` it
 leaves out the trigger, and passes.
 
-**Fix.** `overlays` reads the backing format from the header's extension, and goes on only into a qcow2 image. With no
-stated format it holds the base and stops there. It costs nothing.
+**Fix.** `overlays` reads the backing format from the header's extension, and stops at an image that is not qcow2. A
+first attempt also stopped where no format is stated, which [gave a volume out](bug-format-in-the-definition.md).

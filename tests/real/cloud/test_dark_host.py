@@ -48,7 +48,7 @@ def in_use(scene, truth, first_repair):
 def healed(cloud, operator, in_use):
     """hv2's old daemons were never held, and now find the message bus and a database that lacks their newer VMs."""
     dark, agent = cloud.hypervisors["hv2"], "neutron-openvswitch-agent"
-    mark, recoveries = cloud.log_size(dark, agent), 0
+    mark = cloud.log_size(dark, agent)
 
     def take_for_dead():
         """As after a long outage. neutron then has the agent check all of its ports when it returns."""
@@ -56,10 +56,8 @@ def healed(cloud, operator, in_use):
 
     def checks_its_ports():
         # neutron says so in one reply, which is lost if the agent can send before it can receive.
-        nonlocal recoveries
         log = dark.log(agent).read_bytes()[mark:]
-        earlier, recoveries = recoveries, log.count(b"Successfully reported state after a previous failure")
-        if recoveries > earlier and b"Agent has just been revived" not in log:
+        if b"Successfully reported state" in log and b"Agent has just been revived" not in log:
             take_for_dead()
         return b"Agent out of sync with plugin" in log
 

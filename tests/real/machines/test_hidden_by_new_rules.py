@@ -1,6 +1,4 @@
-"""Volumes that were read rightly before names and headers were read more closely. `ROLLCALL_CONTROL=1`: no triggers."""
-
-import pytest
+"""Volumes behind partitions, devices and old qcow2 headers. `ROLLCALL_CONTROL=1`: no triggers."""
 
 from tests.machines.samples import Guest, some_uuid
 from tests.outsider.small_cloud import CONTROL, setting_up
@@ -18,10 +16,6 @@ A, B = Guest(11), Guest(12)
 FORMAT_EXTENSION = bytes.fromhex("e2792aca")
 
 
-def bug(name):
-    return pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason=f"journal/bug-{name}.md")
-
-
 def by_path(storage, volume):
     """udev's name for an iSCSI unit. It is there only while the host is logged in."""
     return f"/dev/disk/by-path/ip-{storage.address}:3260-iscsi-{IQN}{volume}-lun-1"
@@ -37,7 +31,6 @@ def request_volume_of_stopped_vm(hv, storage, volume, disk):
         return provision(site, volume=volume).outcome
 
 
-@bug("partition-taken-for-a-volume")
 def test_a_stopped_vm_keeps_a_volume_of_which_it_has_a_partition(hv1, tgt):
     volume = some_uuid("partitioned")
     device = f"/dev/mapper/cinder--volumes-volume--{volume.replace('-', '--')}" + ("" if CONTROL else "-part1")
@@ -45,7 +38,6 @@ def test_a_stopped_vm_keeps_a_volume_of_which_it_has_a_partition(hv1, tgt):
     assert request_volume_of_stopped_vm(hv1, tgt, volume, disk) == "refused"
 
 
-@bug("device-taken-for-a-template")
 def test_a_stopped_vm_keeps_the_block_device_under_an_overlay_with_a_serial(hv1, tgt):
     hv1.run("qemu-img", "create", "-f", "qcow2", "-u", "-F", "raw", "-b", by_path(tgt, "data"), "/run/top", "8M")
     serial = "" if CONTROL else f"<serial>{some_uuid('top')}</serial>"
@@ -53,7 +45,6 @@ def test_a_stopped_vm_keeps_the_block_device_under_an_overlay_with_a_serial(hv1,
     assert request_volume_of_stopped_vm(hv1, tgt, "data", disk) == "refused"
 
 
-@bug("format-in-the-definition")
 def test_a_stopped_vm_keeps_the_volume_under_an_image_whose_format_only_its_definition_gives(hv1, bare):
     site = with_ceph(hv1, bare, volume := some_uuid("base"))
     for path, format, base in (("/run/mid", "raw", image(bare, f"volume-{volume}")), ("/run/old", "qcow2", "/run/mid")):
@@ -71,7 +62,6 @@ def test_a_stopped_vm_keeps_the_volume_under_an_image_whose_format_only_its_defi
         assert second_use(site, hv1, bare, volume, A.name) == ("refused", 1)
 
 
-@bug("partition-taken-for-a-volume")
 def test_the_name_of_a_drive_on_a_command_line_is_no_second_volume(hv1, tgt):
     volume = some_uuid("stray")
     hv1.run("truncate", "-s", "8M", path := f"/run/volume-{volume}")

@@ -9,9 +9,6 @@ from tests.real.machines.guests import virsh
 from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_plain_libvirt import provision, roll_call
 
-pytestmark = pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-hosts-other-addresses.md"
-)
 OWN, FREE = "10.1.0.2", "10.1.0.3"
 
 

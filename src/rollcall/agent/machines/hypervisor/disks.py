@@ -11,6 +11,7 @@ from rollcall.model.ids import UUID
 
 _SHARED_FILESYSTEMS = ("nfs", "cifs", "smb", "ceph", "glusterfs", "gfs", "ocfs", "lustre", "gpfs", "fuse", "autofs")
 _NOVAS_OWN = re.compile(rf"({UUID}_)?disk(\.\w+)*")  # Root, swap, ephemeral and rescue disks, and the config drive.
+_LONGER_ID = re.compile(rf"volume-({UUID}(?:[-_](?!lun-\d|part\d)[A-Za-z0-9]+)+)")  # Not udev's unit or partition.
 
 # How a VM holds an image that is not one of its present disks.
 Role = Literal["", "backing-store", "copy-target", "next-boot", "host-device"]
@@ -39,9 +40,7 @@ class Disk:
         """The id in its image's name. A volume that cinder has migrated keeps its own id, but gets another image."""
         if self.protocol == "rbd" and (named := re.search("/volume-([^/@]+)(@[^/]*)?$", self.source)):
             return named[1]
-        found = next(iter(volumes_in(self.source)), "")
-        # What follows the UUID of a volume of cinder's is its driver's own addition.
-        return found[:36] if re.fullmatch(UUID, self.serial) else found
+        return next(iter(volumes_in(self.source)), "")
 
     def is_template_of(self, top: "Disk") -> bool:
         """A volume's nameless base is storage's own template, and no volume."""
@@ -52,15 +51,14 @@ class Disk:
         if re.fullmatch(UUID, self.serial):
             return self.serial
         is_abridged = re.fullmatch(UUID, self.name) and self.serial == self.name.replace("-", "")[:20]
-        return self.name if is_abridged else self.stored_as
+        # Nothing tells whether a word after the UUID belongs to the id, so this is held as well as `stored_as`.
+        longer = _LONGER_ID.search(self.source.replace("--", "-")) if self.protocol in ("iscsi", "block") else None
+        return self.name if is_abridged else longer[1] if longer else self.stored_as
 
 
 def volumes_in(text: str) -> list[str]:
-    """The ids in names like `volume-UUID` or `volume-UUID-copy`.
-
-    The device mapper doubles each hyphen of a logical volume's name, and udev adds `-lun-1` to a target's.
-    """
-    return re.findall(rf"volume-({UUID}(?:[-_](?!lun-\d)[A-Za-z0-9]+)*)", text.replace("--", "-"))
+    """The ids in names like `volume-UUID`. The device mapper doubles each hyphen of a logical volume's name."""
+    return re.findall(f"volume-({UUID})", text.replace("--", "-"))
 
 
 def unmatched(disks: Iterable[Disk], is_novas: bool) -> list[Disk]:

@@ -1,4 +1,4 @@
-"""The addresses that libvirt's own DHCP servers have leased or reserved to a guest, running or not, and their own."""
+"""What libvirt's DHCP servers have leased or reserved to a guest, running or not, and the host's own addresses."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from xml.etree.ElementTree import fromstring
 
 import libvirt
+import psutil
 
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.network.addresses import addresses_in
@@ -33,13 +34,16 @@ def network_on(connection: libvirt.virConnect, bridge: str) -> str:
 
 
 def own_addresses(connection: libvirt.virConnect) -> dict[str, list[str]]:
-    """Those that each network gives its bridge, as gateway and DHCP server. By the network's name, and the bridge's."""
+    """The host's, by device and by libvirt network. A network that is not running has them in its definition alone."""
     found = defaultdict[str, list[str]](list)
+    for label, addresses in psutil.net_if_addrs().items():
+        found[label.partition(":")[0]] += addresses_in(each.address for each in addresses)
     with _if_served():
         for network in connection.listAllNetworks():
             described = fromstring(network.XMLDesc())
-            for name in (network.name(), *(bridge.get("name", "") for bridge in described.iter("bridge"))):
-                found[name] += addresses_in(ip.get("address", "") for ip in described.iterfind("ip"))
+            for bridge in (each.get("name", "") for each in described.iter("bridge")):
+                found[bridge] += addresses_in(ip.get("address", "") for ip in described.iterfind("ip"))
+                found[network.name()] = found[network.name()] + found[bridge]
     return dict(found)
 
 

@@ -19,7 +19,6 @@ _OLD_HEADER_BYTES, _LENGTH_AT = 72, 100  # Since version 3, the header gives its
 _BACKING_FORMAT = 0xE2792ACA
 _MAX_NAME_BYTES, _MAX_DEPTH = 1023, 200  # QEMU's limit, and libvirt's.
 _MAX_CLUSTER_BYTES = 2 << 20  # The header, its extensions and the name are in the first cluster.
-_UNREAD = "network"  # The protocol of a name in another form, which may be any volume's.
 
 
 class _Rbd(msgspec.Struct):
@@ -45,7 +44,7 @@ def bases(disks: Iterable[Disk]) -> Iterator[Disk]:
             protocol, source = _located(name, disk.source)
             disk = Disk(top.device, kind=top.kind, protocol=protocol, source=source, format=format, top=top.name)
             disk.volume = disk.identify()
-            if protocol == _UNREAD or not disk.is_template_of(top):
+            if not (protocol == "rbd" and disk.is_template_of(top)):  # Only there does the name tell.
                 yield replace(disk, role="backing-store")
 
 
@@ -59,7 +58,7 @@ def _located(name: str, above: str) -> tuple[str, str]:
     with contextlib.suppress(msgspec.DecodeError):
         file = msgspec.json.decode(name.removeprefix("json:"), type=_Options).file
         return "rbd", f"{file.pool}/{file.image}"
-    return _UNREAD, name
+    return "network", name
 
 
 def _backing(path: str) -> tuple[str, str]:
@@ -77,7 +76,7 @@ def _backing(path: str) -> tuple[str, str]:
 
 
 def _backing_format(header: bytes, version: int) -> str:
-    """With none, libvirt opens nothing under that image."""
+    """An old header gives none. The domain's definition may then say that it is qcow2."""
     with contextlib.suppress(struct.error):  # At the end of the extensions.
         at = _WORD.unpack_from(header, _LENGTH_AT)[0] if version > 2 else _OLD_HEADER_BYTES
         while (found := _EXTENSION.unpack_from(header, at))[0]:
@@ -86,4 +85,4 @@ def _backing_format(header: bytes, version: int) -> str:
             if kind == _BACKING_FORMAT:
                 return header[at : at + length].decode(errors="replace")
             at += -(-length // 8) * 8
-    return ""
+    return "qcow2"

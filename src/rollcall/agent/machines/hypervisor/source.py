@@ -4,7 +4,6 @@ from collections.abc import Collection
 from pathlib import Path
 
 import libvirt
-import psutil
 
 from rollcall.agent.machines import settings
 from rollcall.agent.machines.hypervisor import departures, nova, qemu
@@ -16,7 +15,6 @@ from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings, plug_of
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.watch import Look, Watch
-from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.witnesses import add_links
 from rollcall.agent.machines.source import Reading, Source, fields_of
@@ -136,10 +134,8 @@ class Hypervisor(Source):
 
     def _hold_own_addresses(self, reading: Reading, look: Look) -> None:
         """The host is on its guests' networks too, often as their gateway."""
-        devices = psutil.net_if_addrs() if self._described.networks else {}
         for name, network in self._described.networks.items():
-            on_device = addresses_in(each.address for each in devices.get(name, ()))
-            for ip in sorted({*look.gateways.get(name, ()), *on_device}):
+            for ip in sorted(set(look.own_addresses.get(name, ()))):
                 reading.hold(subnet_id(network, ip), ip, role="gateway", device=name)
 
     def _check_addresses(self, reading: Reading, domain: Domain, rows: Tables) -> None:

@@ -55,7 +55,7 @@ class Look:
     strays: list[qemu.Guest]  # Started without libvirt.
     traces: dict[str, Trace]  # Of the domains that are here, and of those that have gone.
     lost_events: bool
-    gateways: dict[str, list[str]]  # By libvirt network, and by its bridge.
+    own_addresses: dict[str, list[str]]  # The host's, by device and by libvirt network.
 
 
 class Watch:
@@ -107,11 +107,11 @@ class Watch:
             time.sleep(0.05)
         if disagreement:
             raise Blind(disagreement)
-        gateways = leases.own_addresses(self._connection)
+        own_addresses = leases.own_addresses(self._connection)
         self._leftovers.keep({domain.uuid for domain in domains if "leftover" in domain.fields})
         traces, overflowed = self.history.settle(domains, gone)
         strays = [guest for guest in after if not guest.is_libvirts]
-        return Look(domains, strays, traces, unexplained or overflowed, gateways)
+        return Look(domains, strays, traces, unexplained or overflowed, own_addresses)
 
     def _compare(
         self, domains: list[Domain], starting: set[str], before: list[qemu.Guest], after: list[qemu.Guest]
