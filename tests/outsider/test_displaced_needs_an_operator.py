@@ -1,0 +1,71 @@
+"""See journal/bug-displaced-needs-an-operator.md. `ROLLCALL_CONTROL=1` omits the triggers."""
+
+import json
+import shutil
+
+import pytest
+
+from tests.outsider.cloud import until
+from tests.outsider.estate import row
+from tests.outsider.small_cloud import (
+    CONTROL,
+    SUBNET,
+    VOLUME,
+    provision,
+    rebuilt,
+    roll_call,
+    setting_up,
+    state,
+)
+
+bug = pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="a displaced machine is awaited")
+
+
+def restart(cloud, host, folder=None):
+    cloud.start_agent(folder or host)
+    until(lambda: cloud.hosts_are("covered"))
+    roll_call(cloud)
+
+
+def stop(cloud, name):
+    cloud.kill(name)
+    until(lambda: not cloud.hosts_are("covered"))
+
+
+@bug
+def test_a_registrar_whose_certificate_was_replaced_as_the_manual_says_needs_no_operator(tmp_path):
+    """One lease ends while its agent is off."""
+    served = SUBNET | {"registrar": "net"}
+    registrar = {"subnets": [served], "ips": [row("ips", "s", "10.1.0.9", "gone", "net", "false")]}
+    with rebuilt(tmp_path, {"hv": ("hypervisor", {}), "net": ("switch", registrar)}, {"subnets": [served]}) as cloud:
+        with setting_up():
+            (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "net"))
+            stop(cloud, "net")
+            with cloud.editing("net") as tables:
+                tables["ips"] = []
+            if not CONTROL:  # Moved, since a file system may give a removed folder's number to the next one.
+                (tmp_path / "agents/net/credentials").rename(tmp_path / "revoked")
+            cloud.cli("enroll", "join", "--token-file", "token", "--out", "agents/net")
+            restart(cloud, "net")
+            answer = provision(cloud)
+        assert (answer["outcome"], state(cloud, "scope", "cloud")) == ("created", "complete")
+
+
+@bug
+def test_the_doubt_clears_once_the_second_machine_has_its_own_name_and_the_first_is_back(tmp_path):
+    """That is the queue's advice. Here the second machine has a volume of its own."""
+    machines = {"hv": ("hypervisor", {}), "st": ("storage", {"volumes": [VOLUME]}), "st2": ("storage", {})}
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
+        with setting_up():
+            stop(cloud, "st")
+            own = [] if CONTROL else [VOLUME | {"volume": "w"}]
+            config = shutil.copytree(tmp_path / "agents/st", tmp_path / "agents/copy") / "agent.toml"
+            config.write_text(config.read_text().replace("/st.json", "/copy.json"))
+            (tmp_path / "copy.json").write_text(json.dumps({"volumes": own}))
+            restart(cloud, "st", "copy")
+            stop(cloud, "copy")
+            with cloud.editing("st2") as tables:
+                tables["volumes"] = [cells | {"host": "st2"} for cells in own]
+            restart(cloud, "st")
+            answer = provision(cloud, volume="v")
+        assert (answer["outcome"], state(cloud, "scope", "cloud")) == ("created", "complete")
