@@ -1,0 +1,15 @@
+# A cloned disk that still defines the first machine's VMs makes them read `absent`
+
+**Found by** an independent tester (a model), part: recent changes to the ledger.
+
+**How it shows.** A hypervisor is silent, and its VM runs on. A second machine starts from a copy of its disk, so it has the credentials and the VM's
+definition, stopped. The VM reads `live` and `stopped`, and the queue is empty. Somebody deletes the definition on the copy. The VM reads `absent`, and its
+volume is given to a new VM.
+
+**Promise.** Promises 4 and 5. docs/promises.md: if the first of two agents is silent, "what the second lacks reads `unknown`".
+
+**Cause.** The ledger knows that this is another machine, but `stays.take_untold` opens a flight only for what its first report lacks (`thing not in after`).
+What the copy also has passes for the very VM, so the copy's later deletion ends it. By the code, the same holds for volumes and bindings that a copy
+has at first and drops later: `displaced.keep` keeps no record if nothing was lacking.
+
+**Test.** `tests/outsider/test_second_machine_with_definitions.py`.

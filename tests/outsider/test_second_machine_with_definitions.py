@@ -1,0 +1,34 @@
+"""See journal/bug-second-machine-with-definitions.md. `ROLLCALL_CONTROL=1` gives the second machine no definition."""
+
+import json
+import shutil
+
+import pytest
+
+from tests.outsider.cloud import until
+from tests.outsider.scripted import change, rebuilt, verdict
+from tests.outsider.small_cloud import CONTROL, SUBNET, VOLUME, guest, provision, roll_call, setting_up
+
+
+@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="only what it lacks at first is doubted")
+def test_deleting_a_definition_on_a_cloned_disk_does_not_prove_the_first_machines_vm_gone(tmp_path):
+    web = guest("web", "a", "10.1.0.5", volume="v")
+    defined = web | {"vms": [web["vms"][0] | {"power": "stopped"}]}
+    machines = {"a": ("hypervisor", web), "b": ("hypervisor", {}), "st": ("storage", {"volumes": [VOLUME]})}
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
+        with setting_up():
+            cloud.kill("a")
+            until(lambda: not cloud.hosts_are("covered"))
+            config = shutil.copytree(tmp_path / "agents/a", tmp_path / "agents/copy") / "agent.toml"
+            config.write_text(config.read_text().replace("/a.json", "/copy.json").replace("agents/a/", "agents/copy/"))
+            (tmp_path / "copy.json").write_text(json.dumps({} if CONTROL else defined))
+            (tmp_path / "copy.json.scans").touch()
+            cloud.start_agent("copy")
+            until(lambda: cloud.hosts_are("covered"))
+            roll_call(cloud)
+            if not CONTROL:
+                change(cloud, "copy", {}, {"remove": defined, "why": "deleted"})
+            roll_call(cloud)
+            found = verdict(cloud, "vm", "web"), provision(cloud, host="b", volume="v")["outcome"]
+            assert cloud.tables("a") == web
+        assert found == ("moving", "refused")
