@@ -10,4 +10,6 @@ receipt. The store enters the phase `rolled-back`. With 1,000 hosts, only that h
 **Cause.** `apply._decide` keeps an entry's secret only if the generation changes within `decisions.decide`. A long roster is a chore, and its order is
 carried out by a later `Continue`, which has no secret. A store without one gives no receipts and believes every claim, until its next `epoch advance`.
 
+**Fix.** A chore carries its entry's secret, and `decisions.carry_out`, which ends every decision, keeps it. It costs one field in a snapshot's chores.
+
 **Test.** `tests/outsider/test_long_roster_leaves_no_secret.py`.

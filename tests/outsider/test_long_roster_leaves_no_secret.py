@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from msgspec.structs import replace
 
 from rollcall.agent.memory import read_memory, write_memory
@@ -12,7 +11,6 @@ from tests.outsider.estate import row, write_tables
 from tests.outsider.small_cloud import CONTROL, SUBNET, setting_up
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="the order's secret is lost with its entry")
 def test_one_agent_with_a_wrong_memory_does_not_stop_a_store_that_was_rebuilt_with_a_long_roster(tmp_path):
     with Cloud(tmp_path) as cloud:
         with setting_up():

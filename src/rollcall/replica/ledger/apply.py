@@ -1,6 +1,5 @@
 """Applying the log, entry by entry."""
 
-from collections.abc import Callable
 from functools import partial
 
 from rollcall.model.protocol import gateway, leases, log
@@ -21,8 +20,6 @@ from rollcall.replica.ledger import (
     terms,
 )
 from rollcall.replica.ledger.decisions import order
-from rollcall.replica.ledger.decisions.common import Result
-from rollcall.replica.ledger.state import Chore
 from rollcall.replica.ledger.world import World
 
 
@@ -98,14 +95,14 @@ def _apply(world: World, entry: entries.Entry) -> None:
             parts.add(world, entry)
         case entries.Begin():
             begin = partial(order.begin, world, entry.order)
-            _decide(world, entry.id, entry.who, "", begin, entry.secret)
+            decisions.decide(world, entry.id, entry.who, "", begin, entry.secret)
         case entries.Decide(_, decision) if terms.is_forgotten(state, decision):
             world.effects.finished.append(decision.id)
         case entries.Decide(who, decision):
             act = partial(decisions.act, world, decision)
             if decision.id not in state.decided and decision.id not in state.decided_terms:
                 terms.keep(state, state.decided_terms, decision.id, terms.digest(decision), decisions.MAX_DECIDED)
-            _decide(world, decision.id, who, decision.why, act, entry.secret)
+            decisions.decide(world, decision.id, who, decision.why, act, entry.secret)
         case entries.Continue():
             chores.carry_on(world)
         case entries.Warm():
@@ -125,14 +122,6 @@ def _apply(world: World, entry: entries.Entry) -> None:
 def _audit_turned(world: World, turned: gateway.Turned) -> None:
     index, at = world.state.index, world.state.at
     world.audit(AuditRecord(index=index, at=at, kind="turned-away", who=turned.peer[:200], what=turned.reason[:300]))
-
-
-def _decide(world: World, id: str, who: str, why: str, act: Callable[[], Result | Chore], secret: bytes) -> None:
-    """The secret begins with a generation, so that whoever remembers that generation has a receipt."""
-    state, generation = world.state, world.state.generation
-    decisions.decide(world, id, who, why, act)
-    if state.generation != generation:
-        state.secret = state.secret or secret
 
 
 def _apply_item(world: World, name: str, item: gateway.Item) -> None:

@@ -52,4 +52,4 @@ def _slice(world: World, chore: Chore) -> None:
     if chore.next >= len(chore.items):
         world.state.chores = [other for other in world.state.chores if other is not chore]
         if result:
-            decisions.carry_out(world, chore.id, chore.who, chore.why, partial(result, world, chore))
+            decisions.carry_out(world, chore.id, chore.who, chore.why, partial(result, world, chore), chore.secret)

@@ -291,6 +291,7 @@ class Chore(msgspec.Struct):
     why: str = ""
     racks: list[str] = []  # To be retired with the last slice.
     order: Rebuild | None = None  # It came with a roster, and is carried out with the last slice.
+    secret: bytes = b""  # Of the decision's entry.
 
 
 class Map(msgspec.Struct):

@@ -22,18 +22,21 @@ MAX_DECIDED = 10_000
 _BAD_APPROVALS = ("bad-plan", "plan-lapsed", "plan-used")
 
 
-def decide(world: World, id: str, who: str, why: str, act: Callable[[], Result | Chore]) -> None:
+def decide(world: World, id: str, who: str, why: str, act: Callable[[], Result | Chore], secret: bytes) -> None:
     state = world.state
     if id in state.decided:
         world.effects.finished.append(id)
         return
     if not any(chore.id == id for chore in state.chores):
-        carry_out(world, id, who, why, act)
+        carry_out(world, id, who, why, act, secret)
 
 
-def carry_out(world: World, id: str, who: str, why: str, act: Callable[[], Result | Chore]) -> None:
-    """It is answered now, unless it leaves a chore."""
-    state = world.state
+def carry_out(world: World, id: str, who: str, why: str, act: Callable[[], Result | Chore], secret: bytes) -> None:
+    """It is answered now, unless it leaves a chore.
+
+    The secret begins with a generation, so that whoever remembers that generation has a receipt.
+    """
+    state, generation = world.state, world.state.generation
     try:
         result = act()
     except RollcallError as error:
@@ -44,10 +47,12 @@ def carry_out(world: World, id: str, who: str, why: str, act: Callable[[], Resul
             world.audit(AuditRecord(index=state.index, at=state.at, kind="turned-away", who=who, what=error.message))
     else:
         if isinstance(result, Chore):
-            result.id, result.who, result.why = id, who, why
+            result.id, result.who, result.why, result.secret = id, who, why, secret
             state.chores.append(result)
         else:
             _conclude(world, id, who, why, result)
+    if state.generation != generation:
+        state.secret = state.secret or secret
 
 
 def _conclude(world: World, id: str, who: str, why: str, result: Result) -> None:
