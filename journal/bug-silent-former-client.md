@@ -12,6 +12,13 @@ By the code, the export keeps the volume from being given out meanwhile.
 **Cause.** `verdicts._parties` waits only for the clients of current exports. `may_be_awaited` widens that to every hypervisor when an
 export has no user, but only if a row of the attachment is known to have left by migration. Here that row is still with the silent host.
 
-**Test.** `tests/outsider/test_silent_former_client.py`. With `ROLLCALL_CONTROL=1` the old export stays, and it passes.
+**Fix.** `verdicts.former_clients`: while an export of the volume may await a VM, each client that has answered no call since its own
+export ended is waited for too. Its answer either shows the departure, or that there was none. `Likeness._former_clients` tells the census.
 
-**Not fixed.**
+**Cost.** While such a host is silent and the volume has an unused export, its unclaimed attachments read `unknown`, and `plan leftovers`
+does not offer that export. It clears when the host answers or is retired, or the export is used or goes.
+
+**Not covered.** The rule needs the ended export's row, which may be dropped once 100,000 more rows have ended.
+
+**Tests.** `tests/outsider/test_silent_former_client.py`, and `test_a_silent_former_client_is_waited_for_while_an_export_awaits_a_vm` in
+`tests/sim/test_findings.py`. The test before that one required `absent` in just this case, so its former client now answers before it falls silent.

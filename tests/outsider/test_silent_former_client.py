@@ -1,7 +1,5 @@
 """See journal/bug-silent-former-client.md."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.scripted import change, rebuilt, verdict
@@ -13,7 +11,6 @@ def served(*clients):
     return {"volumes": [VOLUME], "exports": [row("exports", "v", "st", client) for client in clients]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a volume's present clients are waited for")
 def test_an_attachment_that_left_a_silent_host_with_its_vm_is_not_absent(tmp_path):
     plain, plugged = guest("web", "a", "10.1.0.5"), guest("web", "a", "10.1.0.5", volume="v")
     machines = {"a": ("hypervisor", plain), "b": ("hypervisor", {}), "st": ("storage", served())}

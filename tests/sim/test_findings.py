@@ -24,6 +24,22 @@ def export(client):
 
 
 def test_an_attachment_is_not_absent_on_answers_older_than_its_volumes_clients():
+    desk = Desk(listed("a", "former", "st", dark=["dark"]))
+    desk.join("a")
+    desk.join("former")
+    desk.join("st", rows(volumes=[{"volume": "vol", "host": "st"}]), export("former"))
+    desk.settle()
+    desk.report("st", added=export("a"), removed=export("former"))
+    assert desk.read("attachment", "v", "vol") == "unknown unconfirmed"
+    desk.roll_call("former")
+    desk.cut("former")
+    assert desk.read("attachment", "v", "vol") == "unknown unconfirmed"
+    desk.roll_call()
+    assert desk.read("attachment", "v", "vol") == "absent"
+
+
+@pytest.mark.parametrize("end", ["it answers", "it is retired", "the export goes"])
+def test_a_silent_former_client_is_waited_for_while_an_export_awaits_a_vm(end):
     desk = Desk(listed("a", "st", dark=["dark"]))
     desk.join("a")
     desk.join("st", rows(volumes=[{"volume": "vol", "host": "st"}]), export("dark"))
@@ -31,6 +47,14 @@ def test_an_attachment_is_not_absent_on_answers_older_than_its_volumes_clients()
     desk.report("st", added=export("a"), removed=export("dark"))
     assert desk.read("attachment", "v", "vol") == "unknown unconfirmed"
     desk.roll_call()
+    assert desk.read("attachment", "v", "vol") == "unknown unconfirmed"
+    if end == "it answers":
+        desk.join("dark")
+    elif end == "it is retired":
+        desk.decide(requests.Retire(hosts=["dark"]))
+    else:
+        desk.report("st", removed=export("a"))
+    desk.run(2)
     assert desk.read("attachment", "v", "vol") == "absent"
 
 

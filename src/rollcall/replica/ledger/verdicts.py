@@ -162,6 +162,20 @@ def may_be_awaited(world: World, volume: str, rows: list[Claim]) -> bool:
     return any(traces.awaiting_exports(world, volume, Leaving(end.after, end.log_index, host)) for host, end in ends)
 
 
+def former_clients(world: World, volume: str, exports: list[Claim]) -> list[str]:
+    """Those that have answered no call since they lost their export, while another export may await a VM. Only they
+    can tell whether one left them with the volume."""
+    ended = sorted((export for export in exports if export.ending), key=lambda export: last_mention([export]))
+    ends = {export.row[2]: export.ending for export in ended if export.ending}
+    return [
+        host
+        for client, end in ends.items()
+        for host in world.topology.hosts_named(client)
+        if traces.last_call(world, host) <= end.log_index
+        and traces.awaiting_exports(world, volume, Leaving(end.after, end.log_index, host))
+    ]
+
+
 def shows_open_clients_only(volume: Row) -> bool:
     return unpack_attributes(volume[-1]).get("exports") == "open-only"
 
@@ -185,6 +199,7 @@ def _parties(world: World, volume: str, backup: list[Row]) -> _Parties | None:
         return None
     exports = world.claims.find("exports", (volume,))
     clients = [host for claim in exports if not claim.ending for host in world.topology.hosts_named(claim.row[2])]
+    clients += [host for host in former_clients(world, volume, exports) if host not in clients]
     clients += [row[2] for row in backup if row[2] not in clients and not absences.has_answered(world, row[2])]
     return _Parties([claim.source.host for claim in served], clients, last_mention(exports))
 

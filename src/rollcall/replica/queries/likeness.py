@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.model.tables import Key, unpack_attributes
-from rollcall.replica.ledger import absences, cards, suspects, traced, unplaced, unsure, verdicts
+from rollcall.replica.ledger import absences, cards, suspects, traced, traces, unplaced, unsure, verdicts
 from rollcall.replica.ledger.chains import Flags, Layer, distinct, layers, within
 from rollcall.replica.ledger.column import Hashes, Numbers, view
 from rollcall.replica.ledger.columns import Columns
@@ -231,6 +231,7 @@ class Likeness:
             volumes = side.hashes(table, 0, rows)
             self._of_volumes(at, volumes, "volumes", {1: self._node, 5: lambda packed: _attribute(packed, "exports")})
             self._of_volumes(at, volumes, "exports", {2: self._client})
+            self._former_clients(at, volumes)
         elif table == "volumes":
             stored = {3: lambda packed: bool(_attribute(packed, "backend_id"))}
             self._of_volumes(at, self._keys[at], "attachments", stored)
@@ -243,6 +244,23 @@ class Likeness:
             traits = [_by_text(claims.columns, table, column, rows, trait) for column, trait in told.items()]
             ended = self._grounds.ranks(self._endings(table, rows, "log_index")[0])
             self._traits.add(at[places], status[rows], ended, *traits)
+
+    def _former_clients(self, at: Numbers, volumes: Hashes) -> None:
+        """Which of those that have answered no call since their export ended are still waited for."""
+        world, claims = self._world, self._world.claims
+        status = view(claims.status["exports"])
+        for places, rows in layers(claims.columns.index["exports"], volumes, status)[0]:
+            places, rows = places[ended := status[rows] == ENDED], rows[ended]
+            clients, which = claims.columns.values("exports", 2, rows)
+            heard = np.array([self._last_call(client) for client in clients], np.int64)[which]
+            unheard = heard <= self._endings("exports", rows, "log_index")[0]
+            found = claims.at("exports", rows[unheard].tolist())
+            awaited = (frozenset(map(self._node, verdicts.former_clients(world, c.row[0], [c]))) for c in found)
+            self._traits.add(at[places[unheard]], _numbered(awaited))
+
+    def _last_call(self, client: str) -> int:
+        world = self._world
+        return min((traces.last_call(world, host) for host in world.topology.hosts_named(client)), default=0)
 
     def _shown_by(self, windows: Windows) -> Hashable:
         """Many subnets share theirs. Keeping it keeps its id unique."""
