@@ -18,7 +18,12 @@ overloaded machine, a replica that counted as working answered nothing for about
   for each MB, so a restart may have some 25 s of them to apply. A cold start then answers nothing for as long. This may be the cause of the first row of
   [bug-not-reproduced.md](bug-not-reproduced.md).
 
-**Test.** `tests/outsider/test_status_counts_a_loading_store.py` shows the first cause. It pauses the new store process, in place of a long log.
-With `ROLLCALL_CONTROL=1` it leaves that out, and passes.
+**Fix.** Each replica says in its `Hello` whether its store works (`Node._watch_store`): since it started it has come within 1.5 s of what
+is released, and it has not now hung for 3 s. Otherwise the replica is `unready`. `can_fail` leaves a quorum of logs and one working store.
+Elections and quorums do not read this.
 
-**Not fixed.** Until it is, wait until the restarted replica itself answers `status` without `stale`.
+**Cost.** One more field in `Hello`. A restart by the manual now waits for each replay, and a store that is seconds behind raises a notice.
+The second cause only costs time, and is left: a replay takes as long as before.
+
+**Tests.** `tests/outsider/test_status_counts_a_loading_store.py` pauses the new store process, in place of a long log.
+`tests/log/test_presence.py` has a store that catches up under load, and stores that hang.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.model.protocol.log import Presence
+from rollcall.model.protocol.log import Presence, Propose
 from tests.log.fakes import FakeFolder
 from tests.log.test_scenarios import recovers, restart, started
 
@@ -31,3 +31,30 @@ def test_a_replica_that_has_not_rejoined_is_no_spare():
     restart(b, FakeFolder())
     cluster.clock.run(3)
     assert c.store.status.presence == Presence(3, (a.number,), (b.number,), 0)
+
+
+def test_a_restarted_replica_is_unready_until_its_store_has_caught_up_also_under_load():
+    cluster, (a, b, c) = started(3)
+    restart(c)
+    backlog, receive = [], c.store.receive
+    c.store.receive = backlog.append
+    for turn in range(8):
+        a.from_store(Propose(b"%d" % turn))
+        cluster.clock.run(0.25)
+    assert a.store.status.presence == b.store.status.presence == Presence(3, (), (c.number,), 1)
+    for turn in range(8):  # It stays a little behind.
+        due, backlog[:] = list(backlog), []
+        a.from_store(Propose(b"later %d" % turn))
+        cluster.clock.run(0.25)
+        for message in due:
+            receive(message)
+    assert a.store.status.presence == b.store.status.presence == Presence(3, (), (), 1)
+
+
+def test_the_last_working_store_is_no_spare():
+    cluster, (a, *hung) = started(3)
+    for machine in hung:
+        machine.store.receive = lambda _: None
+    a.from_store(Propose(b"entry"))
+    cluster.clock.run(5)
+    assert a.store.status.presence == Presence(3, (), tuple(sorted(machine.number for machine in hung)), 0)

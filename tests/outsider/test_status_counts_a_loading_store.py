@@ -1,12 +1,9 @@
 """See journal/bug-status-counts-a-loading-store.md."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, rebuilt, setting_up
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status counts logs, and knows nothing of their stores")
 def test_a_restarted_replica_counts_as_working_only_once_it_can_answer(tmp_path):
     machines = {"a": ("hypervisor", guest("web", "a", "10.1.0.5"))}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:

@@ -130,8 +130,8 @@ class Presence(Message, frozen=True):
 
     replicas: int = 0
     silent: tuple[int, ...] = ()
-    unready: tuple[int, ...] = ()  # Heard, but rejoining or unable to write.
-    can_fail: int = 0  # How many of the rest can go with a quorum left.
+    unready: tuple[int, ...] = ()  # Heard, but rejoining, unable to write or without a working store.
+    can_fail: int = 0  # How many of the rest can go with a quorum and a working store left.
 
 
 class LogStatus(Message, frozen=True):

@@ -155,7 +155,9 @@ def _notices(world: World, counts: dict[str, int]) -> list[str]:
 
 def replica_notices(replica: ReplicaView) -> list[str]:
     facts = [f"Replica {number} does not answer." for number in replica.silent]
-    facts += [f"Replica {number} is rejoining, or cannot write." for number in replica.unready]
+    facts += [
+        f"Replica {number} is rejoining, or cannot write, or its store cannot answer yet." for number in replica.unready
+    ]
     if not facts:
         return []
     margin = f"{replica.can_fail} more can fail." if replica.can_fail else "No more can fail: the store would stop."

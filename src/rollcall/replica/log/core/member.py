@@ -82,6 +82,7 @@ class Member:
         # By `clock`, the log's last list of leases is no newer. Set at the next tick, since the last may be long ago.
         self.listed_by: float | None = None
         self.store = StoreProgress()
+        self.store_works = False  # As in `Hello`.
         self.last_boot_seen_at = 0.0
         self.has_quorum = False
         self.override_until = NEVER  # By `clock`.
@@ -169,6 +170,7 @@ class Member:
             [number for number in self.peers if not self.hears(number)],
             self.unix_time,
             self.state.overrides,
+            self.store_works,
         )
 
     def present(self) -> dict[int, Standing]:
@@ -188,6 +190,11 @@ class Member:
     def stuck(self) -> list[int]:
         """The peers that are present, and cannot write."""
         return [n for n in self.present() if n != self.id and (hello := self.peers[n].hello) and hello.disk_trouble]
+
+    def with_working_stores(self) -> set[int]:
+        """Of those that are present."""
+        told = {n for n, peer in self.peers.items() if self.hears(n) and peer.hello and peer.hello.store_works}
+        return told | {self.id} if self.store_works else told
 
     def hellos(self) -> list[Hello]:
         return [hello for number in self.present() if number != self.id and (hello := self.peers[number].hello)]

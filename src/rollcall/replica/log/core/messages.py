@@ -82,6 +82,7 @@ class Hello(_Body, frozen=True):
     unheard: list[int] = []  # The replicas that it does not hear.
     unix_time: float = 0
     overrides: tuple[Override, ...] = ()  # As in `State`, here and below.
+    store_works: bool = False  # Its store has caught up since it started, and does not hang.
 
 
 class AskVote(_Body, frozen=True):

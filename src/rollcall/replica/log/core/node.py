@@ -30,7 +30,7 @@ from rollcall.model.protocol.log import (
 from rollcall.replica.log.core import quorum
 from rollcall.replica.log.core.disk import Adopt, Job, Overtook, Stored, Trim
 from rollcall.replica.log.core.feed import Feed
-from rollcall.replica.log.core.member import Member
+from rollcall.replica.log.core.member import Chase, Member
 from rollcall.replica.log.core.messages import AskRead, Envelope, Forward, Ref, Snapshot, Standing, StoreProgress
 from rollcall.replica.log.core.overrides import NoOverride
 from rollcall.replica.log.core.pool import ref_to
@@ -58,6 +58,7 @@ class Node:
         self._path_of = path_of
         self._clock: float | None = None
         self._feed: Feed | None = None
+        self._loading: Chase | None = Chase()  # Until this store has caught up.
         self._told: dict[int, LogStatus | None] = {}  # By client.
         self._adoptions: list[Adopt] = []
         self._new_reads: list[tuple[int, int]] = []  # A client, and its id for the read.
@@ -76,6 +77,7 @@ class Node:
         self._clock = self.member.clock = clock
         if self.member.listed_by is None:
             self.member.listed_by = clock
+        self._watch_store()
         self.raft.tick()
 
     def from_peer(self, envelope: Envelope) -> None:
@@ -135,6 +137,7 @@ class Node:
 
     def store_lost(self) -> None:
         self._feed, self.member.store = None, StoreProgress()
+        self._loading, self.member.store_works = Chase(), False
         self.client_lost(STORE)
         for reads in [self._new_reads, *self._reads.values()]:  # The next store will use the same ids.
             reads[:] = [read for read in reads if read[0] != STORE]
@@ -193,9 +196,21 @@ class Node:
         member = self.member
         present, stuck = member.present(), {*member.stuck(), *[member.id] * bool(member.disk_trouble)}
         silent = tuple(number for number in range(member.size) if number not in present)
-        unready = tuple(sorted(n for n, standing in present.items() if standing is not Standing.CURRENT or n in stuck))
-        spare = len(present) - len(unready) - quorum.majority(member.size)
-        return Presence(member.size, silent, unready, max(spare, 0))
+        logs = {n for n, standing in present.items() if standing is Standing.CURRENT and n not in stuck}
+        working = logs & member.with_working_stores()
+        spare = min(len(logs) - quorum.majority(member.size), len(working) - 1)  # One store can answer for all.
+        return Presence(member.size, silent, tuple(sorted(present.keys() - working)), max(spare, 0))
+
+    def _watch_store(self) -> None:
+        """A new store has caught up once it reaches what was released only a moment before. Under load it may never
+        reach what is released now."""
+        member, chase = self.member, self._loading
+        if chase and member.has_quorum and member.store.applied >= chase.goal:
+            recent = chase.goal and member.now - chase.since <= member.tuning.silence
+            chase.goal, chase.since = member.released if chase.goal else member.commit, member.now
+            if recent or member.store.applied >= chase.goal:
+                self._loading = None
+        member.store_works = not self._loading and self.raft.store_moves
 
     def ready(self) -> Ready:
         member = self.member

@@ -47,7 +47,7 @@ class Raft:
         self.spread = Spread(member)
         self.slow = False
         self._disk, self._store = Chase(), Chase()
-        self._store_works = True
+        self.store_moves = True
         self.behind_s = 0.0  # How long the entries that others have committed take to get here.
         self.leading: Leader | None = None
         self.following: Follower | None = None  # Kept for the whole term, even while its leader is silent.
@@ -165,7 +165,7 @@ class Raft:
             member.disk_trouble = member.disk_trouble or HUNG
 
     def _stands_last(self) -> bool:
-        return self.member.was_slow or not self._store_works
+        return self.member.was_slow or not self.store_moves
 
     def _succeed(self, following: Follower) -> None:
         """Survivors stand one by one, so as not to split the vote, and last those that are slow or lack a store."""
@@ -185,7 +185,7 @@ class Raft:
             member.slow_at = member.now
         self.slow = member.now < member.slow_at + tuning.slow_disk
         store = self._store.lag(member.store.applied, member.released, member.now)
-        self._store_works = member.store.applied != NO_STORE and store < tuning.store_hung
+        self.store_moves = member.store.applied != NO_STORE and store < tuning.store_hung
 
     def _admit(self, envelope: Envelope) -> bool:
         """Screens a message, and notes what it shows of its sender."""
