@@ -11,3 +11,8 @@ The same happens if net2's `directory` is wrong. net2 has no `ovs` source, which
 `unsure` only of the registrar itself, although this one omits the service ports of others.
 
 **Test.** tests/real/machines/test_unsure_dhcp_server.py. With `ROLLCALL_CONTROL=1` dnsmasq lives, and it passes.
+
+**Fix.** dnsmasq's proof also ends while any host that reads dnsmasq is unsure of its addresses. The queue already names that host and
+the way out. tests/ledger/test_service_ports.py shows the proof end and return.
+
+**Cost.** One dead dnsmasq on a second network node now takes the proof from every subnet of such a registrar, as one on the registrar did.

@@ -30,3 +30,18 @@ def test_a_silent_network_node_ends_the_proof_until_it_is_attested(dark):
 @pytest.mark.parametrize("terms", [{}, {"kind": "switch", "omits": ""}])
 def test_a_dark_hypervisor_or_a_registrar_that_lists_all_keeps_it(terms):
     assert with_dark_host(**terms).provision("new").proof == "registrar"
+
+
+def test_a_second_dhcp_server_ends_the_proof_while_it_is_unsure_of_its_address():
+    desk = with_dark_host()
+    sure = host_row("net2") | {"kind": "switch", "omits": "service-ports"}
+    desk.connect("net2")
+    desk.report("net2", rows(hosts=[sure]))
+    desk.roll_call()
+    assert desk.provision("first").outcome == "created"
+    desk.report("net2", rows(hosts=[sure | {"unsure": "ips"}]), removed=rows(hosts=[sure]))
+    desk.roll_call()
+    assert desk.provision("second").problem.code == "subnet-blocked"
+    desk.report("net2", rows(hosts=[sure]), removed=rows(hosts=[sure | {"unsure": "ips"}]))
+    desk.roll_call()
+    assert desk.provision("third").outcome == "created"

@@ -1,7 +1,5 @@
 """See journal/bug-unsure-dhcp-server.md. `ROLLCALL_CONTROL=1` omits the trigger."""
 
-import pytest
-
 from tests.machines.samples import NETWORK, Guest
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.lab.hypervisor import start_ovs
@@ -13,7 +11,6 @@ from tests.real.machines.test_network import FOLDER, service_port, start_dnsmasq
 from tests.real.machines.test_plain_libvirt import provision, roll_call
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-unsure-dhcp-server.md")
 def test_the_address_of_a_second_dhcp_port_whose_dnsmasq_died_is_not_given_out(hv1):
     boot(hv1, Guest(11))
     machines = {hv1: hypervisor()}

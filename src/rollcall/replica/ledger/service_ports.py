@@ -5,13 +5,18 @@ from rollcall.replica.ledger.world import World
 
 
 def may_be_unseen(world: World, registrar: str) -> bool:
-    """Whether the registrar leaves those out, and a host that may have one has never answered."""
-    row = world.topology.hosts[registrar].row
-    if "omits" not in row[-1] or unpack_attributes(row[-1]).get("omits") != "service-ports":
+    """Whether the registrar leaves those out, and a host that may have one has never answered or is unsure of it."""
+    if not _runs_dnsmasq(world, registrar):
         return False
-    if world.cover.kinds("switch").unheard:
+    unsure = (name for name, tables in world.topology.unsure.items() if "ips" in tables)
+    if world.cover.kinds("switch").unheard or any(_runs_dnsmasq(world, name) for name in unsure):
         return True
     return any(_may_have_some(world, name) for name in world.cover.everyone().unheard)
+
+
+def _runs_dnsmasq(world: World, name: str) -> bool:
+    row = world.topology.hosts[name].row
+    return "omits" in row[-1] and unpack_attributes(row[-1]).get("omits") == "service-ports"
 
 
 def _may_have_some(world: World, name: str) -> bool:

@@ -53,8 +53,7 @@ class Dnsmasq(Source):
             _check_server(reading, folder, servers.get(folder))
         for network, own in groupby(sorted(folders, key=attrgetter("name")), attrgetter("name")):
             self._read_network(reading, network, list(own), servers)
-        if self._described.is_registrar(self._host):
-            reading.about_host["omits"] = "service-ports"
+        reading.about_host["omits"] = "service-ports"
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
         return reading
 
