@@ -33,6 +33,7 @@ provision calls everyone. A host in dispute takes no VM in a subnet of only one 
 **What remains.** `rollcall hosts` shows the rack on record, and the queue has no item for a dispute. A stale setting that no cable
 or roster row contradicts is believed, as `roster confirm` with no file says it may be. A moved host whose old rack has no other cabled
 hypervisor looks like one that shares a switch: it is called in both racks, but can get a VM of the old one.
+`tests/ledger/test_beyond_evidence.py` shows that, and is expected to fail.
 
 **Tests.** `tests/outsider/test_bundle_keeps_old_rack.py`, `tests/outsider/test_cabled_host_not_called.py`, and
 `test_a_host_that_answers_counts_where_it_could_be` with those after it in `tests/ledger/test_cables.py`.

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.ledger.desk import Desk, host_row, rows
+from tests.ledger.test_cables import fleet
 from tests.ledger.test_usurped_host import WEB, emptied
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
@@ -51,3 +52,10 @@ def test_a_restored_store_does_not_refuse_a_request_whose_vm_is_on_a_silent_host
     desk.join("hv")
     desk.settle()
     assert desk.provision("made", subnet="s").outcome != "refused"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-bundle-keeps-old-rack.md")
+def test_a_host_that_left_a_rack_empty_takes_no_vm_of_that_rack():
+    """`x` is now in r2, but its setting says r1. The two racks might as well share a switch."""
+    desk = fleet({"sw2": "b x", "sw3": "c"}, racks={"r1": ["x"], "r2": ["sw2", "b"], "r3": ["sw3", "c"]}, dark=())
+    assert desk.provision("new", subnet="s1", host="x").outcome != "created"
