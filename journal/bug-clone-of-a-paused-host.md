@@ -27,7 +27,7 @@ hardware after a reboot is not. Giving the newcomer a source of its own, as a cl
 
 The expected-to-fail test gave the first machine no place, which is also what an agent of 0.3.0 says just before its upgrade. Its successor gives both machines one.
 
-**Cost.** What vanishes with no cause while the agent is down needs `abandon` if the board or the first card was changed meanwhile, or if the credentials' folder was
+**Cost.** What vanishes with no cause while the agent is down needs `abandon` if the board or the first card was changed meanwhile, or if the folder above the credentials was
 made anew with no reboot. A quick reboot no longer needs it.
 
 **What nothing tells.** Two machines that show neither a UUID nor a real card, or the same ones, pass for one once the first's connection has ended.

@@ -19,4 +19,14 @@ first as a cost, but the manual's procedure does not.
 2. The first machine's return displaces the second in turn (`displaced.by`), and the second never reports under that name again. The record stands even
    when every volume that it lacked is reported by another host.
 
-**Test.** `tests/outsider/test_displaced_needs_an_operator.py`.
+**Fix.**
+
+1. A place also names the folder above the credentials, by device and inode. Under one kernel, either folder shows the same machine. The state folder
+   would not do, since it does not exist at an agent's first start.
+2. The record of a machine that a return displaced lists its volumes. The doubt about volumes ends once other hosts report them all. Keeping no record
+   at a return would be simpler, but the second machine's volumes would then read `absent` until it is enrolled.
+
+**Cost.** Two copies of a host's credentials side by side in one folder, under one kernel, pass for one machine once the first's connection has ended or gone quiet.
+A second machine that had bindings of its own still needs `abandon`.
+
+**Test.** `tests/outsider/test_displaced_needs_an_operator.py` and `tests/ledger/test_usurped_host.py`.

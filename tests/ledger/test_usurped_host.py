@@ -136,3 +136,26 @@ def test_volumes_and_bindings_wait_for_the_first_machine_or_the_operator(host, h
     else:
         desk.decide(requests.Abandon(vm=host))
     assert desk.read(*thing) == gone
+
+
+@pytest.mark.parametrize(("home", "reading"), [("1:5", "absent"), ("1:6", "unknown moving"), ("2:5", "unknown moving")])
+def test_new_credentials_in_the_same_folder_are_the_same_machine(home, reading):
+    desk = emptied("hv1", WEB, FIRST)
+    succeed(desk, "hv1", f"{FIRST}/1:5", added=vm("db", "hv1"))
+    succeed(desk, "hv1", f"kernel/8/board/{home}", removed=vm("db", "hv1"))
+    assert desk.read("vm", "db") == reading
+
+
+def test_the_second_machines_volume_is_in_doubt_until_it_reports_under_its_own_name():
+    def own(host):
+        return rows(volumes=[{"volume": "own", "host": host}])
+
+    desk = emptied("st1", VOLUME, OTHERS[0])
+    desk.report("st1", own("st1"))
+    succeed(desk, "st1", FIRST, added=VOLUME, removed=own("st1"))
+    assert desk.read("volume", "own") == "unknown unconfirmed"
+    start(desk, "st2", OTHERS[0])
+    desk.report("st2", merged(rows(hosts=[host_row("st2")]), own("st2")))
+    desk.roll_call()
+    assert (desk.read("volume", "own"), desk.read("volume", "never")) == ("live", "absent")
+    assert not desk.world.state.map.displaced

@@ -3,8 +3,6 @@
 import json
 import shutil
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import (
@@ -18,8 +16,6 @@ from tests.outsider.small_cloud import (
     state,
 )
 
-bug = pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="a displaced machine is awaited")
-
 
 def restart(cloud, host, folder=None):
     cloud.start_agent(folder or host)
@@ -32,7 +28,6 @@ def stop(cloud, name):
     until(lambda: not cloud.hosts_are("covered"))
 
 
-@bug
 def test_a_registrar_whose_certificate_was_replaced_as_the_manual_says_needs_no_operator(tmp_path):
     """One lease ends while its agent is off."""
     served = SUBNET | {"registrar": "net"}
@@ -51,7 +46,6 @@ def test_a_registrar_whose_certificate_was_replaced_as_the_manual_says_needs_no_
         assert (answer["outcome"], state(cloud, "scope", "cloud")) == ("created", "complete")
 
 
-@bug
 def test_the_doubt_clears_once_the_second_machine_has_its_own_name_and_the_first_is_back(tmp_path):
     """That is the queue's advice. Here the second machine has a volume of its own."""
     machines = {"hv": ("hypervisor", {}), "st": ("storage", {"volumes": [VOLUME]}), "st2": ("storage", {})}

@@ -11,7 +11,8 @@ _BURNT_IN = "0"  # A card's `addr_assign_type`.
 
 def find(credentials: Path) -> Place:
     kernel = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    return Place(kernel, str(credentials.stat().st_ino), hardware(Path("/sys/class")))
+    home = credentials.absolute().parent.stat()  # With its device, since containers of one image share inodes.
+    return Place(kernel, str(credentials.stat().st_ino), hardware(Path("/sys/class")), f"{home.st_dev}:{home.st_ino}")
 
 
 @cache

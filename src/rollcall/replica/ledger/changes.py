@@ -113,7 +113,9 @@ def _change_rows(world: World, saved: SavedReport) -> None:
         state.removed_index = max(state.removed_index, index)
     if saved.displaces:
         staying = {row[0] for row in arrivals.get("volumes", ())}
-        if any(row[0] not in staying and not causes.get(("volumes", row)) for row in removed.get("volumes", ())):
+        causeless = {row[0] for row in removed.get("volumes", ()) if not causes.get(("volumes", row))}
+        if lacking := causeless - staying:
+            saved.displaces.volumes = sorted(lacking)
             saved.displaces.tables += ["volumes", "attachments"]
         if any(was_registrar.get(name, world.topology.binds(source.id, name)) for name in unbound):
             saved.displaces.tables.append("ips")

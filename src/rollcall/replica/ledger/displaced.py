@@ -42,8 +42,24 @@ def keep(world: World, host: str, record: Displaced) -> None:
         if len(records) > MOST_MACHINES:
             first, second, *rest = records
             tables, travellers = sorted({*first.tables, *second.tables}), first.travellers | second.travellers
-            records = [replace(second, boot="", place="", tables=tables, travellers=travellers), *rest]
+            records = [
+                replace(second, boot="", place="", tables=tables, travellers=travellers, is_interim=False),
+                *rest,
+            ]
         _set(world, host, records)
+
+
+def note_renamed(world: World) -> None:
+    """A machine that has given the name back reports under its own. Its volumes are then in doubt no longer."""
+    for host, records in list(world.state.map.displaced.items()):
+        for record in records:
+            if record.is_interim and record.volumes and all(_is_elsewhere(world, host, v) for v in record.volumes):
+                record.volumes, record.tables = [], [table for table in record.tables if table == "ips"]
+                _set(world, host, [other for other in records if other.travellers or other.tables])
+
+
+def _is_elsewhere(world: World, host: str, volume: str) -> bool:
+    return any(claim.source.host != host for claim in world.claims.current("volumes", (volume,)))
 
 
 def give_up(world: World, host: str) -> list[Displaced]:

@@ -1,5 +1,7 @@
 """Saving an agent's report: a difference against exactly the rows that the ledger holds for it."""
 
+from msgspec.structs import replace
+
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
 from rollcall.replica.ledger import displaced, dropped, jobs, sessions, stays
@@ -31,7 +33,9 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     if resumed:
         stays.settle(world, source, saved, resumed)
     if former:
-        displaced.keep(world, source.host, former)
+        displaced.keep(world, source.host, replace(former, is_interim=bool(own)))
+    if state.map.displaced and (alters or former):
+        displaced.note_renamed(world)
     source.place = hello.place
     restarted = not source.heard or source.heard[0] != source.boot
     source.heard = source.boot, report.version

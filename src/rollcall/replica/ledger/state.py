@@ -78,6 +78,8 @@ class Displaced(msgspec.Struct, array_like=True):
     index: int  # Of that report.
     travellers: dict[Traveller, str] = {}  # Each with its power.
     tables: list[str] = []  # Of which it may have other rows.
+    volumes: list[str] = []  # Those that the report lacked.
+    is_interim: bool = False  # It was a machine's return that displaced it.
 
 
 class SavedReport(msgspec.Struct, frozen=True, array_like=True):
