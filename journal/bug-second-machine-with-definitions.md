@@ -12,4 +12,7 @@ volume is given to a new VM.
 What the copy also has passes for the very VM, so the copy's later deletion ends it. By the code, the same holds for volumes and bindings that a copy
 has at first and drops later: `displaced.keep` keeps no record if nothing was lacking.
 
+**Exports too.** A copy of a storage node has its volumes and no exports, as tgt keeps those in memory. A volume that the first node still exports to a
+dark hypervisor is then given to a new VM, with nobody's action. `changes._change_rows` doubts the host only if a *volume* is lacking.
+
 **Test.** `tests/outsider/test_second_machine_with_definitions.py`.

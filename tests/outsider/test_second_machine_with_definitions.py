@@ -1,11 +1,13 @@
-"""See journal/bug-second-machine-with-definitions.md. `ROLLCALL_CONTROL=1` gives the second machine no definition."""
+"""See journal/bug-second-machine-with-definitions.md. With `ROLLCALL_CONTROL=1` the second machine is empty."""
 
 import json
 import shutil
 
 import pytest
 
+from tests.outsider import small_cloud
 from tests.outsider.cloud import until
+from tests.outsider.estate import row
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, VOLUME, guest, provision, roll_call, setting_up
 
@@ -32,3 +34,23 @@ def test_deleting_a_definition_on_a_cloned_disk_does_not_prove_the_first_machine
             found = verdict(cloud, "vm", "web"), provision(cloud, host="b", volume="v")["outcome"]
             assert cloud.tables("a") == web
         assert found == ("moving", "refused")
+
+
+@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="exports that it lacks are not doubted")
+def test_a_copy_with_the_volumes_but_no_exports_does_not_free_a_volume_that_a_dark_host_uses(tmp_path):
+    served = {"volumes": [VOLUME], "exports": [row("exports", "v", "st", "dark")]}
+    machines = {"dark": ("hypervisor", guest("web", "dark", "10.2.0.5", "far", "v")), "st": ("storage", served)}
+    machines |= {"b": ("hypervisor", {"subnets": [SUBNET | {"racks": "r1"}]})}
+    with small_cloud.rebuilt(tmp_path, machines, {}, dark=["dark"], racks={"dark": "r2"}) as cloud:
+        with setting_up():
+            assert provision(cloud, host="b")["outcome"] == "created"
+            assert provision(cloud, host="b", volume="v")["outcome"] == "refused"
+            cloud.kill("st")
+            until(lambda: not cloud.hosts_are("covered"))
+            config = shutil.copytree(tmp_path / "agents/st", tmp_path / "agents/copy") / "agent.toml"
+            config.write_text(config.read_text().replace("/st.json", "/copy.json"))
+            (tmp_path / "copy.json").write_text(json.dumps({} if CONTROL else {"volumes": [VOLUME]}))
+            cloud.start_agent("copy")
+            until(lambda: cloud.hosts_are("covered"))
+            roll_call(cloud)
+        assert provision(cloud, host="b", volume="v")["outcome"] == "refused"
