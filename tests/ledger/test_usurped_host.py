@@ -6,7 +6,7 @@ from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.queries import queue
 from tests.ledger.desk import Desk, host_row, rows, vm
-from tests.ledger.test_lookalikes import replaced
+from tests.ledger.test_lookalikes import replaced, undecidable
 from tests.ledger.test_parts_in_flight import IP, VOLUME, cloud
 from tests.sim.truth import merged
 
@@ -159,3 +159,48 @@ def test_the_second_machines_volume_is_in_doubt_until_it_reports_under_its_own_n
     desk.roll_call()
     assert (desk.read("volume", "own"), desk.read("volume", "never")) == ("live", "absent")
     assert not desk.world.state.map.displaced
+
+
+def deleted_on_a_copy(*powers):
+    """The VM runs on the first machine. The second shows it in these states, and then deletes it."""
+    desk = emptied("hv1", WEB, FIRST)
+    desk.report("hv1", WEB)
+    last = rows(vms=[{"vm": "web", "host": "hv1", "vcpus": "2", "ram_mb": "1024", "power": "running"}])
+    for place, power in enumerate(powers):
+        now = {"vms": vm("web", "hv1", power)["vms"]}
+        change = {"added": now, "removed": last} if now != last else {}
+        if place:
+            desk.report("hv1", **change)
+        else:
+            succeed(desk, "hv1", OTHERS[0], **change)
+        last = now
+    assert (desk.read("vm", "web"), desk.read("scope", "cloud")) == ("live", "complete")
+    desk.report("hv1", removed=WEB | last, why="deleted")
+    desk.roll_call()
+    return desk
+
+
+@pytest.mark.parametrize("name", ["hv1", "web"])
+def test_a_definition_deleted_on_a_copy_waits_for_the_operator(name):
+    desk = deleted_on_a_copy("stopped")
+    assert desk.read("vm", "web") == desk.read("ip", IP, "s") == "unknown moving"
+    desk.decide(requests.Abandon(vm=name))
+    assert desk.read("vm", "web") == "absent"
+
+
+def test_a_definition_deleted_on_a_copy_waits_for_the_first_machine():
+    desk = deleted_on_a_copy("stopped")
+    succeed(desk, "hv1", FIRST, added=WEB)
+    assert (desk.read("vm", "web"), desk.read("scope", "cloud")) == ("live", "complete")
+    desk.report("hv1", removed=WEB, why="deleted")
+    desk.roll_call()
+    assert desk.read("vm", "web") == "absent"
+
+
+def test_a_vm_that_was_started_again_on_a_new_board_needs_no_operator():
+    assert deleted_on_a_copy("stopped", "running").read("vm", "web") == "absent"
+
+
+@undecidable("a copy that runs the VM too looks like the first machine with a new board")
+def test_a_twin_that_ran_on_a_copy_does_not_speak_for_the_first_machine():
+    assert deleted_on_a_copy("running").read("vm", "web") != "absent"

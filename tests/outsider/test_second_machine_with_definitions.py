@@ -3,8 +3,6 @@
 import json
 import shutil
 
-import pytest
-
 from tests.outsider import small_cloud
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
@@ -12,7 +10,6 @@ from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, VOLUME, guest, provision, roll_call, setting_up
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="only what it lacks at first is doubted")
 def test_deleting_a_definition_on_a_cloned_disk_does_not_prove_the_first_machines_vm_gone(tmp_path):
     web = guest("web", "a", "10.1.0.5", volume="v")
     defined = web | {"vms": [web["vms"][0] | {"power": "stopped"}]}
@@ -36,7 +33,6 @@ def test_deleting_a_definition_on_a_cloned_disk_does_not_prove_the_first_machine
         assert found == ("moving", "refused")
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="exports that it lacks are not doubted")
 def test_a_copy_with_the_volumes_but_no_exports_does_not_free_a_volume_that_a_dark_host_uses(tmp_path):
     served = {"volumes": [VOLUME], "exports": [row("exports", "v", "st", "dark")]}
     machines = {"dark": ("hypervisor", guest("web", "dark", "10.2.0.5", "far", "v")), "st": ("storage", served)}

@@ -1,6 +1,7 @@
 """What a saved report does to its source's rows."""
 
 from collections.abc import Collection
+from operator import itemgetter
 
 from msgspec.structs import replace
 
@@ -112,9 +113,7 @@ def _change_rows(world: World, saved: SavedReport) -> None:
     if any_left:
         state.removed_index = max(state.removed_index, index)
     if saved.displaces:
-        staying = {row[0] for row in arrivals.get("volumes", ())}
-        causeless = {row[0] for row in removed.get("volumes", ()) if not causes.get(("volumes", row))}
-        if lacking := causeless - staying:
+        if lacking := _volumes_lacking(removed, arrivals, causes):
             saved.displaces.volumes = sorted(lacking)
             saved.displaces.tables += ["volumes", "attachments"]
         if any(was_registrar.get(name, world.topology.binds(source.id, name)) for name in unbound):
@@ -152,6 +151,15 @@ def _change_rows(world: World, saved: SavedReport) -> None:
     for subnet in subnets:
         if world.topology.binds(source.id, subnet) != was_registrar[subnet]:
             claims.recast(source, subnet)
+
+
+def _volumes_lacking(removed: Tables, arrivals: Tables, causes: dict[tuple[str, Row], Why]) -> set[str]:
+    """Those that have left with no cause, or of which an export has."""
+    lacking: set[str] = set()
+    for table, key in (("volumes", itemgetter(0)), ("exports", itemgetter(0, 2))):
+        staying = set(map(key, arrivals.get(table, ())))
+        lacking.update(r[0] for r in removed.get(table, ()) if key(r) not in staying and not causes.get((table, r)))
+    return lacking
 
 
 def _subnets_lacking(removed: Tables, arrivals: Tables, causes: dict[tuple[str, Row], Why]) -> set[str]:

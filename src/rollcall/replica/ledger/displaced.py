@@ -36,11 +36,16 @@ def returning(world: World, host: str, hello: Hello) -> list[Displaced]:
     return own
 
 
+def _has_doubts(record: Displaced) -> bool:
+    return bool(record.travellers or record.tables or record.stopped)
+
+
 def keep(world: World, host: str, record: Displaced) -> None:
-    if record.travellers or record.tables:
+    if _has_doubts(record):
         records = [*world.state.map.displaced.get(host, ()), record]
         if len(records) > MOST_MACHINES:
             first, second, *rest = records
+            second.stopped |= first.stopped
             tables, travellers = sorted({*first.tables, *second.tables}), first.travellers | second.travellers
             records = [
                 replace(second, boot="", place="", tables=tables, travellers=travellers, is_interim=False),
@@ -55,7 +60,7 @@ def note_renamed(world: World) -> None:
         for record in records:
             if record.is_interim and record.volumes and all(_is_elsewhere(world, host, v) for v in record.volumes):
                 record.volumes, record.tables = [], [table for table in record.tables if table == "ips"]
-                _set(world, host, [other for other in records if other.travellers or other.tables])
+                _set(world, host, list(filter(_has_doubts, records)))
 
 
 def _is_elsewhere(world: World, host: str, volume: str) -> bool:

@@ -78,7 +78,8 @@ class Displaced(msgspec.Struct, array_like=True):
     index: int  # Of that report.
     travellers: dict[Traveller, str] = {}  # Each with its power.
     tables: list[str] = []  # Of which it may have other rows.
-    volumes: list[str] = []  # Those that the report lacked.
+    volumes: list[str] = []  # Those that the report lacked, or lacked an export of.
+    stopped: dict[Traveller, str] = {}  # VMs that ran there, each with its power. The successor has them stopped.
     is_interim: bool = False  # It was a machine's return that displaced it.
 
 

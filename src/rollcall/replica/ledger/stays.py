@@ -54,11 +54,17 @@ def take_untold(
             power, why = before.get(thing, _NOT_THERE)
             if saved.displaces and power is not None and not why and thing not in after:
                 why, saved.displaces.travellers[thing] = "migrated", power
+            elif saved.displaces and not why and _has_stopped(power, after.get(thing)):
+                saved.displaces.stopped[thing] = power or ""
             _follow_untold(world, source, saved, Passage(*thing, power, after.get(thing), why))
 
 
+def _has_stopped(before: str | None, after: str | None) -> bool:
+    return after == "stopped" and before not in (None, "stopped", "migrating-in")
+
+
 def _follow_untold(world: World, source: Source, saved: SavedReport, passage: Passage) -> None:
-    if passage.after == "stopped" and passage.before not in (None, "stopped", "migrating-in"):
+    if _has_stopped(passage.before, passage.after):
         # It may have moved away unseen, and left its definition behind.
         _follow(world, source, saved, replace(passage, after=None, why=""), "")
         passage = replace(passage, before=None)
@@ -95,7 +101,25 @@ def _go_on(world: World, thing: Traveller, stay: Stay) -> None:
     world.claims.touch(thing[0], thing[1:])
 
 
+def _doubt_definition(world: World, host: str, passage: Passage) -> None:
+    """A VM that ran on a displaced machine and never on its successor may have been only a definition on a copied
+    disk. So its end there opens the flight that it would have had if the successor had lacked it from the start."""
+    thing = passage.table, passage.id
+    for record in world.state.map.displaced.get(host, ()):
+        if passage.after == "stopped" or not (power := record.stopped.pop(thing, "")):
+            continue
+        if passage.after is None and passage.why != "migrated":
+            record.travellers[thing] = power
+            itinerary = world.state.itineraries[passage.table].setdefault(passage.id, Itinerary())
+            first = next((stay for stay in itinerary.stays if (stay.host, stay.left) == (host, record.index)), None)
+            if not first:
+                itinerary.stays.insert(0, first := Stay(host, landed=True, ran=True, left=record.index))
+            first.why = "migrated"
+
+
 def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, mark: str) -> None:
+    if world.state.map.displaced:
+        _doubt_definition(world, source.host, passage)
     itineraries, before, after = world.state.itineraries[passage.table], passage.before, passage.after
     itinerary = itineraries.get(passage.id) or Itinerary()
     stays = itinerary.stays
