@@ -86,6 +86,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [second-reading](second-reading.md) | Which of the checkers' excuses are sound, and what did the others hide? |
 | [hung-disks](hung-disks.md) | How is a disk made to hang, and what may the store say meanwhile? |
 | [outside-check](outside-check.md) | What did checks written from the documents alone find? |
+| [record-under-load](record-under-load.md) | What did clients see under load and faults, and what may the checker excuse? |
 | [finds-rerun](finds-rerun.md) | Which of the scripts that show bugs of 0.3.0 still do? |
 | [drill-simulated-machines](drill-simulated-machines.md) | How can machines be simulated and faults still be real? |
 | [drill-observer-effect](drill-observer-effect.md) | How is the drill kept from slowing what it times? |
