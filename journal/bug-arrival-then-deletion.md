@@ -9,3 +9,5 @@ restarted with its disk before the link heals. The VM reads `moving` until `aban
 flight never ends. It is what remains of [an earlier bug](bug-restart-drops-arrival.md), and needs no libvirt.
 
 **Test.** `tests/outsider/test_arrival_then_deletion.py`. With `ROLLCALL_CONTROL=1` it leaves out the restart, and passes.
+
+**Not fixed,** and no fix has been tried. Keeping the deletion on the agent's disk beside the arrival is the obvious one.

@@ -6,7 +6,7 @@ None has a test or a known cause. All were noted by models, in the project's own
 | --- | --- |
 | Reads got no answer for up to 11 s after all five replicas restarted. Twice a restarted store of three took over 45 s to recover | Under load, on an overloaded machine |
 | Four needless `unknown`s | The namespace schedule `partitions`, seed 709272 |
-| A cold machine's first drill backed up and failed its verdict, twice | Before 0.4.0 was finished |
+| A cold machine's first drill backed up under 2,000 reads a second, three times. Twice it failed its verdict | Last at 0907fe3 |
 | A store's memory rose 36 to 58 MiB in an hour | The hour of churn |
 | Four provisions that the evidence allowed were refused | 0.3.0 at ten times Larkspur |
 | A VM stayed `moving` after an aborted migration and a deletion in a dark rack | One load run |
@@ -15,3 +15,9 @@ None has a test or a known cause. All were noted by models, in the project's own
 | A returning replica's lease renewals skip the check of its history that reads get | Read in the code |
 | A `data/revoked` that is damaged at run time bars nobody until the store restarts | Read in the code |
 | A process whose stderr is a file on a hung disk waits for it | Read in the code |
+| 2,000 allowed address pairs on one OVN port made its host blind, where they had not before pairs were restored | Once, on real OVN |
+| After a restore, a delete that had been carried out was reported as not sent | One load run |
+| A store restored from before a new signing key was not `rolled-back` until `epoch renew` | Once |
+| A [silent former client](bug-silent-former-client.md) is no longer waited for once its ended export is dropped from history | Read in the code |
+| A store resumed from a snapshot of its memory can [replace a newer export](bug-export-as-the-next-backup.md) | Read in the code |
+| Backup columns named `gateway` or `allocation_pool` are kept as attributes, and limit nothing | Once |
