@@ -92,6 +92,9 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [drill-observer-effect](drill-observer-effect.md) | How is the drill kept from slowing what it times? |
 | [generating-estates](generating-estates.md) | How is an estate generated in parts? |
 | [against-0.3.0](against-0.3.0.md) | What is faster and what is slower than in the last release? |
+| [cost-of-the-guards](cost-of-the-guards.md) | What do the roll calls and syncs that close wrong answers cost? |
+| [finds-rerun](finds-rerun.md) | Which bugs of 0.3.0 do its testers' scripts still show? |
+| [record-under-load](record-under-load.md) | What did clients see under faults, and what does the checker of that record excuse? |
 | [roofline](roofline.md) | How far is each phase of a rebuild from what the hardware allows? |
 | [many-machines](many-machines.md) | What do separate machines show that one hides? |
 | [the-storm-on-many-machines](the-storm-on-many-machines.md) | Where did a rebuild's time go on 200 machines? |
