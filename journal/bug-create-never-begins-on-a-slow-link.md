@@ -12,7 +12,7 @@ provisions. Each stays `uncertain` and keeps its address: for over 90 s, or unti
 second, and leave, which takes a round trip, has always lapsed when it comes. Or `prepare_create` drops the order first. The agent does
 not give up either, since `lapsed_renewals` counts only renewals that had run out on arrival.
 
-**Test.** `tests/agent/test_slow_links.py` tries 18 round trips on a simulated clock. Without the fix, those of 4.0, 4.2 and 4.4 s fail. The tester's
+**Test.** `tests/agent/test_slow_links.py` tries 18 round trips on a simulated clock. Without the fix, four of them fail. The tester's
 case on real processes passed four times of four with the fix, but is not kept: it depends on the machine's speed, and took 70 to 157 s.
 
 **Fix.** Only a lapse of 2 s or more voids leave, or drops a create that waits for it. The act itself still needs a valid lease.
