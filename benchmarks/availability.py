@@ -3,6 +3,7 @@
 import argparse
 import json
 from collections import Counter
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +18,7 @@ from rollcall.replica.ledger.reported import JUDGED
 from rollcall.replica.queries import census, queue
 from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import KEY, Desk
+from tests.sim.mutations import RULES, without
 
 
 def dark_hosts(estate: Path) -> set[str]:
@@ -33,7 +35,15 @@ def main() -> None:
     parser.add_argument("--no-cables", action="store_true")
     parser.add_argument("--scrap", metavar="HOST", help="it is silent, and no cable leads to it")
     parser.add_argument("--confirm", action="store_true", help="confirm the roster, with no file")
+    parser.add_argument("--without", nargs="+", default=(), choices=RULES, metavar="RULE", help="take these rules out")
     options = parser.parse_args()
+    with ExitStack() as patches:
+        for rule in options.without:
+            patches.enter_context(without(rule))
+        measure(options)
+
+
+def measure(options: argparse.Namespace) -> None:
     reports, parts = encoded(options.estate)
     desk = Desk(order=False)
     generation = sign(Generation(1, desk.world.state.store, 0), KEY)

@@ -16,6 +16,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [off-is-not-empty](off-is-not-empty.md) | What may `attest` free, and how is a proof of absence remembered? |
 | [one-request-one-outcome](one-request-one-outcome.md) | What does a repeated request id mean? |
 | [closing-limits](closing-limits.md) | Which documented limits were wrong answers, and how is each closed? |
+| [cost-of-each-rule](cost-of-each-rule.md) | What does each rule cost in availability on Larkspur? |
 | **The ledger** | |
 | [columnar-ledger](columnar-ledger.md) | How are millions of rows merged in seconds, and where did the time go? **Partly replaced** by [native-kernel](native-kernel.md) |
 | [native-kernel](native-kernel.md) | What is worth writing in C, and why did threads help only then? **Partly replaced** by [row-index](row-index.md) |
