@@ -63,3 +63,30 @@ def test_a_gateway_that_is_no_address_is_refused(tmp_path):
     text = "subnet,cidr,gateway_ip\na,10.0.0.0/24,None\nb,10.1.0.0/24,10.1.0.1/24\nc,10.2.0.0/24,10.2.0.1.\n"
     with pytest.raises(BadInput, match="line 4: gateway_ip"):
         read_backup([save(tmp_path, subnets=text)])
+
+
+@pytest.mark.parametrize(
+    ("header", "cells", "gateways", "pools"),
+    [
+        ("gateway,allocation_pool", "10.0.0.1,10.0.0.5-10.0.0.9", "10.0.0.1", "10.0.0.5-10.0.0.9"),
+        ("Default GW,Pool", "10.0.0.1/24,10.0.0.5 - 10.0.0.9", "10.0.0.1", "10.0.0.5-10.0.0.9"),
+        ("gateway_ip,gateway,router6", "10.0.0.1,10.0.0.2;10.0.0.1,fd00::1", "10.0.0.1 10.0.0.2 fd00::1", ""),
+        ("pool1,pool2", "10.0.0.5-10.0.0.6,10.0.0.8-10.0.0.9", "", "10.0.0.5-10.0.0.6 10.0.0.8-10.0.0.9"),
+        ("allocation_pools,pool_start", "10.0.0.5-10.0.0.6,10.0.0.5", "", "10.0.0.5-10.0.0.6"),
+        ("gateway_id,gateway_mac,pool,subnetpool", "gw-17,02:00:00:00:00:01,prod-1,10.0.0.0/8", "", ""),
+    ],
+)
+def test_gateways_and_pools_count_under_other_names(tmp_path, header, cells, gateways, pools):
+    text = f"subnet,cidr,{header}\ns,10.0.0.0/24,{cells}\n"
+    (row,) = read_rows(save(tmp_path, subnets=text) / "subnets.csv", "subnets")
+    found = unpack_attributes(row[-1])
+    assert (found.get("gateway_ip", ""), found.get("allocation_pools", "")) == (gateways, pools)
+    assert found[header.rpartition(",")[2]] == cells.rpartition(",")[2]
+
+
+@pytest.mark.parametrize(
+    ("name", "cell"), [("gateway", "10.0.0.1."), ("allocation_pool", "10.0.0.5-9"), ("pool_start", "10.0.0.5")]
+)
+def test_such_a_column_is_refused_if_it_cannot_be_read(tmp_path, name, cell):
+    with pytest.raises(BadInput, match=f"line 3: {name}"):
+        read_backup([save(tmp_path, subnets=f"subnet,cidr,{name}\na,10.1.0.0/24,\nb,10.0.0.0/24,{cell}\n")])

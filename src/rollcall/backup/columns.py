@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from rollcall.backup.limits import with_limits
 from rollcall.backup.sheet import COUNTS, ORIGIN, Piece
 from rollcall.backup.text import EMPTY, join, number, text_bytes
 from rollcall.model import blocks
@@ -48,6 +49,8 @@ _RESERVED = np.frombuffer(RESERVED_CHARACTERS.encode(), np.uint8)
 def canonical_columns(piece: Piece, part: pa.Table) -> list[pa.DictionaryArray]:
     """The fields of the canonical rows of `part`, which is some of the piece's cells."""
     known = COLUMNS[piece.sheet.table]
+    if piece.sheet.table == "subnets":
+        part = with_limits(piece, part)
     columns = [_column(piece, part, name) for name in known]
     for name, column in zip(known[: KEY_WIDTH[piece.sheet.table]], columns, strict=False):
         if pc.any(pc.equal(column.dictionary, EMPTY)).as_py():

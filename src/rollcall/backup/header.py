@@ -57,8 +57,8 @@ def find_header(path: Path, table: str, head: bytes, *, whole: bool) -> Header |
     texts = [decode(path, line.removeprefix(codecs.BOM_UTF8), number) for number, line in enumerate(lines, 1)]
     if whole and not head.removeprefix(codecs.BOM_UTF8).strip():
         return None
-    known = {_plain(column) for column in COLUMNS[table]}
-    place, delimiter, _ = max(_splits(texts), key=lambda split: len(known.intersection(map(_plain, split[2]))))
+    known = {plain(column) for column in COLUMNS[table]}
+    place, delimiter, _ = max(_splits(texts), key=lambda split: len(known.intersection(map(plain, split[2]))))
     reader = csv.reader(texts[place:], delimiter=delimiter, skipinitialspace=True)  # A name may span lines.
     try:
         names = _names(table, cells := next(reader))
@@ -76,7 +76,7 @@ def find_header(path: Path, table: str, head: bytes, *, whole: bool) -> Header |
     return Header(cells, names, delimiter, padded, sum(map(len, lines[:after])))
 
 
-def _plain(name: str) -> str:
+def plain(name: str) -> str:
     return re.sub(r"[\W_]+", "", name.lower())
 
 
@@ -112,15 +112,15 @@ def _names(table: str, cells: list[str]) -> list[str]:
 
 def _respelled(names: list[str], ours: tuple[str, ...]) -> list[str]:
     """An exact spelling wins, so an attribute called Name can stand beside the column name."""
-    by_plain = {_plain(column): column for column in ours if column not in names}
-    return [by_plain.get(_plain(name), name) for name in names]
+    by_plain = {plain(column): column for column in ours if column not in names}
+    return [by_plain.get(plain(name), name) for name in names]
 
 
 def _looks_like_data(table: str, cells: list[str], names: list[str]) -> bool:
     """Sorting a sheet can move the header down. So a line that has one word where an id belongs is no title."""
     filled = [cell.strip() for cell in cells if cell.strip()]
     own_names = (table, COLUMNS[table][0], f"{table}csv", "sep")
-    if not filled or (len(filled) == 1 and _plain(filled[0]) in own_names):
+    if not filled or (len(filled) == 1 and plain(filled[0]) in own_names):
         return False
     if len(cells) == len(names) and len(filled) >= min(2, len(names)):
         return True
