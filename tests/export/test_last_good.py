@@ -1,6 +1,7 @@
 """An earlier export may be the operator's only backup."""
 
 import asyncio
+import io
 import json
 import sqlite3
 from contextlib import closing, nullcontext
@@ -13,11 +14,12 @@ from rollcall.export.files import write_jsonl
 from rollcall.export.sqlite import write_sqlite
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused
-from rollcall.replica.ledger import entries
+from rollcall.replica.ledger import entries, snapshot
+from rollcall.replica.store import archive
 from rollcall.replica.store.surveys import Surveys
 from tests.export import sample
 from tests.export.test_archive import contents
-from tests.ledger.desk import Desk
+from tests.ledger.desk import Desk, host_row, rows
 
 
 @pytest.mark.parametrize("ordered", [False, True])
@@ -83,3 +85,49 @@ def test_the_same_store_replaces_only_an_export_that_its_history_holds(tmp_path,
     write("csv", out := tmp_path / "out", terms=[(1, "a"), (5, "b")])
     with nullcontext() if replaces else pytest.raises(Refused, match="this store has lost"):
         write("csv", out, generation=13, index=index, terms=terms)
+
+
+def export(desk, out):
+    archive.write(desk.world, stream := io.BytesIO())
+    return unpack([stream.getvalue()], out)
+
+
+def add_subnet(desk, name):
+    desk.run(1)
+    desk.decide(requests.AddSubnet(subnet=name, network=name, cidr="10.9.0.0/24"))
+
+
+def provision(desk, name):
+    desk.run(1)
+    assert desk.provision(name, subnet="first").outcome == "created"
+
+
+@pytest.mark.parametrize("change", [add_subnet, provision])
+def test_a_store_that_was_resumed_from_memory_replaces_no_newer_export(tmp_path, change):
+    """It is in the same term, and its log has grown past the export's index."""
+    desk = Desk(rows(hosts=[host_row("hv")]))
+    desk.join("hv")
+    desk.settle()
+    add_subnet(desk, "first")
+    snapshot.write(desk.world, memory := io.BytesIO())
+    export(desk, out := tmp_path / "out")
+    change(desk, "lost")
+    newer = export(desk, out)
+    resumed = Desk(order=False)
+    resumed.world, resumed.now = snapshot.read(io.BytesIO(memory.getvalue())), desk.now + 60
+    while resumed.world.state.index < newer.index:
+        resumed.decide(requests.RollCall())
+    with pytest.raises(Refused, match="this store has lost"):
+        export(resumed, out)
+    desk.restart()
+    change(desk, "later")
+    export(desk, out)
+
+
+def test_a_store_replaces_an_export_that_is_older_than_its_recent_changes(tmp_path, monkeypatch):
+    monkeypatch.setattr(archive, "MOST_RECENT", 2)
+    desk = Desk()
+    for count in range(5):
+        export(desk, tmp_path / "out")
+        for _ in range(count):
+            desk.decide(requests.RollCall())

@@ -21,6 +21,17 @@ MEMBERS = frozenset((*(f"{table}.csv" for table in TABLES), "epoch.txt", MANIFES
 _COPY_BYTES = 1 << 20
 
 
+class Recent(msgspec.Struct):
+    """The store's latest decisions, or provisions. Two histories can share a term, but not the times of these."""
+
+    since: int  # The log index up to which some may be left out.
+    last: int  # That of the last one.
+    marks: str  # A word for each, oldest first.
+
+    def is_kept_in(self, later: "Recent") -> bool:
+        return self.last <= later.since or self.marks.rpartition(" ")[2] in later.marks.split()
+
+
 class Manifest(msgspec.Struct):
     format: int
     index: int
@@ -29,6 +40,7 @@ class Manifest(msgspec.Struct):
     store: str = ""
     backup: str = ""  # The one that the store was rebuilt from.
     terms: list[tuple[int, str]] = []  # The log's: each one's first index, and a mark that no other history has.
+    recent: dict[str, Recent] = {}
 
 
 class Archive:
@@ -107,6 +119,8 @@ def _why_poorer(new: Manifest, earlier_text: bytes) -> str:
 
 
 def _continues(new: Manifest, earlier: Manifest) -> bool:
+    if not all(old.is_kept_in(new.recent[kind]) for kind, old in earlier.recent.items() if kind in new.recent):
+        return False
     return new.index >= earlier.index and [term for term in new.terms if term[0] <= earlier.index] == earlier.terms
 
 

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from rollcall.common import heap
 from rollcall.export.threads import map_ahead
 from rollcall.model.tables import COLUMNS, pack_attributes, row_fields, unpack_attributes
+from rollcall.model.views import AuditRecord
 from rollcall.replica.ledger import contradictions, proofs, ranges
 from rollcall.replica.ledger.chains import within
 from rollcall.replica.ledger.column import Numbers, view
@@ -38,6 +39,7 @@ from rollcall.replica.store.unshown import unshown
 FORMAT = 1
 THREADS = 4  # Each holds several copies of a slice. The reader is no faster than these.
 SLICE_ROWS = 1 << 15  # Numbered in 16 bits.
+MOST_RECENT = 10_000  # Fewer than the ledger keeps of either kind.
 MANY_SUBNETS = 5000
 
 
@@ -270,6 +272,13 @@ def _elsewhere(world: World, name: str) -> Callable[[], _File]:
     return file
 
 
+def _recent(records: list[AuditRecord]) -> dict[str, int | str]:
+    """See `rollcall.export.archive.Recent`."""
+    older, listed = records[:-MOST_RECENT], records[-MOST_RECENT:]
+    marks = " ".join(hashlib.sha256(b"%d %.6f" % (each.index, each.at)).hexdigest()[:10] for each in listed)
+    return {"since": older[-1].index if older else 0, "last": listed[-1].index if listed else 0, "marks": marks}
+
+
 def _members(world: World) -> Iterator[tuple[str, _File]]:
     state, resources, counts = world.state, _Resources(world), {}
     begun: dict[str, Callable[[], _File]] = {}
@@ -284,6 +293,7 @@ def _members(world: World) -> Iterator[tuple[str, _File]]:
     manifest = {"format": FORMAT, "index": state.index, "generation": state.generation, "rows": counts}
     manifest |= {"store": state.store, "backup": state.backup}
     manifest["terms"] = [(first, hashlib.sha256(nonce).hexdigest()[:16]) for first, _, nonce in state.terms]
+    manifest["recent"] = {"decisions": _recent(state.decisions), "provisions": _recent(state.provisions)}
     manifest["hosts_whole"] = world.cover.hosts_whole()
     manifest["unshown"] = unshown(world)
     for name, text in (("epoch.txt", b"%d\n" % state.generation), ("manifest.json", msgspec.json.encode(manifest))):
