@@ -18,3 +18,16 @@ host is refused: an empty rack, which is the safer in a backup, would say nothin
 `tests/backup/test_nothing_dropped.py`.
 
 **Cost.** Such a backup or roster must be corrected first.
+
+## Columns of other names
+
+**Found by** an independent tester (a model). Columns called `gateway` and `allocation_pool` were kept as attributes, and limited nothing.
+
+**Fix.** `backup/limits.py` adds their addresses to `gateway_ip` and `allocation_pools`, and refuses a pool that it cannot read. Renaming the
+column was not chosen: an export would lose the attribute, and a table may have both. Nor does the store read the other names, since a stored log would then
+grant other addresses when replayed. So an agent's own rows must use the documented names.
+
+**Test.** `test_gateways_and_pools_count_under_other_names` and the next, in `tests/backup/test_nothing_dropped.py`.
+
+**Cost.** Such a backup has another id than before, so a store that has it needs `--replace-backup` to learn the gateways. A name that says nothing,
+such as `dhcp_range`, still limits nothing.

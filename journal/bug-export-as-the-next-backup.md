@@ -34,6 +34,18 @@ the folder is then replaced at once.
 up to that export's index. Refusing in the phase `rolled-back` would not do: it ends with `epoch advance`, and begins only if an agent notices.
 
 **Cost.** After a restore or an override that lost what a folder has, exports need another folder. An export of 0.3.0 lists no terms, and is
-judged by generation and index alone. So is a store that was resumed from a snapshot of its memory, which stays in its term.
+judged by generation and index alone.
+
+## A store that was resumed from memory
+
+**Found by** a model that read the fix above. It was reproduced on a ledger and the real export code, not on suspended machines.
+
+**Cause.** Such a store stays in its term, so its terms are those of the export.
+
+**Fix.** The manifest also has a mark for each of the last 10,000 decisions and 10,000 provisions, made of its index and time. The store must have the
+folder's last of each kind. Reports are not marked, since agents give them again. A running digest of the log would not show that one history
+begins with the other, and asking the store about the folder's index would have changed the API.
+
+**Cost.** Up to 220 kB in the manifest. A folder is not guarded against the loss of a decision, or provision, once 10,000 later ones of that kind were made.
 
 **Tests.** `tests/outsider/test_export_as_the_next_backup.py`, and the last of `tests/export/test_last_good.py`.

@@ -19,6 +19,4 @@ None has a test or a known cause. All were noted by models, in the project's own
 | After a restore, a delete that had been carried out was reported as not sent | One load run |
 | A store restored from before a new signing key was not `rolled-back` until `epoch renew` | Once |
 | A [silent former client](bug-silent-former-client.md) is no longer waited for once its ended export is dropped from history | Read in the code |
-| A store resumed from a snapshot of its memory can [replace a newer export](bug-export-as-the-next-backup.md) | Read in the code |
-| Backup columns named `gateway` or `allocation_pool` are kept as attributes, and limit nothing | Once |
 | A nameless base that is not RBD passes for a template if the definition lists it under a volume | Read in the code |
