@@ -10,6 +10,7 @@ from rollcall.model.errors import BadInput, RollcallError
 from rollcall.replica.log import admin
 from rollcall.replica.log.core.messages import Append, AskVote
 from rollcall.replica.log.core.overrides import NoOverride, check_clock
+from rollcall.replica.log.core.waiting import KEEP
 from tests.log.fakes import FakeFolder
 from tests.log.test_scenarios import recovers, restart, started
 
@@ -47,6 +48,24 @@ def give_up(cluster, a, b, kept):
     restart(b, FakeFolder())
     cluster.clock.run(3)
     cluster.forget_after(kept)
+
+
+def waits_for_a_choice(cluster):
+    """Nobody leads, each replica names the command, and an override that does not choose is refused."""
+    assert not cluster.clock.run(10, lambda: any(machine.node.raft.leading for machine in cluster.up()))
+    for machine in cluster.up():
+        said = machine.store.status.waiting_for
+        assert said.startswith("an operator: the logs hold rival histories") and f"`{KEEP}`" in said
+        with pytest.raises(NoOverride, match=KEEP):
+            machine.node.override()
+
+
+def keeps(cluster, machine):
+    machine.node.override(keep_own=True)
+    assert recovers(cluster)
+    for each in cluster.up():
+        restart(each)
+    assert len(cluster.up()) < cluster.size or recovers(cluster)
 
 
 def test_a_campaign_that_began_before_the_override_does_not_win_by_it():
@@ -90,11 +109,14 @@ def two_overrides(off_s):
 
 
 @pytest.mark.parametrize("off_s", [(0, 0, 0), (0, 0, -3600), (-3600, 3600, 0)])
-def test_a_second_override_outranks_a_first_that_none_of_its_replicas_saw(off_s):
+@pytest.mark.parametrize("kept", [1, 2])
+def test_a_second_override_that_never_saw_the_first_is_kept_by_the_operator(off_s, kept):
     cluster, machines = two_overrides(off_s)
     for machine in machines:
         restart(machine)
-    assert recovers(cluster)
+    waits_for_a_choice(cluster)
+    keeps(cluster, machines[kept])
+    assert [machine.folder.times_set_aside for machine in machines] == [1, 0, 0]
 
 
 def test_a_first_override_by_a_fast_clock_does_not_outvote_replicas_that_run():
@@ -109,8 +131,8 @@ def test_a_cold_start_waits_for_an_operator_if_clock_and_majority_disagree_on_th
     cluster, (a, b, c) = two_overrides((3600, 0, 0))
     for machine in (a, b, c):
         restart(machine)
-    assert not cluster.clock.run(10, cluster.leader)
-    assert b.store.status.waiting_for.startswith(f"an operator: the log of replica {a.number} is longer")
+    waits_for_a_choice(cluster)
+    assert f"replica {a.number} went through an override among" in b.store.status.waiting_for
     restart(a, FakeFolder())
     cluster.clock.run(1)
     b.node.override()
@@ -122,8 +144,7 @@ def test_a_first_override_by_a_fast_clock_does_not_win_when_the_lost_disk_return
     cluster, (a, b, c) = two_overrides(off_s)
     for machine, folder in ((a, None), (b, b.lost_disk), (c, None)):
         restart(machine, folder)
-    assert not cluster.clock.run(10, lambda: a.node.raft.leading or b.node.raft.leading)
-    assert any(machine.store.status.waiting_for.startswith("an operator: the log of") for machine in (a, c))
+    waits_for_a_choice(cluster)
     for machine in (a, b):
         restart(machine, FakeFolder())
     cluster.clock.run(1)
@@ -134,7 +155,7 @@ def test_a_first_override_by_a_fast_clock_does_not_win_when_the_lost_disk_return
 def first_history_returns(first_disk, second_disk, first_off_s):
     """`a` and `b` override, and then `b` and `c`. All restart, `b` with its disk of the first override.
 
-    Each time `b` has an `empty` disk, or an `old` one from before both. Says whether the first history leads again.
+    Each time `b` has an `empty` disk, or an `old` one from before both.
     """
     cluster, machines, kept = leave_behind()
     a, b, c = machines
@@ -156,16 +177,117 @@ def first_history_returns(first_disk, second_disk, first_off_s):
     cluster.network.heal()
     for machine, folder in ((a, None), (b, b.lost_disk), (c, None)):
         restart(machine, folder)
-    return cluster.clock.run(10, lambda: a.node.raft.leading or b.node.raft.leading)
+    return cluster, machines
 
 
 @pytest.mark.parametrize("disks", list(product(["old", "empty"], repeat=2)), ids="-".join)
-@pytest.mark.parametrize("off_s", [(3600, 0, 0), (3600, 3600, 0)], ids=["one-fast", "shared-clock-set-back"])
-def test_nor_does_it_with_other_disks_in_the_overrides(request, disks, off_s):
-    if disks == ("empty", "old") and off_s[1]:
-        reason = "journal/bug-given-up-history-won.md, under What is left"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert not first_history_returns(*disks, off_s)
+@pytest.mark.parametrize(
+    "off_s", [(0, 0, 0), (3600, 0, 0), (3600, 3600, 0)], ids=["right", "one-fast", "shared-clock-set-back"]
+)
+def test_nor_does_it_with_other_disks_in_the_overrides(disks, off_s):
+    cluster, (_, _, c) = first_history_returns(*disks, off_s)
+    waits_for_a_choice(cluster)
+    keeps(cluster, c)
+
+
+@pytest.mark.parametrize("after_s", [0, 0.002, 0.01, 0.05, 0.2, 0.5, 1, 2])
+@pytest.mark.parametrize("victim", range(3))
+def test_a_power_cut_during_the_choice_loses_nothing(victim, after_s):
+    cluster, machines = first_history_returns("empty", "old", (3600, 3600, 0))
+    cluster.clock.run(3)
+    machines[2].node.override(keep_own=True)
+    cluster.clock.run(after_s)
+    machines[victim].kill(power_loss=True)
+    machines[victim].start()
+    if not cluster.clock.run(10, cluster.serving):
+        machines[2].node.override(keep_own=True)
+    assert recovers(cluster)
+
+
+def test_two_opposite_choices_at_once_leave_the_later_one_its_log():
+    cluster, (a, _, c) = first_history_returns("empty", "old", (3600, 3600, 0))
+    cluster.clock.run(3)
+    a.node.override(keep_own=True)
+    c.node.override(keep_own=True)
+    assert not cluster.clock.run(10, cluster.leader)
+    restart(a)
+    assert recovers(cluster) and c.folder.times_set_aside == 0
+
+
+def rivals_of_five(restarted):
+    """`a`, `b` and `c` override, and then `c` with an empty disk, `d` and `e`. `c` is then lost for good."""
+    cluster, machines = started(5)
+    kept = len(cluster.entries)
+    for side in (machines[:3], machines[2:]):
+        cluster.network.cut = {
+            (m.number, n.number) for m, n in product(machines, repeat=2) if (m in side) != (n in side)
+        }
+        for machine in side:
+            machine.kill()
+        cluster.clock.run(0.1)
+        machines[2].folder = FakeFolder()
+        for machine in side:
+            machine.start()
+        cluster.clock.run(3)
+        cluster.forget_after(kept)
+        set_clocks(cluster, {})
+        side[1].node.override()
+        assert cluster.clock.run(5, lambda side=side: all(m.store.status.serving for m in side))
+        assert cluster.commit(side[1])
+    machines[2].kill()
+    cluster.clock.run(3)
+    for machine in cluster.up() if restarted else ():
+        restart(machine)
+    cluster.network.heal()
+    return cluster, machines
+
+
+def test_rivals_that_all_stayed_up_are_no_quorum():
+    cluster, machines = rivals_of_five(restarted=False)
+    waits_for_a_choice(cluster)
+    keeps(cluster, machines[3])
+
+
+def test_a_history_that_the_operator_gave_up_needs_no_second_choice():
+    cluster, (a, _, c, d, _) = rivals_of_five(restarted=True)
+    a.kill()
+    c.start()
+    waits_for_a_choice(cluster)
+    d.node.override(keep_own=True)
+    assert recovers(cluster)
+    for machine in cluster.machines:
+        restart(machine)
+    assert recovers(cluster)
+
+
+def test_an_override_that_knew_of_the_other_needs_no_choice():
+    cluster, (a, b, c) = started(3)
+    for other, absent, off_s in ((a, c, 3600), (c, a, 0)):
+        for machine in cluster.up():
+            machine.kill()
+        for machine in (other, b):
+            machine.start()
+        cluster.clock.run(3)
+        set_clocks(cluster, {other: off_s})
+        other.node.override()
+        assert recovers(cluster) and absent.node is None
+    for machine in (a, b, c):
+        restart(machine)
+    assert recovers(cluster)
+
+
+def test_a_rival_that_turns_up_during_an_override_is_not_given_up_by_its_term():
+    cluster, (a, b, c) = first_history_returns("empty", "old", (3600, 3600, 0))
+    cluster.network.isolate(c.number, range(3))
+    cluster.clock.run(0.2)
+    for machine in (a, b):
+        machine.node.member.last_boot_seen_at += 5  # So that they are slow to stand.
+    a.node.override()
+    cluster.network.heal()
+    waits_for_a_choice(cluster)
+    restart(a)
+    cluster.clock.run(1)
+    keeps(cluster, c)
 
 
 def test_an_override_is_refused_by_a_clock_that_was_never_set():

@@ -5,7 +5,7 @@ import pytest
 from rollcall.replica.log.core.messages import Append, Chunk
 from tests.log.fakes import FakeFolder
 from tests.log.simulation import Violation
-from tests.log.test_given_up import NOON
+from tests.log.test_given_up import NOON, keeps, waits_for_a_choice
 from tests.log.test_scenarios import recovers, restart, started
 from tests.log.test_sick_replicas import commits, fill, hang
 
@@ -52,7 +52,8 @@ def test_overrides_in_quick_succession_do_not_outrank_a_later_one():
     assert cluster.commit(c)
     for machine in (a, b, c):
         restart(machine)
-    assert recovers(cluster)
+    waits_for_a_choice(cluster)
+    keeps(cluster, c)
 
 
 @pytest.mark.parametrize("fault", ["full", "hung", "full, and stays up", "gets no entries"])

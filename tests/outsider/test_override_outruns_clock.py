@@ -1,7 +1,10 @@
-"""docs/replicas.md: of two overrides, the later wins if a majority holds its history. Otherwise a cold start waits."""
+"""docs/replicas.md: after two overrides that know nothing of each other, a cold start waits for the operator's choice."""
 
 import contextlib
+import re
 import shutil
+
+import pytest
 
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import CONTROL, setting_up
@@ -42,12 +45,17 @@ def after_overrides(folder, old_disk):
         yield cloud
 
 
-def test_the_latest_override_wins_when_every_clock_is_right(tmp_path):
-    with after_overrides(tmp_path, old_disk=False) as cloud:
-        assert goes_on(cloud, 2), [view(cloud, number) for number in cloud.replicas]
-
-
-def test_one_old_disk_does_not_undo_the_latest_override(tmp_path):
-    with after_overrides(tmp_path, old_disk=True) as cloud:
-        if goes_on(cloud, 2):  # It may wait instead.
-            assert "latest" in [record["why"] for record in cloud.get(2, "audit", kind="decision")[1]]
+@pytest.mark.parametrize("old_disk", [False, True])
+def test_the_command_that_status_names_keeps_the_latest_override(tmp_path, old_disk):
+    with after_overrides(tmp_path, old_disk) as cloud:
+        until(lambda: all(view(cloud, n).get("waiting_for", "").startswith("an operator") for n in cloud.replicas))
+        for number in cloud.replicas:
+            override(cloud, number, codes=(2,))
+        named = re.search("`rollcall (.*)`", cloud.cli("status", codes=range(7)))[1].split()
+        config = cloud.site / "replica-2/server.toml"
+        cloud.cli(*(config if word == "SERVER_TOML" else word for word in named))
+        for number in cloud.replicas:
+            assert goes_on(cloud, number), [view(cloud, number) for number in cloud.replicas]
+            reasons = [record["why"] for record in cloud.get(number, "audit", kind="decision")[1]]
+            assert "latest" in reasons and "given-up-0" not in reasons
+        assert any((cloud.site / "replica-0/data").glob("log.aside-*")) and not cloud.tracebacks()

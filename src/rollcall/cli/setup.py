@@ -70,6 +70,9 @@ def agent(config: OwnConfig) -> None:
 def override(
     config: OwnConfig,
     accept_data_loss: Annotated[bool, typer.Option("--accept-data-loss", help="Required.")] = False,
+    keep_this_history: Annotated[
+        bool, typer.Option("--keep-this-history", help="Of rival histories, keep this replica's.")
+    ] = False,
 ) -> None:
     """Let this replica vouch for its own disk when too few replicas are left for a cold start.
 
@@ -84,4 +87,4 @@ def override(
             code="needs-consent",
             next_step="Bring the missing replicas back if you can. If you cannot, add --accept-data-loss.",
         )
-    say(admin.override(data))
+    say(admin.override(data, keep_this_history))

@@ -10,7 +10,7 @@ from rollcall.replica.log import storage
 from rollcall.replica.log.folder import RealFolder
 
 SIZES = (1, 3, 5)
-OVERRIDE_REQUEST = b"override 1\n"
+OVERRIDE_REQUEST, KEEP_REQUEST = b"override 1\n", b"override 1 keep\n"
 OVERRIDE_DONE, OVERRIDE_REFUSED = "ok: ", "Nothing was changed: "
 _LONGEST_SOCKET_PATH = 100
 _directories: dict[tuple[int, int], int] = {}
@@ -45,13 +45,13 @@ def socket_address(data: Path, name: str = "log.sock") -> str:
     return f"/proc/self/fd/{_directories[key]}/{name}"
 
 
-def override(data: Path) -> str:
+def override(data: Path, keep_own: bool = False) -> str:
     """Tells the running replica to go on without a safe quorum, and says what came of it."""
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(60)
         try:
             connection.connect(socket_address(data, "admin.sock"))
-            connection.sendall(OVERRIDE_REQUEST)
+            connection.sendall(KEEP_REQUEST if keep_own else OVERRIDE_REQUEST)
         except OSError as error:
             raise BadInput(f"no running log answers in {data} ({error}); start `rollcall server` here first") from error
         answer = "The log took the override, but gave no answer."

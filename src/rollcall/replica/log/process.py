@@ -181,14 +181,15 @@ class _Driver:
             self._handle(self._node.adopted, snapshot)
 
     async def _serve_admin(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        known = await reader.readline() == admin.OVERRIDE_REQUEST
-        writer.write((await self._override() if known else _UNKNOWN_REQUEST).encode())
+        request = await reader.readline()
+        known = request in (admin.OVERRIDE_REQUEST, admin.KEEP_REQUEST)
+        writer.write((await self._override(request == admin.KEEP_REQUEST) if known else _UNKNOWN_REQUEST).encode())
         writer.close()
 
-    async def _override(self) -> str:
+    async def _override(self, keep_own: bool) -> str:
         try:
             check_clock(time.time())
-            plan = self._node.override()
+            plan = self._node.override(keep_own)
         except NoOverride as refusal:
             return f"{admin.OVERRIDE_REFUSED}{refusal}."
         logger.warning("an operator overrode the quorum rule; acknowledged writes may be lost", plan=plan)

@@ -11,7 +11,7 @@ from rollcall.model.protocol import leases
 from rollcall.replica.log.core import quorum
 from rollcall.replica.log.core.disk import Jobs, Save, Stored
 from rollcall.replica.log.core.history import History
-from rollcall.replica.log.core.messages import Body, Envelope, Hello, Record, Standing, StoreProgress
+from rollcall.replica.log.core.messages import Body, Envelope, Hello, Lineage, Record, Standing, StoreProgress
 from rollcall.replica.log.core.pool import Pool
 from rollcall.replica.log.core.tuning import Tuning
 
@@ -87,6 +87,7 @@ class Member:
         self.has_quorum = False
         self.override_until = NEVER  # By `clock`.
         self.override_named: list[int] = []  # Those present when the override was given.
+        self.override_gives_up: tuple[Lineage, ...] = ()
         self.saving = 0  # Changes of `state` that are not yet synced.
         self.installing = False  # The disk is swapping the log for a snapshot, so the log must not change.
         self.disk_trouble = ""
@@ -102,6 +103,10 @@ class Member:
     @property
     def current(self) -> bool:
         return self.standing is Standing.CURRENT
+
+    @property
+    def lineage(self) -> Lineage:
+        return Lineage(self.log.position, self.state.overrides)
 
     @property
     def disk_full(self) -> bool:
@@ -171,6 +176,7 @@ class Member:
             self.unix_time,
             self.state.overrides,
             self.store_works,
+            self.override_gives_up if override else (),
         )
 
     def present(self) -> dict[int, Standing]:

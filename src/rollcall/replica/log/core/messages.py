@@ -60,6 +60,14 @@ class Override(msgspec.Struct, frozen=True, array_like=True):
     stamp: int  # Of the term that it began.
     clocks: dict[int, float]  # The replicas that took part, each with its own Unix time.
     empty: tuple[int, ...]  # Those of them that had lost their disks.
+    gave_up: tuple[int, ...] = ()  # The stamps of the rival overrides that its operator chose to give up.
+
+
+class Lineage(msgspec.Struct, frozen=True, array_like=True):
+    """Where a log ends, and the overrides that it went through."""
+
+    last: tuple[int, int]
+    overrides: tuple[Override, ...]
 
 
 class _Body(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -83,6 +91,11 @@ class Hello(_Body, frozen=True):
     unix_time: float = 0
     overrides: tuple[Override, ...] = ()  # As in `State`, here and below.
     store_works: bool = False  # Its store has caught up since it started, and does not hang.
+    gives_up: tuple[Lineage, ...] = ()  # The logs that the sender's override was told to set aside.
+
+    @property
+    def lineage(self) -> Lineage:
+        return Lineage(self.last, self.overrides)
 
 
 class AskVote(_Body, frozen=True):

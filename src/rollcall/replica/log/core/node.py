@@ -27,7 +27,7 @@ from rollcall.model.protocol.log import (
     ToClient,
     ToStore,
 )
-from rollcall.replica.log.core import quorum
+from rollcall.replica.log.core import overrides, quorum
 from rollcall.replica.log.core.disk import Adopt, Job, Overtook, Stored, Trim
 from rollcall.replica.log.core.feed import Feed
 from rollcall.replica.log.core.member import Chase, Member
@@ -36,7 +36,7 @@ from rollcall.replica.log.core.overrides import NoOverride
 from rollcall.replica.log.core.pool import ref_to
 from rollcall.replica.log.core.raft import Raft
 from rollcall.replica.log.core.tuning import Tuning
-from rollcall.replica.log.core.waiting import waiting_for
+from rollcall.replica.log.core.waiting import choice, waiting_for
 
 _MOST_READ_BATCHES = 10_000
 STORE = 0  # The store's number among the local clients.
@@ -165,12 +165,16 @@ class Node:
         log.trim(snapshot, base)
         member.jobs.submit(Trim(snapshot, base, in_use))
 
-    def override(self) -> str:
-        """Lets any majority of running replicas go on with the best log among them. Says what will happen."""
+    def override(self, keep_own: bool = False) -> str:
+        """Lets any majority of running replicas go on with the best log among them. Says what will happen.
+
+        It chooses between rival logs only with `keep_own`, which has this one's rivals set aside.
+        """
         member = self.member
-        present = member.present()
+        present, logs = member.present(), overrides.present_logs(member)
+        split = overrides.need_a_choice(member, logs)
         led = self.raft.leader is not None or any(p.has_quorum for n, p in member.peers.items() if n in present)
-        if led or quorum.warm(member.size, present.values()):
+        if led or (quorum.warm(member.size, present.values()) and not split):
             raise NoOverride("the cluster has a quorum, so there is nothing to override")
         if len(present) < quorum.majority(member.size):
             raise NoOverride(
@@ -179,9 +183,13 @@ class Node:
             )
         if not member.state.cluster and not any(p.cluster for n, p in member.peers.items() if n in present):
             raise NoOverride("every disk here is empty and belongs to no cluster; only `rollcall init` makes one")
+        rivals = overrides.rivals_of(member.lineage, logs) if split and keep_own else {}
+        if overrides.need_a_choice(member, {number: log for number, log in logs.items() if number not in rivals}):
+            raise NoOverride(choice(member) + ". This replica's log is part of more than one" * keep_own)
         member.override_until = member.clock + member.tuning.override_lasts
-        member.override_named = sorted(present)
-        return f"Replicas {', '.join(map(str, member.override_named))} go on with the longest history among them."
+        member.override_named, member.override_gives_up = sorted(present), tuple(rivals.values())
+        aside = "".join(f"Replica {number} sets its log aside. " for number in sorted(rivals))
+        return f"{aside}Replicas {', '.join(map(str, sorted(present)))} go on with the longest history among them."
 
     def status(self) -> LogStatus:
         member, leader = self.member, self.raft.leader

@@ -1,15 +1,16 @@
-"""The term in which an override begins a new history.
+"""The term in which an override begins a new history, and which histories may replace which.
 
-It must be above every term of the history that is given up, or that could win an election again. The absent replicas
-may have been through an earlier override of which no disk here knows, so no count will do. The term comes from the
-clock, and runs faster than elections can use terms up. It is the latest clock among the replicas, so one that
-is slow does no harm. Against one that was fast, a replica votes away its own override only if a majority agrees, and
-all else that is known of the two says the same.
+The term should be above every term of the history that is given up. The absent replicas may have been through an
+earlier override of which no disk here knows, so no count will do. The term comes from the latest clock among the
+replicas, and runs faster than elections can use terms up.
+
+No saved write rests on that. Clocks can be wrong and disks can return, so a log gives way only to one that knew of its
+last override. Between other logs, which are *rivals*, an operator chooses.
 """
 
 from rollcall.replica.log.core import quorum
 from rollcall.replica.log.core.member import Member
-from rollcall.replica.log.core.messages import Override, Standing
+from rollcall.replica.log.core.messages import Lineage, Override, Standing
 
 _SKIPPED = 1000
 _FIRST_DAY = 1_735_689_600  # 1 January 2025.
@@ -37,32 +38,38 @@ def record(member: Member, stamp: int) -> None:
     hellos = {number: member.peers[number].hello for number in present if number != member.id}
     clocks = {number: hello.unix_time for number, hello in hellos.items() if hello} | {member.id: member.unix_time}
     empty = tuple(number for number, standing in present.items() if standing is Standing.EMPTY)
-    member.save(overrides=(*member.state.overrides, Override(stamp, clocks, empty)))
+    logs = [log for hello in [member.hello(), *member.hellos()] for log in hello.gives_up]
+    gave_up = tuple(sorted({each.stamp for log in logs for each in log.overrides}))
+    member.save(overrides=(*member.state.overrides, Override(stamp, clocks, empty, gave_up)))
 
 
-def may_yield_to(member: Member, theirs: tuple[Override, ...]) -> bool:
-    """Whether a longer log that went through these overrides may replace this one."""
-    mine = member.state.overrides
-    if not mine or mine[-1] in theirs or member.overridden():
-        return True
-    if sum(hello.overrides == theirs for hello in member.hellos()) < quorum.majority(member.size):
-        return False
-    rivals = [each for each in theirs if each not in mine]
-    return not rivals or _came_after(rivals, [each for each in mine if each not in theirs])
+def last_of(log: Lineage) -> Override | None:
+    """A leader saves its override before its first entry. Without that entry, the override has done nothing."""
+    return next((each for each in reversed(log.overrides) if each.stamp <= log.last[0]), None)
 
 
-def _came_after(these: list[Override], those: list[Override]) -> bool:
-    """A majority proves nothing alone, since a disk that was given up may have returned to it.
-
-    Two overrides share a replica, which must have forgotten the first. Its disk and its own clock tell which that was.
-    """
-    now, then = these[-1].clocks, those[-1].clocks
-    by_clocks = all(now[number] >= then[number] for number in now.keys() & then.keys())
-    return by_clocks and _lost_a_disk_of(these, those) and not _lost_a_disk_of(those, these)
+def may_replace(winner: Lineage, loser: Lineage) -> bool:
+    known = {stamp for each in winner.overrides for stamp in (each.stamp, *each.gave_up)}
+    return winner.last >= loser.last and ((last := last_of(loser)) is None or last.stamp in known)
 
 
-def _lost_a_disk_of(these: list[Override], those: list[Override]) -> bool:
-    return any(number in other.clocks for each in these for number in each.empty for other in those)
+def present_logs(member: Member) -> dict[int, Lineage]:
+    hellos = {number: peer.hello for number, peer in member.peers.items() if peer.hello and member.hears(number)}
+    return {number: hello.lineage for number, hello in hellos.items()} | {member.id: member.lineage}
+
+
+def need_a_choice(member: Member, logs: dict[int, Lineage]) -> bool:
+    """Whether rivals keep each of these logs from being elected."""
+    standings = member.present()
+    for number, log in logs.items():
+        voters = [standings[voter] for voter, other in logs.items() if may_replace(log, other)]
+        if len(voters) == len(logs) or (standings[number] is Standing.CURRENT and quorum.warm(member.size, voters)):
+            return False
+    return True
+
+
+def rivals_of(own: Lineage, logs: dict[int, Lineage]) -> dict[int, Lineage]:
+    return {number: log for number, log in logs.items() if not (may_replace(log, own) or may_replace(own, log))}
 
 
 def next_term(member: Member) -> int:

@@ -6,7 +6,7 @@ from functools import partial
 from rollcall.replica.log.core import overrides, quorum
 from rollcall.replica.log.core.follower import Follower
 from rollcall.replica.log.core.leader import Leader
-from rollcall.replica.log.core.member import HUNG, NEVER, Chase, Member
+from rollcall.replica.log.core.member import HUNG, NEVER, Chase, Diverged, Member
 from rollcall.replica.log.core.messages import (
     NO_STORE,
     Ack,
@@ -20,6 +20,7 @@ from rollcall.replica.log.core.messages import (
     Envelope,
     Forward,
     Hello,
+    Lineage,
     ReadAt,
     Reject,
     Resign,
@@ -38,7 +39,7 @@ class Campaign:
     override: bool  # It began under one, and so in a term above the history that is given up.
     votes: dict[int, Standing] = field(default_factory=dict)  # Each voter's standing when it voted.
     saved: set[int] = field(default_factory=set)  # The voters whose disks have the vote.
-    no_longer: set[int] = field(default_factory=set)  # Those whose `Hello` of this term showed no longer log.
+    no_longer: set[int] = field(default_factory=set)  # Those whose `Hello` of this term showed a log that may give way.
 
 
 class Raft:
@@ -110,6 +111,8 @@ class Raft:
             member.peers[sender].has_quorum = body.has_quorum  # Not before: it could be a dead process's last word.
             if body.has_quorum and envelope.term == member.term:
                 member.override_until = NEVER
+            if member.lineage in body.gives_up and not member.hello().gives_up:  # Or two orders could leave no log.
+                raise Diverged(f"an operator chose to keep the history of replica {sender}")
             self._compare(envelope, body)
         elif isinstance(body, AskVote):
             self._on_ask_vote(envelope, body)
@@ -303,7 +306,7 @@ class Raft:
         return isinstance(ask, AskVote) and not ask.trial and self._is_fit(ask)
 
     def _is_fit(self, ask: AskVote) -> bool:
-        return ask.last >= self.member.log.position and overrides.may_yield_to(self.member, ask.overrides)
+        return overrides.may_replace(Lineage(ask.last, ask.overrides), self.member.lineage)
 
     def _on_ask_vote(self, envelope: Envelope, ask: AskVote) -> None:
         member, candidate = self.member, envelope.sender
@@ -331,7 +334,7 @@ class Raft:
     def _compare(self, envelope: Envelope, hello: Hello) -> None:
         """A `Hello` of the campaign's term cannot be stale: its sender takes no more entries from earlier leaders."""
         campaign = self.campaign
-        if campaign and campaign.term == envelope.term and hello.last <= self.member.log.position:
+        if campaign and campaign.term == envelope.term and overrides.may_replace(self.member.lineage, hello.lineage):
             campaign.no_longer.add(envelope.sender)
             self._decide(campaign)
 

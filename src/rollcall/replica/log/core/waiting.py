@@ -1,11 +1,14 @@
 """Says in plain words why a replica is not serving."""
 
+from datetime import UTC, datetime
+
 from rollcall.replica.log.core import overrides, quorum
 from rollcall.replica.log.core.member import HUNG, Member
-from rollcall.replica.log.core.messages import Standing
+from rollcall.replica.log.core.messages import Override, Standing
 from rollcall.replica.log.core.raft import Raft
 
 OVERRIDE = "rollcall override --config SERVER_TOML --accept-data-loss"
+KEEP = f"{OVERRIDE} --keep-this-history"
 
 
 def waiting_for(raft: Raft) -> str:
@@ -24,11 +27,8 @@ def waiting_for(raft: Raft) -> str:
         return (
             "" if member.current else f"its copy of the log to catch up with leader {leader}, and its rejoin to commit"
         )
-    if rivals := _rivals(member):
-        return (
-            f"an operator: the log of {_names(rivals)} is longer, but did not go through the same override as this one."
-            f" Stop the replicas whose history was given up, empty their disks, and if need be run `{OVERRIDE}`"
-        )
+    if overrides.need_a_choice(member, overrides.present_logs(member)):
+        return f"an operator: {choice(member)}"
     if quorum.warm(member.size, present.values()):
         return "an election among the replicas that are up"
     if silent := [number for number in member.override_among() if number not in present]:
@@ -49,10 +49,23 @@ def _disks(member: Member, stuck: list[int]) -> str:
     return ", and ".join(f"{what} {_names(numbers)}" for what, numbers in groups.items() if numbers)
 
 
-def _rivals(member: Member) -> list[int]:
-    hellos = {number: peer.hello for number, peer in member.peers.items() if peer.hello and member.hears(number)}
-    longer = {number: hello for number, hello in hellos.items() if hello.last > member.log.position}
-    return [number for number, hello in longer.items() if not overrides.may_yield_to(member, hello.overrides)]
+def choice(member: Member) -> str:
+    groups: dict[str, list[int]] = {}
+    for number, log in sorted(overrides.present_logs(member).items()):
+        groups.setdefault(_told(overrides.last_of(log)), []).append(number)
+    histories = "; ".join(f"{_names(numbers)} went through {what}" for what, numbers in groups.items())
+    return (
+        f"the logs hold rival histories, and nothing proves which came later: {histories}."
+        f" Run `{KEEP}` on the machine of a replica whose history is to stay"
+    )
+
+
+def _told(override: Override | None) -> str:
+    if override is None:
+        return "no override"
+    when = datetime.fromtimestamp(max(override.clocks.values()), UTC)
+    empty = f", with no disk at {_names(list(override.empty))}" if override.empty else ""
+    return f"an override among {_names(list(override.clocks))} at {when:%Y-%m-%d %H:%M:%S} UTC by their clocks{empty}"
 
 
 def _deaf(member: Member) -> str:
