@@ -12,27 +12,21 @@
 
 An override's minute also stood still while its process was paused. It now runs on the real clock.
 
-**Wrong clocks.** No count can order two overrides that know nothing of each other, and a clock can be wrong. So each log also
-remembers its overrides. A replica votes for a longer log that lacks its own last override only if a majority holds that log's
-overrides. Where clock and majority disagree, a running majority goes on, and a cold start waits for the operator.
+**Wrong clocks.** No count can order two overrides that know nothing of each other, and a clock can be wrong. So each log
+remembers its overrides, and gives way only to a longer log that went through its last one, or whose operator gave that one up
+(`overrides.may_replace`). Otherwise the store waits. A plain override is then refused, and does not complete if a rival turns up
+meanwhile. `override --keep-this-history` names the rival logs in its `Hello`, and they set themselves aside. After that it is an
+ordinary override beside empty disks. A replica that has such an order of its own obeys no other, or two could leave no log.
 
-That still lost writes when the first override had a fast clock and the disk that the second gave up returned: the majority then
-held the first history. Two overrides share a replica, which must have forgotten one of them. So an override now records each
-replica's own clock, and which disks were empty. A replica yields to a rival override only if all four agree that it came later:
-the term, the majority, each shared replica's own clock (a constant error cancels), and an empty disk that replaced one of the
-earlier override's, but not the reverse.
+A quorum that runs still takes a returning rival in. It can run only by a later override that left the rival out, with the operator's consent.
 
-**What is left** has a test that is expected to fail. The shared replica has an empty disk in the first override and an older copy
-in the second, its own clock is set back between them by more than the time that passed, and its first disk then returns. Every disk and
-clock then reads as after two overrides in the other order, where `test_the_latest_override_wins_when_every_clock_is_right`
-requires the store to go on. So no rule gets both right, and the only cure is to wait for an operator after any two rival overrides.
-An override that names both histories also still picks by the term.
-
-**Tests.** `tests/log/test_given_up.py`. Each fails without its fix.
+**Tests.** `tests/log/test_given_up.py`, and `tests/outsider/test_override_outruns_clock.py` on real processes. Three tests required
+a cold start to go on after two rival overrides, which is the very state in which writes were lost. They now require the wait, the
+named command at every replica, a refused plain override, and every acknowledged write after the choice.
 
 **Cost.** After an override, terms are near 250,000,000. An override is refused if the machine's clock is before 2025 or after 2056.
-After an election a follower's first read waits for one append. A cold start with two rival overrides waits for an operator
-unless the later one, and only that one, had an empty disk in place of one of the other's.
+After an election a follower's first read waits for one append. A cold start with two rival overrides always waits for an operator,
+even if one of them never committed anything. `Override` and `Hello` each have one more field, with a default.
 
 **Wrong turns.**
 
@@ -41,3 +35,7 @@ unless the later one, and only that one, had an empty disk in place of one of th
 - Any two overrides share a replica, so the latest of their clocks seemed to order them whatever the skew. The test with one fast
   clock, on a replica of the first override alone, lost the write at once. That led to the rule for votes.
 - The first tests of the two critical cases passed on the old code. A message still on its way had told the emptied disk the term.
+- Yielding if a majority held the other history lost writes when the first override had a fast clock, and the disk that the second gave up returned.
+- 0.4.0 also asked each shared replica's own clock, and which disks were empty. That lost writes if the shared replica had an empty disk in
+  the first override and an older copy in the second, its clock was set back between them, and its first disk returned. Every disk and clock
+  then reads as after two overrides in the other order, so no rule can get both right.

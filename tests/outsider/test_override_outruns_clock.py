@@ -1,4 +1,4 @@
-"""docs/replicas.md: after two overrides that know nothing of each other, a cold start waits for the operator's choice."""
+"""docs/replicas.md: after two overrides that know nothing of each other, a cold start waits for a choice."""
 
 import contextlib
 import re
