@@ -1,7 +1,5 @@
 """Says in plain words why a replica is not serving."""
 
-from datetime import UTC, datetime
-
 from rollcall.replica.log.core import overrides, quorum
 from rollcall.replica.log.core.member import HUNG, Member
 from rollcall.replica.log.core.messages import Override, Standing
@@ -63,9 +61,9 @@ def choice(member: Member) -> str:
 def _told(override: Override | None) -> str:
     if override is None:
         return "no override"
-    when = datetime.fromtimestamp(max(override.clocks.values()), UTC)
+    when = max(override.clocks.values())
     empty = f", with no disk at {_names(list(override.empty))}" if override.empty else ""
-    return f"an override among {_names(list(override.clocks))} at {when:%Y-%m-%d %H:%M:%S} UTC by their clocks{empty}"
+    return f"an override among {_names(list(override.clocks))} at Unix time {when:.0f} by their clocks{empty}"
 
 
 def _deaf(member: Member) -> str:
