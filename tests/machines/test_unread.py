@@ -73,6 +73,12 @@ def test_a_volumes_own_template_raises_no_doubt_but_an_overlays_unknown_base_doe
     assert one(read(A.xml(version=None, disks=local(base))).tables, "vms", unsure="attachments")
 
 
+@pytest.mark.parametrize("source", ["dev='/dev/mapper/mpatha'", "protocol='iscsi' name='iqn.2020-01.org:data/1'"])
+def test_a_nameless_base_that_is_not_rbd_may_be_a_volume(source):
+    base = f"<backingStore type='{'block' if 'dev=' in source else 'network'}'><source {source}/></backingStore>"
+    assert one(read(A.xml(version=None, disks=rbd(f"volume-{IMAGE}", more=base))).tables, "vms", unsure="attachments")
+
+
 def test_a_volume_in_the_saved_definition_alone_is_not_given_out():
     assert not is_given(cloud(with_next_boot(disks=rbd(f"volume-{VOLUME}")), attached=""), volume=VOLUME)
     assert is_given(cloud(with_next_boot(), attached=""), volume=VOLUME)

@@ -43,8 +43,8 @@ class Disk:
         return next(iter(volumes_in(self.source)), "")
 
     def is_template_of(self, top: "Disk") -> bool:
-        """A volume's nameless base is storage's own template, and no volume."""
-        return bool(top.volume) and not self.volume
+        """A volume's nameless base is storage's own template, and no volume. Only an RBD image's name tells."""
+        return self.protocol == "rbd" and bool(top.volume) and not self.volume
 
     def identify(self) -> str:
         """Nova gives the volume's id as the serial. CloudStack gives its first 20 digits, and names the image by it."""

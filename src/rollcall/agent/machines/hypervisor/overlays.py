@@ -44,7 +44,7 @@ def bases(disks: Iterable[Disk]) -> Iterator[Disk]:
             protocol, source = _located(name, disk.source)
             disk = Disk(top.device, kind=top.kind, protocol=protocol, source=source, format=format, top=top.name)
             disk.volume = disk.identify()
-            if not (protocol == "rbd" and disk.is_template_of(top)):  # Only there does the name tell.
+            if not disk.is_template_of(top):
                 yield replace(disk, role="backing-store")
 
 
