@@ -2,7 +2,7 @@
 
 from rollcall.agent.machines.hypervisor.rows import Surroundings
 from rollcall.agent.machines.network.southbound import _BLANK, _binding
-from rollcall.model.tables import row_fields
+from rollcall.model.tables import gathered, row_fields
 from tests.machines.samples import NETWORK
 from tests.machines.test_unseen import A, read
 
@@ -38,3 +38,11 @@ def test_a_pairs_mac_is_not_taken_for_the_ports():
 def test_a_port_without_port_security_says_so():
     assert port_with(mac=[f"{A.mac} {A.ip}", "unknown"], port_security=[])["firewall"] == "off"
     assert "firewall" not in port_with(mac=f"{A.mac} {A.ip}", port_security=[])
+
+
+def test_more_pairs_than_one_field_holds_are_all_reported():
+    singles = [f"10.2.{n // 250}.{n % 250 + 1}" for n in range(5000)]
+    ranges = [f"10.{n // 250 + 3}.{n % 250}.0/24" for n in range(5000)]
+    port = port_with(mac=f"{A.mac} {A.ip}", port_security=" ".join([A.mac, A.ip, *singles, *ranges]))
+    assert sorted(gathered(port, "unclaimed")) == sorted(f"{ip},{A.mac},flows" for ip in singles)
+    assert sorted(gathered(port, "allowed_ranges")) == sorted(f"{each},{A.mac}" for each in ranges)

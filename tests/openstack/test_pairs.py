@@ -32,6 +32,14 @@ def test_a_ports_own_address_keeps_a_further_mac(complete, repair, port):
     assert statements(repair(complete)[0], PAIRS, ip, VRRP)
 
 
+def test_a_list_that_goes_on_in_further_fields_is_restored_whole(complete, repair, port):
+    more = {"unclaimed": f"198.51.100.28,{VRRP},flows", "unclaimed_part2": f"{VIP},{VRRP},flows"}
+    more |= {"allowed_ranges": f"10.8.0.0/16,{VRRP}", "allowed_ranges_part2": f"10.9.0.0/16,{VRRP}"}
+    complete.change("ports", {"port": port["port"]}, **more)
+    script, _ = repair(complete)
+    assert all(statements(script, PAIRS, each, VRRP) for each in ("198.51.100.28", VIP, "10.8.0.0/16", "10.9.0.0/16"))
+
+
 def test_pairs_that_only_ovns_northbound_database_shows_are_restored(complete, repair, port):
     unshow(complete, pairs=[{"port": port["port"], "pairs": f"10.8.0.0/16,{port['mac']} {VIP},{VRRP}"}])
     script, _ = repair(complete)

@@ -5,7 +5,8 @@ Rows are canonical (see `make_row`), so two rows say the same thing exactly when
 """
 
 import ipaddress
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from itertools import chain, count, takewhile
 
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
@@ -36,6 +37,7 @@ MAX_FIELD_BYTES = 65_536
 # NUL ends a string in a block; the other two separate attributes. No value may hold them.
 ATTRIBUTE_SEPARATOR, VALUE_SEPARATOR = "\x1e", "\x1f"
 RESERVED_CHARACTERS = "\0" + ATTRIBUTE_SEPARATOR + VALUE_SEPARATOR
+_PART = "_part"
 
 _BOOLEANS = dict.fromkeys(("true", "t", "1", "yes", "y"), "true") | dict.fromkeys(
     ("false", "f", "0", "no", "n", ""), "false"
@@ -100,6 +102,27 @@ def pack_attributes(attributes: Mapping[str, str]) -> str:
 def unpack_attributes(packed: str) -> dict[str, str]:
     pairs = (pair.partition(VALUE_SEPARATOR) for pair in packed.split(ATTRIBUTE_SEPARATOR) if pair)
     return {name: value for name, _, value in pairs}
+
+
+def spread(name: str, words: str) -> dict[str, str]:
+    """A list that is too long for one attribute goes on in `NAME_part2` and so on."""
+    parts, names = {}, _part_names(name)
+    while len(words) > MAX_FIELD_BYTES and (end := words.rfind(" ", 0, MAX_FIELD_BYTES)) > 0:
+        parts[next(names)], words = words[:end], words[end + 1 :]
+    return parts | {next(names): words}
+
+
+def gathered(fields: Mapping[str, str], name: str) -> list[str]:
+    """The words of a list that may be `spread`."""
+    return " ".join(takewhile(bool, (fields.get(part, "") for part in _part_names(name)))).split()
+
+
+def first_part(name: str) -> str:
+    return name.partition(_PART)[0]
+
+
+def _part_names(name: str) -> Iterator[str]:
+    return chain([name], (f"{name}{_PART}{number}" for number in count(2)))
 
 
 def make_row(table: str, fields: Mapping[str, str]) -> Row:

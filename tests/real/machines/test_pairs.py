@@ -5,10 +5,14 @@ from pathlib import Path
 
 import pytest
 
+from rollcall.backup.openstack.evidence import Evidence
+from rollcall.model.tables import gathered
 from tests.machines.samples import NETWORK, SUBNET, Guest, addresses, one
 from tests.real.lab.nodes import wait_for
+from tests.real.machines.cluster import Site
 from tests.real.machines.guests import boot
 from tests.real.machines.remote import RemoteMachine
+from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_network import ovn
 
 __all__ = ["ovn"]
@@ -52,6 +56,21 @@ def test_the_northbound_database_gives_them_too(ovn):
     ovn.run("ovn-nbctl", "lsp-set-port-security", A.port, *SECURITY)
     with RemoteMachine(ovn, "switch", {"type": "ovn"}) as machine:
         assert one(machine.whole(), "ips", ip=A.ip)["pairs"] == f"{VIP},{VRRP} 10.244.0.0/16,{A.mac}"
+
+
+def test_thousands_of_pairs_make_no_host_blind(ovn, hv1):
+    many = [f"10.2.{n // 250}.{n % 250 + 1}" for n in range(3000)]
+    ovn.run("ovn-nbctl", "--wait=sb", "lsp-set-port-security", A.port, " ".join([A.mac, A.ip, *many]))
+    with under_ovn(ovn, hv1) as machine:
+        whole = machine.whole()
+    assert addresses(whole).keys() >= set(many) and len(gathered(one(whole, "ports"), "unclaimed")) == len(many)
+    with RemoteMachine(ovn, "switch", {"type": "ovn"}) as machine:
+        assert len(gathered(one(machine.whole(), "ips", ip=A.ip), "pairs")) == len(many)
+    machines = {hv1: hypervisor(ovs={"southbound": {"database": f"tcp:{ovn.address}:6642"}})}
+    with Site(machines | {ovn: {"kind": "switch", "sources": [{"type": "ovn"}]}}) as site:
+        site.run("export", "--format", "csv", "--out", site.folder / "export")
+        evidence = Evidence(site.folder / "export")
+    assert len(gathered(evidence.ports[A.port], "unclaimed")) == len(evidence.pairs[A.port].split()) == len(many)
 
 
 @pytest.mark.parametrize("has_rules", [True, False])

@@ -4,7 +4,7 @@ from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.addresses import Addresses
 from rollcall.backup.openstack.evidence import Address, Fact
 from rollcall.backup.openstack.work import Doubt, Topic, Work
-from rollcall.model.tables import ANY_SUBNET
+from rollcall.model.tables import ANY_SUBNET, gathered
 
 
 class Assignments:
@@ -43,7 +43,7 @@ class Assignments:
                 self._allow(row, ip, _shown(fact, mac))
             elif is_own:
                 self._doubt(row, fact, f"lacks {ip}, which {self._rival(row, ip)}")
-        for entry in fact["allowed_ranges"].split():
+        for entry in gathered(fact, "allowed_ranges"):
             cidr, mac = entry.split(",")
             self._allow(row, cidr, _shown(fact, mac))
         for entry in () if fact["exact_pairs"] else self.work.evidence.pairs.get(row.id, "").split():
@@ -133,4 +133,4 @@ def _shown(port: Fact, mac: str) -> str:
 
 def _unclaimed(port: Fact) -> list[list[str]]:
     """Addresses that the port may use, but may not own: each with a MAC, and where it was seen."""
-    return [entry.split(",") for entry in port["unclaimed"].split()]
+    return [entry.split(",") for entry in gathered(port, "unclaimed")]

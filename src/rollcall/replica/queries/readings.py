@@ -5,7 +5,7 @@ from typing import NamedTuple
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.requests import Kind, Ref
-from rollcall.model.tables import KINDS, Key, Row, row_fields, unpack_attributes
+from rollcall.model.tables import KINDS, Key, Row, first_part, row_fields, unpack_attributes
 from rollcall.model.views import Reading, ScopeView, State
 from rollcall.replica.ledger import dropped, identity, verdicts
 from rollcall.replica.ledger.columns import hash_key
@@ -82,7 +82,9 @@ def filled(table: str, row: Row, backup: Row | None) -> tuple[dict[str, str], li
     if not backup or backup is row or not (row[-1] or backup[-1]):
         return fields, []
     old, said = row_fields(table, backup), {*map(header, fields), *_MARKS}
-    names = [name for name in unpack_attributes(backup[-1]) if header(name) not in said]
+    names = [
+        name for name in unpack_attributes(backup[-1]) if header(name) not in said and first_part(name) not in _MARKS
+    ]
     names += [name for name in unseen_columns(row) if name in old]
     return fields | {name: old[name] for name in names}, sorted(names)
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from rollcall.model.tables import Key, row_fields
+from rollcall.model.tables import Key, gathered, row_fields
 from rollcall.replica.ledger import verdicts
 from rollcall.replica.ledger.column import view
 from rollcall.replica.ledger.reported import BINDING, CURRENT, WITNESS
@@ -40,7 +40,8 @@ def _pairs(world: World) -> Rows:
     said = np.flatnonzero(np.isin(view(claims.role), (BINDING, WITNESS)) & (view(claims.status["ips"]) == CURRENT))
     texts, places = claims.columns.values("ips", 5, said)
     rows = claims.columns.rows("ips", said[np.array(["pairs" in text for text in texts], bool)[places]])
-    found = {(each["port"], each["pairs"]) for row in rows if "pairs" in (each := row_fields("ips", row))}
+    ports = (row_fields("ips", row) for row in rows)
+    found = {(each["port"], " ".join(gathered(each, "pairs"))) for each in ports if "pairs" in each}
     return [{"port": port, "pairs": pairs} for port, pairs in sorted(found)]
 
 

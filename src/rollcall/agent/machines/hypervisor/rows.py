@@ -11,7 +11,7 @@ from rollcall.agent.machines.network.ovs import DEAD_VLAN, TRUNK_BRIDGE, Plug, S
 from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Fields, Reading, flag
 from rollcall.model.ids import as_uuid, subnet_id
-from rollcall.model.tables import ANY_SUBNET
+from rollcall.model.tables import ANY_SUBNET, spread
 
 _PORT_IN_DEVICE = slice(3, 14)  # `tap`, `qvo` or `vhu`, then the first 11 characters of the port's UUID.
 _MAX_NEIGHBOURS = 64  # For one port. A guest that is a router may answer for a whole range.
@@ -306,8 +306,8 @@ def _add_addresses(reading: Reading, domain: Domain, nic: Nic, port: str, learne
     basis = "ovn" if learned.bound is not None else "flows" if allowed else "metadata"
     return {
         "addresses": "" if is_known else "unknown",
-        "unclaimed": " ".join(unclaimed),
-        "allowed_ranges": f"{learned.ranges} {pairs.listed(further)}".strip(),
+        **spread("unclaimed", " ".join(unclaimed)),
+        **spread("allowed_ranges", f"{learned.ranges} {pairs.listed(further)}".strip()),
         "owned_by": basis if own else "",
     }
 

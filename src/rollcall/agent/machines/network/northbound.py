@@ -11,6 +11,7 @@ from rollcall.agent.machines.network.ovsdb import Record, members, plain_row, se
 from rollcall.agent.machines.settings import Database
 from rollcall.agent.machines.source import Fields
 from rollcall.model.machine import Blind
+from rollcall.model.tables import spread
 
 OURS = "rollcall:port"  # In `external_ids`, on the logical ports that we made.
 _PORTS = "Logical_Switch_Port"
@@ -119,7 +120,8 @@ class Mirror:
             }
             if security := set(members(port["port_security"])) - set(members(port["addresses"])):
                 # For the repair. Under an older OVN, the port's hypervisor cannot see these.
-                about["pairs"] = pairs.listed(pairs.in_port_security(security) - {(m, ip) for ip, m in own.items()})
+                further = pairs.in_port_security(security) - {(mac, ip) for ip, mac in own.items()}
+                about |= spread("pairs", pairs.listed(further))
             yield from ((ip, about | {"mac": mac}) for ip, mac in own.items())
             yield from ((ip, {"role": "floating"}) for ip in self._floating(port) - own.keys())
 
