@@ -7,6 +7,7 @@ from rollcall.agent.core.inventory import Inventory
 from rollcall.agent.departures import DEPARTURES_FILE, Departures
 from rollcall.model.machine import Change, Scan
 from rollcall.model.protocol.agent import Report
+from rollcall.model.tables import make_row, row_fields
 from tests.agent.fakes import Machine, guest, unflat
 from tests.agent.test_drivers import Cut, play, until
 
@@ -63,13 +64,63 @@ def test_an_arrival_is_repeated_only_if_its_vm_is_still_here_or_is_known_to_have
     assert inherited(tmp_path) == [again, left]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restart-drops-arrival.md")
 def test_an_arrival_that_only_a_whole_scan_shows_is_kept_too(tmp_path):
     departures, inventory = Departures(tmp_path), Inventory()
     for scan in (Scan(EMPTY), Scan(EMPTY | WEB), Scan(EMPTY, [LEFT])):
         inventory.apply(departures.complete(scan), 0.0)
     departures.write(inventory.unsaved_departures)
     assert [bool(change.added) for change in inherited(tmp_path)] == [True, False]
+
+
+def web(power):
+    return {"vms": [make_row("vms", row_fields("vms", WEB["vms"][0]) | {"power": power})]}
+
+
+def told_after_restart(folder, scans, now):
+    """The passages of an agent that saved none of these scans, and then finds `now`."""
+    for each in (scans, [Scan(EMPTY | now)]):
+        departures, inventory = Departures(folder), Inventory()
+        departures.read()
+        for scan in each:
+            inventory.apply(departures.complete(scan), 0.0)
+        departures.write(inventory.unsaved_departures)
+    passages = inventory.passages(0)
+    assert all(passage.serial for passage in passages)
+    return [(passage.before, passage.after, passage.why) for passage in passages]
+
+
+COMING = [Scan(EMPTY), Scan(EMPTY | web("migrating-in"))]
+CAME = [(None, "migrating-in", ""), ("migrating-in", "running", "")]
+
+
+@pytest.mark.parametrize("why", ["deleted", "migrated", ""])
+def test_a_whole_stay_is_told_after_a_restart(tmp_path, why):
+    scans = [*COMING, Scan(EMPTY | WEB), Scan(EMPTY, [Change(WEB, why=why)])]
+    assert told_after_restart(tmp_path, scans, {}) == [*CAME, ("running", None, why)]
+
+
+def test_an_arrival_that_ended_while_no_agent_ran_is_told_whole(tmp_path):
+    assert told_after_restart(tmp_path, COMING, WEB) == CAME
+
+
+@pytest.mark.parametrize("now", [{}, web("stopped")])
+def test_an_arrival_is_not_told_if_its_vm_may_have_left_unseen(tmp_path, now):
+    assert told_after_restart(tmp_path, [*COMING, Scan(EMPTY | WEB)], now) == []
+
+
+def test_a_deletion_is_not_told_if_its_vm_came_back_and_then_left_unseen(tmp_path):
+    scans = [Scan(EMPTY | WEB), Scan(EMPTY, [Change(WEB, why="deleted")]), Scan(EMPTY | WEB)]
+    assert told_after_restart(tmp_path, scans, {}) == []
+
+
+def test_a_further_row_of_a_vm_that_was_here_is_no_arrival(tmp_path):
+    scans = [Scan(EMPTY | web("paused")), Scan(EMPTY, [Change(added=WEB), Change(web("paused"), why="deleted")])]
+    assert told_after_restart(tmp_path, scans, {}) == [("paused", None, "deleted")]
+
+
+def test_a_create_writes_nothing(tmp_path):
+    assert told_after_restart(tmp_path, [Scan(EMPTY), Scan(EMPTY | WEB)], WEB) == []
+    assert not (tmp_path / DEPARTURES_FILE).exists()
 
 
 def test_a_damaged_file_stops_no_agent(tmp_path):

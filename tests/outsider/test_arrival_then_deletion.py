@@ -1,14 +1,11 @@
 """See journal/bug-arrival-then-deletion.md."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up
 from tests.outsider.test_departures import start_gateway, stop_gateway
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-arrival-then-deletion.md")
 def test_a_vm_that_was_deleted_on_a_cut_off_host_is_absent_after_the_agents_restart(tmp_path):
     web = {host: guest("web", host, "10.1.0.5") for host in "ab"}
     machines = {host: ("hypervisor", web[host] if host == "a" else {}) for host in web}

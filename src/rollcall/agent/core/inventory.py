@@ -52,7 +52,7 @@ class Inventory:
         self.rows = Rows()
         self.version = 0
         self.legacy: list[str] = []
-        self.unsaved_departures: tuple[Change, ...] = ()  # The migrations, out or in, that no store has acknowledged,
+        self.unsaved_departures: tuple[Change, ...] = ()  # What came or went, and no store has acknowledged,
         self._departed_at: deque[int] = deque()  # and the version that each led to.
         self._loaded = False
         self._doorway = Doorway()
@@ -190,7 +190,8 @@ class Inventory:
         self._journal_rows += step.size
         self.version += 1
         # An arrival with no number could not be told from its repeat, and would end two flights.
-        if step.told.why == "migrated" or (step.told.serial and is_migration(step.told)):
+        is_passage = any(each.before in (None, "migrating-in") or each.after is None for each in step.passages)
+        if step.told.why == "migrated" or (step.told.serial and (is_passage or is_migration(step.told))):
             self.unsaved_departures += (step.told,)
             self._departed_at.append(self.version)
 
