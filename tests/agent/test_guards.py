@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from rollcall.agent.core.effects import Act, Look, Save
 from rollcall.agent.core.memory import Memory
+from rollcall.gateway.core.core import TICK_S
 from rollcall.model.protocol.agent import Blinded, Command, Declined, Hello, Order, Ping, Position, Report, Welcome
 from rollcall.model.signed import Approval, Generation, sign
 from tests.agent.fakes import DAY, OPERATOR, TODAY, Store, flat, guest, vm
@@ -380,8 +381,19 @@ def test_continuity_an_agent_that_has_become_slow_keeps_its_lease():
     assert world.time < agent.core.lines[0].session.lease_until <= world.gateway.core.uplink.lease_until
     world.store.order(CREATE)
     world.run()
-    assert agent.sent(Report)[-1].intent == CREATE.id  # It asks at once, and acts as soon as the store has heard.
-    world.run(agent.late_s)
+    assert agent.sent(Report)[-1].intent == CREATE.id
+    for _ in range(round(agent.late_s / TICK_S)):  # It asks at once, and acts in the very step that the store hears.
+        world.run(TICK_S)
+        assert len(agent.did(Act)) == sum(report.intent == CREATE.id for report in world.store.logged(Report))
+    assert len(agent.did(Act)) == 1
+
+
+def test_continuity_an_agent_that_has_become_slow_acts_at_once_where_it_needs_no_leave():
+    world, agent = started()
+    agent.late_s = 7
+    world.run(20)
+    world.store.order(Order("bind", "bind", "10.0.0.9", {"ips": guest("new", "10.0.0.9")["ips"]}))
+    world.run()
     assert len(agent.did(Act)) == 1
 
 

@@ -163,18 +163,36 @@ def test_an_agent_with_no_record_of_creates_says_so(older_version):
 
 def test_creates_whose_outcomes_are_unsaved_never_outgrow_the_page():
     world, agent = started()
-    agent.holding = (Send,)
+    agent.holding = (Look,)  # No baseline, so each process adds a create to the page and none is told.
     ids = [f"{n:0{memory.MAX_ID_BYTES - 2}}" for n in range(memory.MAX_CREATES + 5)]
     orders = [Order(id, "create", id, guest(id, f"10.0.0.{n + 1}")) for n, id in enumerate(ids)]
-    world.store.change(orders=[*orders, replace(MAKE, id="x" * memory.MAX_ID_BYTES)])
-    world.run()
-    assert not agent.machine.acts
-    full = replace(agent.disk, creates=tuple((id, False) for id in ids[: memory.MAX_CREATES]))
-    assert memory.decode(memory.encode(2, full)).memory == full
+    for order in orders:
+        agent.restart()
+        world.run(3)
+        world.store.order(order)
+        world.run()
+    assert [id for id, _ in agent.disk.creates] == ids[: memory.MAX_CREATES] and not agent.machine.acts
+    assert memory.decode(memory.encode(2, agent.disk)).memory == agent.disk
     agent.release()
+    world.run()
+    assert len(agent.machine.acts) == 1  # The one that waited for room.
+    world.store.change(orders=[*orders[:-1], replace(MAKE, id="x" * memory.MAX_ID_BYTES)])
     world.run()
     assert max(len(save.memory.creates) for save in agent.did(Save)) <= memory.MAX_CREATES
     assert len(agent.machine.acts) == len(ids) and agent.verdict("x" * memory.MAX_ID_BYTES) == "bad-order"
+
+
+@pytest.mark.parametrize("again", [False, True])
+def test_the_machine_expects_only_a_first_create_and_before_leave_is_asked(again):
+    world, agent = started()
+    agent.holding = (Save,)
+    world.store.order(replace(MAKE, again=again))
+    world.run()
+    assert not any(report.intent for report in agent.sent(Report))
+    agent.release()
+    world.run()
+    assert agent.machine.acts and [save.creating for save in agent.did(Save) if save.creating] == ["new"] * (not again)
+    assert agent.did(Save)[-1].creating == ""
 
 
 def test_an_older_generation_of_the_very_store_that_it_remembers_is_a_rollback():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from rollcall.model.machine import UNCERTAIN
 from rollcall.model.tables import pack_attributes
 from tests.sim.estates import bare
 from tests.sim.stage import acts, delete, rebuilt
@@ -27,6 +28,8 @@ def test_a_vm_that_came_and_went_while_its_agent_was_down_is_not_made_again(attr
     sim.clock.run(1)
     before, agent.disk_s, agent.scan_s = agent.disk, 0.1, 0.1
     request = sim.clients.provision(host="hv1", subnet="wide")
+    made, acting = [], sim.promises.acting
+    sim.promises.acting = lambda agent, command, act: (made.append(command.order.resource), acting(agent, command, act))
     sim.wait("the VM", lambda: sim.truth.holders("vms", request.vm), step=0.001)
     agent.kill()
     delete(sim, request.vm, "hv1")
@@ -34,6 +37,9 @@ def test_a_vm_that_came_and_went_while_its_agent_was_down_is_not_made_again(attr
     if is_old:
         agent.swap_disk(before)
     agent.start()
+    agent.judged.clear()
     sim.clock.run(10)
-    assert not sim.truth.holders("vms", request.vm)
-    assert acts(sim)["create"] == 2 + bool(attributes)  # That machine is asked again, and knows better.
+    assert made.count(request.vm) == 1 and not sim.truth.holders("vms", request.vm)
+    # Only a machine that can prove what has run is asked, once, and it declines. Nothing else is begun.
+    asked = [(each.order.again, each.reason.startswith(UNCERTAIN)) for each in agent.judged if each.accepted]
+    assert asked == [(True, True)] * bool(attributes) and acts(sim)["create"] - len(asked) == 2
