@@ -1,4 +1,4 @@
-# A VM that was deleted on a cut-off host stays moving after the agent's restart
+# A VM that was deleted on a cut-off host stayed moving after the agent's restart
 
 **Found by** an independent tester (a model), part: [clients' records under load](record-under-load.md).
 
@@ -10,4 +10,8 @@ flight never ends. It is what remains of [an earlier bug](bug-restart-drops-arri
 
 **Test.** `tests/outsider/test_arrival_then_deletion.py`. With `ROLLCALL_CONTROL=1` it leaves out the restart, and passes.
 
-**Not fixed,** and no fix has been tried. Keeping the deletion on the agent's disk beside the arrival is the obvious one.
+**Fix.** Every change in which a VM leaves is numbered and kept until a store has saved it, whatever its cause. A deletion is not repeated if
+the VM came back and then left unseen, as it can after a hard reboot: it would pass for the last word.
+`tests/agent/test_departures.py` has those cases.
+
+**Cost.** Two writes of `departures` for each deletion, which no report waits for. The format is the same.

@@ -67,7 +67,7 @@ If someone deletes that log as well, or QEMU does not run under the system's lib
 
 Tests: two in `tests/real/machines` (`..._killed_is_started` and `..._a_vm_that_has_run`), and `begun_under_libvirt` in `tests/ledger/test_grants.py`.
 Two expected failures were rewritten, since the fix is in the machine. The simulated one now remembers what has run, and its test lets the second
-order finish and requires that no VM exists. The ledger's test has the machine say `unstarted`.
+order finish. It requires that the VM was made once, and that the only further act is that order, declined. The ledger's test has the machine say `unstarted`.
 
 ### An old disk
 

@@ -15,3 +15,7 @@ With `ROLLCALL_CONTROL=1` the overlay has no serial, and the test passes.
 
 **Fix.** Of the bases in a header, only an RBD image can pass for a template. The cost: any other nameless base that is
 not a local file blocks volumes while its VM is stopped.
+
+**The same mistake in the definition,** found by reading. `domain._images_behind` still excused any nameless base that the XML lists under a volume.
+The test for RBD is now in `Disk.is_template_of`, which both use. So a VM with such a base is `unsure` of its attachments while it runs too.
+Test: `test_a_nameless_base_that_is_not_rbd_may_be_a_volume` in tests/machines/test_unread.py.

@@ -15,8 +15,6 @@ None has a test or a known cause. All were noted by models, in the project's own
 | A returning replica's lease renewals skip the check of its history that reads get | Read in the code |
 | A `data/revoked` that is damaged at run time bars nobody until the store restarts | Read in the code |
 | A process whose stderr is a file on a hung disk waits for it | Read in the code |
-| 2,000 allowed address pairs on one OVN port made its host blind, where they had not before pairs were restored | Once, on real OVN |
 | After a restore, a delete that had been carried out was reported as not sent | One load run |
 | A store restored from before a new signing key was not `rolled-back` until `epoch renew` | Once |
 | A [silent former client](bug-silent-former-client.md) is no longer waited for once its ended export is dropped from history | Read in the code |
-| A nameless base that is not RBD passes for a template if the definition lists it under a volume | Read in the code |

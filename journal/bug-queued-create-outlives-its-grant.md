@@ -28,7 +28,7 @@ Four tests of the agent assumed that a create needs no word from the store, and 
 
 | Test | Change |
 | --- | --- |
-| `..._an_agent_that_has_become_slow_keeps_its_lease` | Its messages take 7 s, so it waits those 7 s for the act |
+| `..._an_agent_that_has_become_slow_keeps_its_lease` | Its messages take 7 simulated seconds. It must ask at once, and act in the step in which the store hears. A bind, which needs no leave, must run at once as before |
 | `..._a_new_session_waits_for_the_running_command...` | It expects the intent's report too |
 | `..._knows_an_outcome_that_the_store_never_heard` | Messages are held from the act on, not from the order. A failure is now told too |
-| `..._never_outgrow_the_page` | With messages held, no create runs, where 24 did. It checks a full page, and every save |
+| `..._never_outgrow_the_page` | Creates no longer run unsaved, so the agent fills the page with one intent in each of 24 processes that never report. Further creates must wait |

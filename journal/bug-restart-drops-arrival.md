@@ -16,6 +16,11 @@ wrong `absent`.
 
 **Cost.** One more write of `departures` for each such arrival.
 
-**Still open** for an arrival that only a whole scan shows, as under libvirt. It has no number when it is first told, so a store could not know its
-repeat, and with no id one arrival would end two flights. The libvirt source would have to list arrivals as changes. That was not tried.
-`test_an_arrival_that_only_a_whole_scan_shows_is_kept_too` in tests/agent/test_departures.py is expected to fail.
+**An arrival that only a whole scan shows,** as under libvirt, had no number, so a store could not have known its repeat. `Departures` now
+follows which VMs are here, and makes a numbered change of each arrival and of the end of each `migrating-in`. Without the second, a repeated stay
+would never have landed. A change that only adds a further row of a VM that is here, as libvirt's sightings do, gets no number: repeated, it would
+pass for an arrival and could end another VM's flight. Plain arrivals alone are not written, since their rows tell as much, so a create costs no write.
+
+Tests: tests/agent/test_departures.py, and `test_a_vm_that_passed_through...` in tests/real/machines/test_unseen_arrivals.py.
+
+If the VM leaves while no agent runs, and the machine does not say so later, its stay ended with no cause. The fourth rule counts that as no arrival.
