@@ -4,7 +4,7 @@ import pytest
 
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_cables import fleet
-from tests.ledger.test_usurped_host import WEB, emptied
+from tests.ledger.test_second_machine import WEB, first_machine, succeed
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
 unseen = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-what-nobody-knows.md")
@@ -31,9 +31,11 @@ def test_a_rack_is_not_complete_without_a_silent_host_that_its_switch_misses():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-clone-of-a-paused-host.md")
-def test_a_second_machine_that_shows_no_hardware_of_its_own_does_not_prove_the_firsts_vms_gone():
+def test_a_second_machine_that_shows_the_firsts_hardware_does_not_prove_its_vms_gone():
     """The first is cut off, and still runs the VM."""
-    assert emptied("hv1", WEB, "other/7/").read("vm", "web") != "absent"
+    desk = first_machine("hv1", WEB)
+    succeed(desk, "hv1", "other/7/board", removed=WEB)
+    assert desk.read("vm", "web") != "absent"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-hosts-not-awaited.md")

@@ -1,4 +1,7 @@
-"""See journal/bug-usurped-flight-never-ends.md and journal/bug-usurper-ends-volumes.md."""
+"""See journal/bug-usurped-flight-never-ends.md and journal/bug-usurper-ends-volumes.md.
+
+These agents take over another machine's rows, as in a log from before the rule of test_second_machine.py.
+"""
 
 import pytest
 
@@ -6,7 +9,7 @@ from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.queries import queue
 from tests.ledger.desk import Desk, host_row, rows, vm
-from tests.ledger.test_lookalikes import replaced, undecidable
+from tests.ledger.test_lookalikes import replaced
 from tests.ledger.test_parts_in_flight import IP, VOLUME, cloud
 from tests.sim.truth import merged
 
@@ -199,8 +202,3 @@ def test_a_definition_deleted_on_a_copy_waits_for_the_first_machine():
 
 def test_a_vm_that_was_started_again_on_a_new_board_needs_no_operator():
     assert deleted_on_a_copy("stopped", "running").read("vm", "web") == "absent"
-
-
-@undecidable("a copy that runs the VM too looks like the first machine with a new board")
-def test_a_twin_that_ran_on_a_copy_does_not_speak_for_the_first_machine():
-    assert deleted_on_a_copy("running").read("vm", "web") != "absent"

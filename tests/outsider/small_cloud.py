@@ -72,3 +72,15 @@ def provision(cloud, **terms):
         return answer if status in (200, 409) else None
 
     return until(outcome)
+
+
+def start_copy(cloud):
+    """The agent in `agents/copy`, which has a silent host's credentials. Its report is in when this returns."""
+
+    def has_reported():
+        status = cloud.get(0, "status")[1]
+        return status.get("hosts") and status["hosts"].get("silent", 0) < silent and not status.get("returning")
+
+    silent = until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("silent"))
+    cloud.start_agent("copy")
+    until(has_reported)

@@ -13,12 +13,13 @@ from tests.outsider.small_cloud import (
     rebuilt,
     roll_call,
     setting_up,
+    start_copy,
     state,
 )
 
 
-def restart(cloud, host, folder=None):
-    cloud.start_agent(folder or host)
+def restart(cloud, host):
+    cloud.start_agent(host)
     until(lambda: cloud.hosts_are("covered"))
     roll_call(cloud)
 
@@ -52,12 +53,14 @@ def test_the_doubt_clears_once_the_second_machine_has_its_own_name_and_the_first
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
             stop(cloud, "st")
-            own = [] if CONTROL else [VOLUME | {"volume": "w"}]
+            own = [VOLUME | {"volume": "w"}]
             config = shutil.copytree(tmp_path / "agents/st", tmp_path / "agents/copy") / "agent.toml"
             config.write_text(config.read_text().replace("/st.json", "/copy.json"))
             (tmp_path / "copy.json").write_text(json.dumps({"volumes": own}))
-            restart(cloud, "st", "copy")
-            stop(cloud, "copy")
+            if not CONTROL:
+                start_copy(cloud)
+                roll_call(cloud)
+                cloud.kill("copy")
             with cloud.editing("st2") as tables:
                 tables["volumes"] = [cells | {"host": "st2"} for cells in own]
             restart(cloud, "st")

@@ -3,14 +3,11 @@
 import json
 import shutil
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.scripted import rebuilt, verdict
-from tests.outsider.small_cloud import CONTROL, SUBNET, VOLUME, guest, provision, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, SUBNET, VOLUME, guest, provision, roll_call, setting_up, start_copy
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the attachments of a doubted definition are believed")
 def test_an_older_definition_on_a_cloned_disk_does_not_free_the_first_machines_volume(tmp_path):
     web, older = guest("web", "a", "10.1.0.5", volume="v"), guest("web", "a", "10.1.0.5")
     defined = older | {"vms": [older["vms"][0] | {"power": "stopped"}]}
@@ -22,8 +19,7 @@ def test_an_older_definition_on_a_cloned_disk_does_not_free_the_first_machines_v
             config = shutil.copytree(tmp_path / "agents/a", tmp_path / "agents/copy") / "agent.toml"
             config.write_text(config.read_text().replace("/a.json", "/copy.json").replace("agents/a/", "agents/copy/"))
             (tmp_path / "copy.json").write_text(json.dumps({} if CONTROL else defined))
-            cloud.start_agent("copy")
-            until(lambda: cloud.hosts_are("covered"))
+            start_copy(cloud)
             roll_call(cloud)
             roll_call(cloud)
             found = verdict(cloud, "attachment", "web", "v"), provision(cloud, host="b", volume="v")["outcome"]

@@ -7,7 +7,7 @@ from tests.outsider import small_cloud
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.scripted import change, rebuilt, verdict
-from tests.outsider.small_cloud import CONTROL, SUBNET, VOLUME, guest, provision, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, SUBNET, VOLUME, guest, provision, roll_call, setting_up, start_copy
 
 
 def test_deleting_a_definition_on_a_cloned_disk_does_not_prove_the_first_machines_vm_gone(tmp_path):
@@ -22,15 +22,15 @@ def test_deleting_a_definition_on_a_cloned_disk_does_not_prove_the_first_machine
             config.write_text(config.read_text().replace("/a.json", "/copy.json").replace("agents/a/", "agents/copy/"))
             (tmp_path / "copy.json").write_text(json.dumps({} if CONTROL else defined))
             (tmp_path / "copy.json.scans").touch()
-            cloud.start_agent("copy")
-            until(lambda: cloud.hosts_are("covered"))
+            start_copy(cloud)
             roll_call(cloud)
             if not CONTROL:
                 change(cloud, "copy", {}, {"remove": defined, "why": "deleted"})
+                until(lambda: "deleted" in str(cloud.get(0, "explain", kind="vm", id="web")[1]))
             roll_call(cloud)
             found = verdict(cloud, "vm", "web"), provision(cloud, host="b", volume="v")["outcome"]
             assert cloud.tables("a") == web
-        assert found == ("moving", "refused")
+        assert found == ("conflict", "refused")
 
 
 def test_a_copy_with_the_volumes_but_no_exports_does_not_free_a_volume_that_a_dark_host_uses(tmp_path):
@@ -46,7 +46,6 @@ def test_a_copy_with_the_volumes_but_no_exports_does_not_free_a_volume_that_a_da
             config = shutil.copytree(tmp_path / "agents/st", tmp_path / "agents/copy") / "agent.toml"
             config.write_text(config.read_text().replace("/st.json", "/copy.json"))
             (tmp_path / "copy.json").write_text(json.dumps({} if CONTROL else {"volumes": [VOLUME]}))
-            cloud.start_agent("copy")
-            until(lambda: cloud.hosts_are("covered"))
+            start_copy(cloud)
             roll_call(cloud)
         assert provision(cloud, host="b", volume="v")["outcome"] == "refused"

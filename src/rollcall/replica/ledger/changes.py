@@ -120,7 +120,8 @@ def _change_rows(world: World, saved: SavedReport) -> None:
             saved.displaces.tables.append("ips")
 
     gone = {(table, row) for table, rows in removed.items() for row in rows}
-    told = _told_before(world, source, causes) if origin.sequence == 1 and not origin.first else set()
+    may_repeat = origin.sequence == 1 and (not origin.first or source.id in state.map.stand_ins)
+    told = _told_before(world, source, causes) if may_repeat else set()
     repeated = {(passage.table, passage.id) for passage in report.passages} - travelled
     left: list[tuple[Why, Tables]] = [("", removed)]
     anew = _taken_anew(report, travelled, departures, removed) if told else []

@@ -1,4 +1,7 @@
-"""A second machine with a host's credentials takes over its rows. What its first report lacks may be on the first.
+"""An agent has taken over rows that may be another machine's. What its first report lacks may be on that one.
+
+A second machine gets a source of its own (see `stand_ins`). So this is for agents that name no place, for a host that
+has too many sources, and for logs from before that rule.
 
 Each such VM or port gets a flight. If it lacks volumes or bindings, the host is unsure of those. Both end when the
 first machine reports again, or by the operator's word.

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.ledger import displaced, dropped, jobs, sessions, stays
+from rollcall.replica.ledger import displaced, dropped, jobs, sessions, stand_ins, stays
 from rollcall.replica.ledger.changes import change_rows
 from rollcall.replica.ledger.state import Connection, Provenance, SavedReport, Source
 from rollcall.replica.ledger.world import World
@@ -64,3 +64,5 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
         )
     if source.tasks:
         jobs.settle(world, source, report, restarted)
+    if state.map.stand_ins and (alters or is_baseline):
+        stand_ins.retire_renamed(world, source)

@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Iterable
 
+from rollcall.model.places import Place
 from rollcall.model.protocol.agent import Blinded, Declined, Position
 from rollcall.model.protocol.gateway import Opened, Renew, Standing
 from rollcall.model.protocol.leases import RUN_OUT_S, Holders
@@ -74,7 +75,7 @@ def expire(world: World, name: str) -> None:
 
 def open_connection(world: World, gateway: str, opened: Opened) -> None:
     state, hello = world.state, opened.hello
-    connection = Connection(gateway, opened.connection, hello, opened.serial)
+    connection = Connection(gateway, opened.connection, hello, opened.serial, by_machine=opened.by_machine)
     state.gateways[gateway].connections[opened.connection] = connection
     if opened.serial in state.revoked:
         world.effects.barred.append(hello.host)  # The gateway misses the notice if it is changing stores.
@@ -100,11 +101,13 @@ def _hear_of(state: State, generation: int) -> None:
 
 
 def _admit(world: World, host: str) -> None:
-    """A new process inherits a silent one's rows. Otherwise both are challenged: if both answer, they are clones."""
+    """A new process inherits the rows of a silent one on its machine, and stands beside those on other machines.
+    It and any that are not silent are challenged: if both answer, they are clones."""
     state = world.state
     for newcomer in sorted(world.newcomers.get(host, ()), key=lambda c: (c.challenge, c.gateway, c.number)):
         sources = world.topology.sources.get(host, [])
-        vacant = next((source for source in sources if not source.gateway or source.quiet), None)
+        silent = [source for source in sources if source.stage == "silent"]
+        vacant = _vacancy(newcomer, silent, has_room=len(sources) < MAX_CLONES)
         rivals = [rival for source in sources if (rival := connection_of(state, source))]
         alike = newcomer.challenge > 0 and all(rival.challenge == newcomer.challenge for rival in rivals)
         proved = alike and newcomer.proved == newcomer.challenge and any(r.proved == r.challenge for r in rivals)
@@ -112,12 +115,30 @@ def _admit(world: World, host: str) -> None:
             continue
         if vacant:
             _seat(world, newcomer, vacant)
-        elif not sources or (proved and len(sources) < MAX_CLONES):
-            _seat(world, newcomer, _new_source(world, host))
+        elif len(silent) == len(sources) or (proved and len(sources) < MAX_CLONES):
+            _seat(world, newcomer, _stand_in(world, silent[-1]) if silent else _new_source(world, host))
         elif not alike:  # Only answers to one challenge show that two processes ran at one time.
             for connection in (*world.newcomers[host], *rivals):
                 connection.challenge = state.index
                 world.notify(connection.gateway, connection.number)
+
+
+def _vacancy(newcomer: Connection, silent: list[Source], has_room: bool) -> Source | None:
+    """The source that it takes over. If that may be another machine's, see `displaced`."""
+    if not (silent and newcomer.by_machine):
+        return next(iter(silent), None)
+    place = Place.parse(newcomer.hello.place)
+    own = [source for source in silent if place.is_same_machine(Place.parse(source.place))]
+    unplaced = [source for source in silent if not (place.kernel and Place.parse(source.place).kernel)]
+    return next(iter(own + unplaced), None if has_room else silent[-1])
+
+
+def _stand_in(world: World, silent: Source) -> Source:
+    """It may have that one's disk, and so repeat its journal."""
+    source = _new_source(world, silent.host)
+    source.last_passage, source.last_numbered = silent.last_passage, silent.last_numbered
+    world.state.map.stand_ins[source.id] = None
+    return source
 
 
 def _new_source(world: World, host: str) -> Source:
@@ -146,6 +167,8 @@ def _seat(world: World, connection: Connection, source: Source) -> None:
         if old.hello.boot != hello.boot and (old.hello.place != hello.place or not (hello.place or hello.generation)):
             source.usurped = state.index
         _forget(world, old, Standing(old.number, ended="a newer connection has replaced it"))
+    if connection.by_machine and not source.last_report:
+        source.place = connection.hello.place
     connection.source = source.id
     source.boot, source.attempt = connection.hello.boot, connection.hello.attempt
     source.gateway, source.connection, source.quiet = connection.gateway, connection.number, False

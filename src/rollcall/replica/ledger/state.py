@@ -100,6 +100,7 @@ class Connection(msgspec.Struct, array_like=True):
     quiet: bool = False
     challenge: int = 0
     proved: int = 0
+    by_machine: bool = False  # As in `Opened`.
 
 
 class Gateway(msgspec.Struct):
@@ -142,7 +143,7 @@ Stage = Literal["silent", "lapsed", "owing", "reported", "covered"]
 
 
 class Source(msgspec.Struct):
-    """One agent's place in the ledger. A host has one, or one for each clone."""
+    """One agent's place in the ledger. A host has one, or one for each clone or machine."""
 
     id: int
     host: str
@@ -172,7 +173,7 @@ class Source(msgspec.Struct):
     windows: list[Window] = []  # Of its last few sessions. They outlast its silence.
     overdue: bool = False  # It counts as silent until it has answered a call that came after its baseline.
     unfit: str = ""  # Why it takes no commands, although it would obey.
-    place: str = ""  # Where `last_report` came from.
+    place: str = ""  # Where `last_report` came from. Until there is one, where its agent is.
     usurped: int = 0  # When a process that may be elsewhere last replaced one that was silent on an open connection.
     tells_intents: bool = False  # By its last report.
 
@@ -316,6 +317,7 @@ class Map(msgspec.Struct):
     backup_holders: dict[str, None] = {}  # Hosts of the backup's VMs that its list of hosts lacked when they came.
     unsure_vms: dict[str, list[Row]] = {}  # By VM: its current rows that say `unsure`.
     displaced: dict[str, list[Displaced]] = {}  # By host.
+    stand_ins: dict[int, None] = {}  # Sources that began while another machine of their host was silent.
     volume_hosts: dict[str, None] = {}  # Those that have ever reported a volume,
     backup_volume_hosts: dict[str, None] = {}  # and those on which the backup puts one.
     former_gateways: dict[str, set[str]] = {}  # By subnet: all that its ended rows named.

@@ -54,6 +54,8 @@ def host_view(world: World, name: str) -> HostView:
             view.detail = f"{', '.join(source.legacy)} could still act"
         elif source.reachable and world.state.signed and not source.obeys:
             view.detail = "takes no commands until the epoch is renewed"
+    if len(sources) > 1 and (silent := sum(source.stage == "silent" for source in sources)):
+        view.detail = f"{len(sources)} machines have reported under this name, with no answer now from {silent}"
     if (tables := world.topology.displaced_tables(name)) and world.topology.answers(name):
         lacking = " and ".join(word for table, word in (("volumes", "volumes"), ("ips", "bindings")) if table in tables)
         view.detail = (

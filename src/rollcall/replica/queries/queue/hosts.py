@@ -32,7 +32,11 @@ _HOST_ADVICE = {
     ],
     "attested": ["When it is back, `readmit` it. Until then the cloud cannot be complete.", _RETIRE],
     "blind": ["Mend what the agent reads, or its [machine] settings: this item then clears by itself."],
-    "clone": ["Enrol one of them under its own name, or stop its agent. Then `retire` forgets the silent copy."],
+    "clone": [
+        "If there are two, enrol one under its own name, or stop its agent. Then `retire` forgets the silent one.",
+        "If there is one, with a new board or a new installation, `retire` forgets its past. Its agent must answer.",
+        "Whatever only the silent one held then reads absent.",
+    ],
     "displaced": [
         "If a second machine has its credentials, enrol that under its own name. This clears when the first is back.",
         "If the first is gone for good, or there was only one, `abandon` it. Whatever only it held then reads absent.",

@@ -1,0 +1,50 @@
+"""A machine that reports under a silent host's name takes nothing over. It is a source of its own, as a clone is.
+
+So each keeps all that it last reported, and the host counts as silent, until only one is left. The operator retires
+the other, unless it turns up under a name of its own once the first is back.
+"""
+
+from collections.abc import Iterator
+
+from rollcall.model.places import Place
+from rollcall.model.tables import row_key
+from rollcall.replica.ledger.decisions import hosts
+from rollcall.replica.ledger.reported import JUDGED
+from rollcall.replica.ledger.state import Source
+from rollcall.replica.ledger.world import World
+
+
+def retire_renamed(world: World, reporter: Source) -> None:
+    """Call after a report."""
+    state = world.state
+    for source in [state.sources[id] for id in state.map.stand_ins]:
+        peers = world.topology.sources.get(source.host, [])
+        if source.retired or peers[0] is source:
+            del state.map.stand_ins[source.id]
+        elif len(peers) == 2 and peers[0].reachable and not source.gateway and _is_renamed(world, source, reporter):
+            hosts.retire_some(world, [source.host])
+
+
+def _is_renamed(world: World, source: Source, reporter: Source) -> bool:
+    """One other host reports all that it had. If it had nothing, that host is new and in its very place."""
+    is_own_host, holders = reporter.host == source.host, _other_holders(world, source)
+    if (heirs := next(holders, None)) is None:
+        place, others = Place.parse(source.place), world.state.sources.values() if is_own_host else [reporter]
+        later = (other for other in others if other.id > source.id and world.topology.agent(other.host) is other)
+        return any(place.is_same_machine(Place.parse(other.place)) for other in later)
+    if not (is_own_host or reporter.host in heirs):
+        return False
+    while heirs and (more := next(holders, None)) is not None:
+        heirs &= more
+    return bool(heirs)
+
+
+def _other_holders(world: World, source: Source) -> Iterator[set[str]]:
+    """For each thing that it last reported, the other hosts that report it now."""
+    claims = world.claims
+    for table in (*JUDGED, "exports"):
+        for number in claims.numbers_of(table, source):
+            (own,) = claims.at(table, [int(number)])
+            alike = claims.current(table, own.row[:1] if table == "exports" else row_key(table, own.row))
+            same = (c for c in alike if c.role == own.role and (table != "exports" or c.row[2] == own.row[2]))
+            yield {claim.source.host for claim in same} - {source.host}
