@@ -21,14 +21,19 @@ gateway had died before it could tell of the close.
 That left a second machine that came after the first's connection had ended, since it says what the first would say after a reboot. So the place now has a third
 part, the hardware: a digest of the board's UUID and the lowest burnt-in MAC. `/etc/machine-id` would not do, as a cloned disk takes it along. The ledger keeps the
 place of each source's last report. Other hardware, or another folder under the same kernel, is another machine whether or not the connection was open, and the same
-hardware after a reboot is not. Giving the newcomer a source of its own, as a clone, was dropped: after a changed card every VM there would read as a conflict.
+hardware after a reboot is not.
 
-**Test.** `tests/ledger/test_usurped_host.py`, `tests/ledger/test_lookalikes.py` and `tests/agent/test_place.py`.
+Flights for what the newcomer lacked [missed too much](bug-second-machine-with-definitions.md), so it now gets a source of its own. Another run of the kernel
+also counts as another machine if either agent does not know its hardware.
+
+**Test.** `tests/ledger/test_second_machine.py`, `tests/ledger/test_usurped_host.py`, `tests/ledger/test_lookalikes.py` and `tests/agent/test_place.py`.
 
 The expected-to-fail test gave the first machine no place, which is also what an agent of 0.3.0 says just before its upgrade. Its successor gives both machines one.
 
-**Cost.** What vanishes with no cause while the agent is down needs `abandon` if the board or the first card was changed meanwhile, or if the folder above the credentials was
-made anew with no reboot. A quick reboot no longer needs it.
+**Cost.** One `retire --host` after a change of board or first card, or if the folder above the credentials is made anew with no reboot. A host whose
+agent sees neither a UUID nor a real card needs it after every reboot.
 
-**What nothing tells.** Two machines that show neither a UUID nor a real card, or the same ones, pass for one once the first's connection has ended.
-So does a second machine that follows an agent of 0.3.0.
+**What nothing tells.** A copy of the whole disk on a machine that shows the same UUID and the same burnt-in MAC sends, byte for byte, what the first sends
+after a reboot. A mark on the disk is copied with it, and one in memory is lost in a reboot. An older mark proves nothing either, since a host may come back
+with an old disk. The only rule left is a command after every reboot of every host. Likewise, an agent of 0.3.0 names no place, so a second machine
+that follows one looks like its upgrade. The first case is expected to fail in `tests/ledger/test_beyond_evidence.py`.

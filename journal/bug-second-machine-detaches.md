@@ -13,6 +13,6 @@ attachment reads `absent`, and the volume is given to a new VM. In the test the 
 
 **Test.** `tests/outsider/test_second_machine_detaches.py`. With `ROLLCALL_CONTROL=1` the second machine is empty, and it passes.
 
-**Not fixed.** One attempt made the host unsure of its attachments when the second machine lacks one. The test still failed, and the change was
-taken out. By the code, where storage lists its exports, only a volume's clients are asked, and here it lists none. Left to try: keep the lacking
-attachments in the displaced record, and have the volume's proof consult it.
+**Fix and cost.** [The second machine gets a source of its own](bug-second-machine-with-definitions.md), so the first one's attachment never ends.
+
+Making the host unsure of its attachments had failed: where storage lists its exports, only a volume's clients are asked, and here it lists none.

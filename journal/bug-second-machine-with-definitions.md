@@ -15,15 +15,18 @@ has at first and drops later: `displaced.keep` keeps no record if nothing was la
 **Exports too.** A copy of a storage node has its volumes and no exports, as tgt keeps those in memory. A volume that the first node still exports to a
 dark hypervisor is then given to a new VM, with nobody's action. `changes._change_rows` doubts the host only if a *volume* is lacking.
 
-**Fix.** A lacking export makes the host unsure, as a lacking volume does. The record of a displaced machine also lists the VMs that ran there and that its
-successor has stopped. If one of them ends there without having run, it gets the flight that it would have had if it had been lacking from the start.
+**Fix.** The second machine takes nothing over. It gets a source of its own (`sessions._vacancy`), so the first stays a silent source with all
+that it last reported, and the rules for clones do the rest: one queue item, and `retire --host`. Each machine that returns finds its own source.
+`stand_ins` retires the second once it has turned up under its own name and the first is back.
 
-Opening that flight at once was dropped: a host whose board has died comes back with every VM stopped, and all of them would read `moving`.
+**What failed.** The earlier fixes let the second take over, and doubted what it lacked: VMs, then volumes and bindings, then exports, then VMs that
+it had stopped. That still missed a lacking attachment, whatever both reported alike and the copy dropped later, and whatever the first gained while silent.
 
-**Cost.** After a change of board or first card, a VM that ran until the failure and is deleted without being started again needs `abandon`. So does an export
-that vanished meanwhile.
+Those cases stay in `displaced`, since stored logs were written by them. The new rule hangs on `Opened.by_machine`, which gateways now always set.
 
-**Still open.** What both machines report alike, what the copy starts, and volumes, exports and bindings that it drops later. A copy that does so sends the
-reports of the first machine with a new board. Doubting those would take an `abandon` after every such repair, and was not built.
+**Cost.** A new board or first card, or an installation made anew with no reboot, takes one `retire --host`. Until then that host's VMs read `conflict`
+and its subnets wait for it. An empty copy that is only stopped takes that command too.
 
-**Test.** `tests/outsider/test_second_machine_with_definitions.py` and `tests/ledger/test_usurped_host.py`, where one test of what stays open is expected to fail.
+**Test.** `tests/outsider/test_second_machine_with_definitions.py` and `tests/ledger/test_second_machine.py`. The outsider's tests waited for the
+copy to be `covered`, and now wait for its report. One expected `moving`, and now `conflict`. The simulator's agents name no place; with one patched in,
+270 seeds showed no fault of this rule.
