@@ -15,12 +15,20 @@ Tests: `tests/real/machines/test_outcomes.py`.
 
 **Cost.** A cloud that only holds neutron's Open vSwitch agent gets no VM from `rollcall provision` on those VLANs.
 
-**An agent that returns after the repair.** A VM can be made while that daemon is down, and step 9 of the checklist starts it. The repair
+**An agent that returns after the repair.** A VM could be made while that daemon was down, and step 9 of the checklist starts it. The repair
 wrote nothing of such a VM's port. It now adds the port, bound to its host, with its address and without port security, as it runs. A wired
 port of any other VM that nova did not make is listed under "Keep neutron's agent stopped". `tests/real/cloud/test_provisioned.py` shows
 the first under real neutron, and `tests/openstack/test_outside_nova.py` both.
 
-**Open.** If the daemon is started with no repair written since the VM was made, it still cuts the port off. Nothing on the host says
-whether it will return. Refusing every VLAN that neutron once wired would end provisioning for the sites that have given neutron up.
-A port without `iface-id` would be left alone, but neutron gives its VLAN to another network once its own last port has left, and
-the VM would then be on another tenant's network.
+**An agent that returns with no repair.** If the daemon was only stopped, a VM was made, and the daemon was then started, it still cut the
+port off. Only that daemon writes the marks by which a VLAN is known, so a create on one is now refused unless the libvirt source has
+`neutron_removed = true`. A daemon that is there refuses it even then. The same harm needed no stopped daemon if `networks` named neutron's
+bridge on a host with no guest. That bridge is now known by its patch ports too. Both are in `tests/real/machines/test_outcomes.py`.
+
+**Cost.** A site that has given neutron up must say so in each hypervisor's settings. If that is false, the port is cut off as before.
+
+| Not built | Why |
+| --- | --- |
+| Looking for the installed program or its unit | A stopped container shows neither, and missing evidence must refuse |
+| Refusing while the bridge has neutron's controller | The operator would have to remove it, and Open vSwitch may flush the bridge's flows at that |
+| A port without `iface-id`, which the daemon leaves alone | neutron gives its VLAN to another network once its own last port has left, and the VM would then be on another tenant's network |

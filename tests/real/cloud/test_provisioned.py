@@ -1,4 +1,4 @@
-"""Rollcall makes a VM while neutron's agent is down. After the repair that agent is started, and must keep it wired."""
+"""Rollcall makes a VM where neutron was given up. After a repair it comes back all the same, and must keep it wired."""
 
 from tests.real.cloud.scene import Scene, addresses, vlans
 from tests.real.lab.nodes import wait_for
@@ -13,6 +13,7 @@ def test_a_vm_that_rollcall_made_stays_wired_when_neutrons_agent_returns(cloud, 
     cloud.database.dump(scene.dump, *LOST_DATABASES)
     cloud.lose_databases()
     hv1.stop("neutron-openvswitch-agent")
+    operator.machines[hv1] = "hypervisor", [{"type": "libvirt", "neutron_removed": True}]
     operator.install(scene.dump)
     operator.rebuild(scene.dump)
     operator.hold()

@@ -27,7 +27,8 @@ A, B, C = Guest(11), Guest(12), Guest(13)
 
 def hypervisor(**source):
     """These guests have no firewall and no DHCP server, so the test vouches that they have no further addresses."""
-    sources = [{"type": "libvirt", "shutdown_s": 0.5, "unlisted_addresses": "witnessed"} | source]
+    usual = {"type": "libvirt", "shutdown_s": 0.5, "unlisted_addresses": "witnessed", "neutron_removed": True}
+    sources = [usual | source]
     return {"kind": "hypervisor", "vcpus": 100, "ram_mb": 100_000, "sources": sources}
 
 

@@ -20,7 +20,8 @@ A, B, C = Guest(11), Guest(12), Guest(13)
 
 
 def watch(node, **source):
-    return RemoteMachine(node, "hypervisor", {"type": "libvirt", "shutdown_s": 0.5} | source, poll_s=3600)
+    usual = {"type": "libvirt", "shutdown_s": 0.5, "neutron_removed": True}
+    return RemoteMachine(node, "hypervisor", usual | source, poll_s=3600)
 
 
 def power(scan, guest):

@@ -2,7 +2,6 @@
 
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 
@@ -19,7 +18,8 @@ ORDER = create_order("hv1", "v", "10.1.0.50")
 
 
 def watch(node, **source):
-    return RemoteMachine(node, "hypervisor", {"type": "libvirt", "shutdown_s": 0.5} | source, poll_s=3600)
+    usual = {"type": "libvirt", "shutdown_s": 0.5, "neutron_removed": True}
+    return RemoteMachine(node, "hypervisor", usual | source, poll_s=3600)
 
 
 def names(node):
@@ -105,9 +105,17 @@ def test_no_vm_is_created_where_a_held_neutron_agent_would_cut_it_off(hv1):
     assert names(hv1) == [A.name]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that a stopped neutron agent will return")
 def test_no_vm_is_created_where_a_neutron_agent_that_is_started_later_would_cut_it_off(hv1):
     boot(hv1, A)
-    with watch(hv1) as machine, suppress(ActionFailed):
+    with RemoteMachine(hv1, "hypervisor", {"type": "libvirt"}) as machine:
+        with pytest.raises(ActionFailed, match="neutron_removed"):
+            machine.act("create", ORDER)
+        assert names(hv1) == [A.name]
+
+
+@pytest.mark.parametrize("link", ["patch-tun", "int-br-ex"])
+def test_no_vm_is_created_on_neutrons_bridge_while_that_has_no_guest(hv1, link):
+    hv1.run("ovs-vsctl", "add-port", "br-int", link, "--", "set", "interface", link, "type=patch", "options:peer=far")
+    with watch(hv1, networks={"br-int": NETWORK}) as machine, pytest.raises(ActionFailed, match="neutron"):
         machine.act("create", ORDER)
-    assert names(hv1) == [A.name]
+    assert names(hv1) == []

@@ -63,6 +63,7 @@ class Libvirt(SourceTable, frozen=True, kw_only=True):
     ovs: Switch | None = None  # None: the usual place, if Open vSwitch runs here.
     networks: dict[str, str] = {}  # Bridge or libvirt network -> network id.
     unlisted_addresses: Literal["blind", "witnessed"] = "blind"
+    neutron_removed: bool = False  # The operator's word that neutron's Open vSwitch agent will never start here again.
     volumes: VolumeAccess | None = None
     shutdown_s: Annotated[float, Meta(ge=0, le=3600)] = 20  # How long `stop` lets a guest shut itself down.
 

@@ -62,15 +62,11 @@ class Actions:
         """Never an untagged port on neutron's bridge, which would see every tenant's traffic."""
         switch = self._surveyor.switch()
         if vlan := switch.vlan_of(network):
-            if any(Legacy([_NEUTRON]).survey()):
-                raise ActionFailed(
-                    f"{_NEUTRON} is on this host, and would cut off a port that neutron does not know as soon as it "
-                    "may act; create the VM through OpenStack, or end that daemon for good"
-                )
+            self._require_neutron_gone()
             return Wiring("openvswitch", *vlan)
         for name, carried in self._described.networks.items():
             if carried == network:
-                if any(plug.bridge == name and plug.network for plug in switch.plugs):
+                if switch.is_neutrons(name):
                     raise ActionFailed(f"`networks` names {name}, which carries neutron's networks on VLANs")
                 if name in switch.bridges:
                     return Wiring("openvswitch", name)
@@ -79,6 +75,20 @@ class Actions:
         if self._described.ovs and self._described.ovs.southbound and "br-int" in switch.bridges:
             return Wiring("openvswitch", "br-int")  # OVN drops the traffic of a port until it knows the port's id.
         raise ActionFailed(f"no port here is on network {network}, and the `networks` table names no bridge for it")
+
+    def _require_neutron_gone(self) -> None:
+        """Only that daemon makes such VLANs. Nothing here shows that no unit or container will start it again."""
+        if any(Legacy([_NEUTRON]).survey()):
+            raise ActionFailed(
+                f"{_NEUTRON} is on this host, and would cut off a port that neutron does not know as soon as it "
+                "may act; create the VM through OpenStack, or end that daemon for good"
+            )
+        if not self._described.neutron_removed:
+            raise ActionFailed(
+                f"{_NEUTRON} has wired this host, and would cut off a port that neutron does not know if it started "
+                "again; create the VM through OpenStack, or remove that daemon for good and set "
+                "`neutron_removed = true` in the libvirt source"
+            )
 
 
 def _engine(connection: libvirt.virConnect) -> str:

@@ -16,6 +16,7 @@ from rollcall.agent.machines.source import Fields
 
 DEAD_VLAN = 4095  # Neutron's agent parks here the ports that it does not know.
 TRUNK_BRIDGE = "tbr-"  # Each trunk has a bridge of its own, joined to br-int by a pair of patch ports for each port.
+_NEUTRONS_LINKS = ("patch-tun", "int-")  # From its integration bridge to its tunnels, and to each physical bridge.
 _EGRESS_TABLE = 71  # Neutron's firewall lists here what each local port may send from. Table 82 names other ports.
 _RULE_TABLES, _RULES_EVERY_S = (72, 82), 30
 _ARP_SPOOF_TABLE = 24  # The same under the hybrid firewall, without MACs.
@@ -60,6 +61,14 @@ class SwitchView:
         """The network of a VLAN, if the ports that carry it agree."""
         found = {plug.network for plug in self.plugs if plug.network and (plug.bridge, plug.tag) == (bridge, tag)}
         return found.pop() if len(found) == 1 and tag not in (None, DEAD_VLAN) else ""
+
+    def is_neutrons(self, bridge: str) -> bool:
+        """On a host with no guest, only the links to neutron's other bridges show that."""
+        return any(
+            plug.network or (plug.name.startswith(_NEUTRONS_LINKS) and not plug.internal)
+            for plug in self.plugs
+            if plug.bridge == bridge
+        )
 
     def vlan_of(self, network: str) -> tuple[str, int] | None:
         for plug in self.plugs:
