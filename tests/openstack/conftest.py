@@ -8,10 +8,11 @@ from tests.openstack.samples import Export, dump_text
 def repair(tmp_path):
     """Returns the script and the report. `approve` is the text of the operator's list of what may be deleted."""
 
-    def repair(export, text=None, approve=None):
+    def repair(export, text=None, approve=None, isolated=None):
         (tmp_path / "dump.sql").write_text(text or dump_text())
         (tmp_path / "approved.txt").write_text(approve or "")
-        write_repair(export.folder, [tmp_path / "dump.sql"], tmp_path / "out", approve and tmp_path / "approved.txt")
+        approved, isolated = approve and tmp_path / "approved.txt", export.unseen() if isolated is None else isolated
+        write_repair(export.folder, [tmp_path / "dump.sql"], tmp_path / "out", approved, isolated)
         return [(tmp_path / "out" / name).read_text() for name in ("repair.sql", "report.txt")]
 
     return repair

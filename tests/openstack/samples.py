@@ -25,8 +25,8 @@ def read_table(folder, table):
 
 def repair_approved(export, dump, out):
     """Write the repair after an operator has approved all that seems gone."""
-    write_repair(export.folder, [dump], out)
-    write_repair(export.folder, [dump], out, delete=out / "gone.txt")
+    write_repair(export.folder, [dump], out, isolated=export.unseen())
+    write_repair(export.folder, [dump], out, delete=out / "gone.txt", isolated=export.unseen())
 
 
 class Export:
@@ -42,6 +42,10 @@ class Export:
     def forget_roster(self):
         manifest = self.folder / "manifest.json"
         manifest.write_text(manifest.read_text().replace('"hosts_whole":true', '"hosts_whole":false'))
+
+    def unseen(self):
+        """Every host that may not have reported, for an operator who has isolated them all."""
+        return ["@unlisted", "hv1", "hv2", *(row["host"] for row in self.rows("hosts"))]
 
     def rows(self, table, **where):
         return [row for row in read_table(self.folder, table) if where.items() <= row.items()]

@@ -43,6 +43,13 @@ def export(
             help="openstack: approve marking deleted what this gone.txt lists, if it still seems gone.",
         ),
     ] = None,
+    isolated: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="HOST",
+            help="openstack: say that this unseen hypervisor cannot reach the message bus. Repeat for each.",
+        ),
+    ] = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -51,8 +58,8 @@ def export(
     from rollcall.export.threads import read_ahead
 
     _check(form, out, url, dumps or [])
-    if delete and not dumps:
-        raise BadInput("--delete goes with --format openstack")
+    if (delete or isolated) and not dumps:
+        raise BadInput(f"{'--delete' if delete else '--isolated'} goes with --format openstack")
     chunks = read_ahead(connect(config).export())
     archive = Archive(chunks)
     repair: dict[str, int] = {}
@@ -60,7 +67,7 @@ def export(
         manifest = unpack(chunks, out)
     else:
         if dumps and out:
-            repair = _repair(archive, dumps, out, delete)
+            repair = _repair(archive, dumps, out, delete, isolated or [])
         else:
             _convert(archive, form, out, url, schema)
         manifest = archive.manifest
@@ -85,12 +92,14 @@ def _check(form: Format, out: Path | None, url: str, dumps: list[Path]) -> None:
         raise BadInput("--format openstack needs --dump FILE for each dump to repair, and no other format takes one")
 
 
-def _repair(source: "Archive", dumps: list[Path], out: Path, delete: Path | None) -> dict[str, int]:
+def _repair(
+    source: "Archive", dumps: list[Path], out: Path, delete: Path | None, isolated: list[str]
+) -> dict[str, int]:
     from rollcall.backup.openstack import write_repair
 
     with tempfile.TemporaryDirectory(prefix="rollcall-export-") as scratch:
         source.extract(Path(scratch))
-        return write_repair(Path(scratch), dumps, out, delete)
+        return write_repair(Path(scratch), dumps, out, delete, isolated)
 
 
 def _convert(source: "Archive", form: Format, out: Path | None, url: str, schema: str) -> None:

@@ -86,16 +86,17 @@ class Operator:
             lambda: {name for name, host in self.hosts().items() if host["fenced"]} == reachable,
         )
 
-    def export(self, name, dump):
+    def export(self, name, dump, *options):
         """The repair's folder. The tables beside it are for whoever looks into a failure."""
         self.run("export", "--format", "csv", "--out", self.folder / f"{name}-tables")
-        self.run("export", "--format", "openstack", "--dump", dump, "--out", self.folder / name)
+        self.run("export", "--format", "openstack", "--dump", dump, *options, "--out", self.folder / name)
         return self.folder / name
 
-    def export_approved(self, name, dump):
+    def export_approved(self, name, dump, *options):
         """The same, after the operator has approved all that seems gone."""
-        gone = self.export(f"{name}-unapproved", dump) / "gone.txt"
-        self.run("export", "--format", "openstack", "--dump", dump, "--delete", gone, "--out", self.folder / name)
+        gone = self.export(f"{name}-unapproved", dump, *options) / "gone.txt"
+        approved = (*options, "--delete", gone)
+        self.run("export", "--format", "openstack", "--dump", dump, *approved, "--out", self.folder / name)
         return self.folder / name
 
     def apply(self, repair):

@@ -26,7 +26,7 @@ def first_repair(cloud, scene, operator, before):
     operator.install(scene.dump)
     operator.rebuild(scene.dump, silent=[dark])
     operator.hold(silent=[dark])
-    repair = operator.export("first", scene.dump)
+    repair = operator.export("first", scene.dump, "--isolated=hv2")
     cloud.restore(scene.dump)
     operator.apply(repair)
     cloud.start_control_plane()

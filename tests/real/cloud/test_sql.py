@@ -45,7 +45,7 @@ def repair(db, tmp_path):
         if approve:
             repair_approved(export, dump, tmp_path / "out")
         else:
-            write_repair(export.folder, [dump], tmp_path / "out")
+            write_repair(export.folder, [dump], tmp_path / "out", isolated=export.unseen())
         db.execute((tmp_path / "out/repair.sql").read_text())
         return (tmp_path / "out/report.txt").read_text()
 

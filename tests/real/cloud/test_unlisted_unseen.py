@@ -27,8 +27,8 @@ def misled(operator, story):
 
 def test_nothing_can_be_deleted_before_the_roster_is_confirmed(operator, story):
     assert operator.vm(story.vm)[0] == "unknown"
-    with pytest.raises(CommandFailed, match="not proven whole"):
-        operator.export_approved("early", story.scene.dump)
+    with pytest.raises(CommandFailed, match=r"nothing can be marked deleted.*not proven whole"):
+        operator.export_approved("early", story.scene.dump, "--isolated=@unlisted")
 
 
 def test_the_vm_survives_novas_restart_although_it_reads_absent(cloud, story, misled):

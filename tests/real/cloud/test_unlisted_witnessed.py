@@ -22,7 +22,7 @@ def test_the_tunnel_keeps_the_vm_unknown_although_the_roster_is_confirmed(operat
 
 
 def test_the_vm_survives_novas_restart(cloud, operator, story):
-    repair = operator.export("repair", story.scene.dump)
+    repair = operator.export("repair", story.scene.dump, f"--isolated={story.node.address}")
     assert story.vm not in (repair / "gone.txt").read_text()
     cloud.restore(story.scene.dump)
     story.start_openstack(repair)

@@ -51,7 +51,7 @@ class Cloud:
         start_ovs(self.network)
         together(lambda: start_ceph(self.storage), self._start_bus, self._create_databases)
         self._start_identity()
-        self._start(self.controller, "glance-api")
+        self.start(self.controller, "glance-api")
         self.start_control_plane()
         self.start_daemons()
         self._discover_hosts()
@@ -77,7 +77,7 @@ class Cloud:
         self.controller.start("placement-api", "placement-api", "--host", "controller", "--port", 8778, env=place)
         wait_for("placement", lambda: self.api.answers("placement", "/resource_providers"))
         for program in CONTROL_PLANE:
-            self._start(self.controller, program)
+            self.start(self.controller, program)
         for service, path in (("network", "/networks"), ("compute", "/flavors"), ("volumev3", "/volumes")):
             wait_for(f"the {service} API", lambda service=service, path=path: self.api.answers(service, path))
 
@@ -93,7 +93,7 @@ class Cloud:
             if program in node.services:
                 node.stop(program)
             marks[node, program] = self.log_size(node, program)
-            self._start(node, program)
+            self.start(node, program)
         for (node, program), mark in marks.items():
             self.wait_for_log(node, program, READY[program], mark)
 
@@ -165,7 +165,7 @@ class Cloud:
         self.controller.start("rabbitmq", "/usr/lib/rabbitmq/bin/rabbitmq-server", env=env)
         self.wait_for_log(self.controller, "rabbitmq", "Server startup complete", mark)
 
-    def _start(self, node, program):
+    def start(self, node, program):
         debug = ["--debug"] if (node, program) in self.daemons else []  # The tests wait on what these log.
         node.start(program, *self._command(node, program), *debug, env={"PATH": "/usr/sbin:/usr/bin:/sbin:/bin"})
 

@@ -36,7 +36,8 @@ ATTRIBUTES = {
     "volumes": ("backend_id", "held_for"),
 }
 NETWORK_NODE_AGENTS = ("DHCP agent", "L3 agent")
-SWITCH_AGENTS = ("Open vSwitch agent", "Linux bridge agent")
+OVS_AGENT = "Open vSwitch agent"
+SWITCH_AGENTS = (OVS_AGENT, "Linux bridge agent")
 ROLES = ("hypervisor", "storage", "switch", "ovn")  # A machine's kind is the first that it has.
 OVN_HOST = "ovn"  # neutron stores no agent of OVN's, so the one who reads its database needs a name from us.
 OUTSIDE_NOVA = "outside-nova"  # Stands for the user of an attachment that names no VM.

@@ -2,7 +2,7 @@
 
 import shutil
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 import msgspec
@@ -13,6 +13,7 @@ from rollcall.backup.openstack.databases import Databases
 from rollcall.backup.openstack.evidence import Evidence
 from rollcall.backup.openstack.gone import Gone
 from rollcall.backup.openstack.hosts import Hypervisors
+from rollcall.backup.openstack.isolation import require_isolation
 from rollcall.backup.openstack.locks import Locks
 from rollcall.backup.openstack.network_cache import repair_caches
 from rollcall.backup.openstack.networks import Networks
@@ -29,11 +30,14 @@ SCRIPT, REPORT, GONE = "repair.sql", "report.txt", "gone.txt"
 _TITLE = "Rollcall's repair of OpenStack"
 
 
-def write_repair(export: Path, dumps: list[Path], out: Path, delete: Path | None = None) -> dict[str, int]:
+def write_repair(
+    export: Path, dumps: list[Path], out: Path, delete: Path | None = None, isolated: Collection[str] = ()
+) -> dict[str, int]:
     """Write the script and its report into the folder `out`, and count the report's entries under each heading.
 
     `dumps` show the databases that the script will be applied to: the backup the first time, and fresh ones later.
     `delete` is an earlier repair's list of what seems gone, as an operator has approved it.
+    `isolated` are the unseen hosts that the operator keeps from OpenStack's message bus.
     """
     evidence = Evidence(export)
     if delete and not evidence.hosts_whole:
@@ -48,6 +52,7 @@ def write_repair(export: Path, dumps: list[Path], out: Path, delete: Path | None
     safeguards.require_the_dumped_database(work)
     safeguards.advance_row_ids(work)
     hypervisors = Hypervisors(work)  # First, since it completes the list of what nobody sees.
+    require_isolation(work, isolated)
     segments = Segments(work)
     segments.prepare()
     work.script.about("All of the rest happens, or none of it")

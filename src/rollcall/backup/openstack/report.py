@@ -15,10 +15,7 @@ HOSTS_NOT_WHOLE = (
     "The list of hosts is not proven whole, so whatever no agent reports may run on a host that nobody listed. "
     "See `rollcall queue`, add any host racked since the dump, and run `rollcall roster confirm`."
 )
-WHILE_HOSTS_ARE_SILENT = (
-    "Keep their nova-compute and neutron agents from restarting, or away from the message bus, until the next export: "
-    "a neutron agent that starts anew cuts off every port that the database lacks."
-)
+WHILE_HOSTS_ARE_SILENT = "Whatever they could hold is withheld. Repair again once they have reported."
 WHILE_HOSTS_ARE_LEFT_OUT = (
     "Their own VMs stay as in the dump. But any VM, volume or network may have come to them since, so nothing is "
     "proven gone or free. To end that, start an agent on each, or remove it from nova, and repair again."

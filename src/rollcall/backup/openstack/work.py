@@ -20,6 +20,7 @@ REASON = "Withheld by Rollcall: its state is unknown"
 class Topic(Enum):
     """The headings of the report, in order."""
 
+    ISOLATED = "Keep these hosts from the message bus, as you have said, until they have reported for a later repair"
     KEEP_STOPPED = "Keep neutron's agent stopped on these hosts until you have mended these ports, or it cuts them off"
     LOCKED = "VMs locked, because something about them is unknown, seems gone or could not be restored"
     GONE = "Seemingly gone, but kept and held (gone.txt has this list, for `--delete`)"
