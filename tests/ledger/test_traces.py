@@ -59,6 +59,15 @@ def test_a_trace_keeps_a_vm_and_all_that_it_had_unknown(left, witness):
 
 
 @pytest.mark.parametrize("witness", TRACES)
+def test_the_queue_offers_a_plan_only_if_it_would_remove_a_trace(witness):
+    racks, plan = with_no_cause(witness), "rollcall plan leftovers --out leftovers.json"
+    assert plan in items(racks)["traces"].commands
+    racks.kill(witness)
+    assert not plans.leftovers(racks.desk.world, requests.Goal(goal="leftovers")).steps
+    assert items(racks)["traces"].commands == ["rollcall explain vm v", "rollcall abandon v"]
+
+
+@pytest.mark.parametrize("witness", TRACES)
 def test_a_plan_that_removes_the_trace_ends_the_doubt(left, witness):
     racks = left(witness)
     (step,) = plans.leftovers(racks.desk.world, requests.Goal(goal="leftovers")).steps

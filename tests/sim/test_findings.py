@@ -38,8 +38,9 @@ def test_an_attachment_is_not_absent_on_answers_older_than_its_volumes_clients()
     assert desk.read("attachment", "v", "vol") == "absent"
 
 
+@pytest.mark.parametrize("is_trimmed", [False, True])
 @pytest.mark.parametrize("end", ["it answers", "it is retired", "the export goes"])
-def test_a_silent_former_client_is_waited_for_while_an_export_awaits_a_vm(end):
+def test_a_silent_former_client_is_waited_for_while_an_export_awaits_a_vm(end, is_trimmed):
     desk = Desk(listed("a", "st", dark=["dark"]))
     desk.join("a")
     desk.join("st", rows(volumes=[{"volume": "vol", "host": "st"}]), export("dark"))
@@ -47,6 +48,9 @@ def test_a_silent_former_client_is_waited_for_while_an_export_awaits_a_vm(end):
     desk.report("st", added=export("a"), removed=export("dark"))
     assert desk.read("attachment", "v", "vol") == "unknown unconfirmed"
     desk.roll_call()
+    if is_trimmed:
+        desk.commit(entries.Forget(desk.world.state.index))
+        desk.restart()
     assert desk.read("attachment", "v", "vol") == "unknown unconfirmed"
     if end == "it answers":
         desk.join("dark")
@@ -56,6 +60,18 @@ def test_a_silent_former_client_is_waited_for_while_an_export_awaits_a_vm(end):
         desk.report("st", removed=export("a"))
     desk.run(2)
     assert desk.read("attachment", "v", "vol") == "absent"
+
+
+def test_history_keeps_one_export_for_a_silent_client():
+    desk = Desk(listed("st", dark=["dark"]))
+    desk.join("st", rows(volumes=[{"volume": "vol", "host": "st"}]))
+    desk.settle()
+    for _ in range(5):
+        desk.report("st", added=export("dark"))
+        desk.report("st", removed=export("dark"))
+    desk.roll_call()
+    desk.commit(entries.Forget(desk.world.state.index))
+    assert len(desk.world.claims.find("exports", ("vol",))) == 1
 
 
 def test_attesting_a_host_proves_nothing_until_the_others_have_answered_again():

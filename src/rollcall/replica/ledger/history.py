@@ -87,7 +87,17 @@ def _forget_rows(world: World, table: str, old: list[int], before: int) -> None:
         if len(spent) == len(rows) and key[0] in state.itineraries.get(table, ()):
             state.bygone[table, key[0]] = None
     for claim in claims.at(table, old) if table not in JUDGED else ():
-        claims.forget(table, claim)
+        if not (table == "exports" and _names_a_silent_client(world, claim)):
+            claims.forget(table, claim)
+
+
+def _names_a_silent_client(world: World, export: Claim) -> bool:
+    """Its client's last one of a volume that is still served. `verdicts.former_clients` may wait for that host."""
+    claims, (volume, _, client, *_), ended = world.claims, export.row, verdicts.last_mention([export])
+    if all(traces.last_call(world, host) > ended for host in world.topology.hosts_named(client)):
+        return False
+    own = [claim for claim in claims.find("exports", (volume,)) if claim.row[2] == client]
+    return bool(claims.current("volumes", (volume,))) and verdicts.last_mention(own) == ended
 
 
 def _forget_the_rest(world: World) -> None:

@@ -155,7 +155,16 @@ def _unheld(rows: Lookups) -> Iterator[tuple[Move, str]]:
     yield from ((("unbind", claim), "") for claim in sorted(bindings, key=lambda claim: claim.row))
     yield from ((("unexport", claim), "") for claim in sorted(left.exports(rows), key=lambda claim: claim.row))
     for claim, vm in left.removable_traces(rows):
-        yield ("unbind" if claim.role == "binding" else "unexport", claim), vm
+        yield _removal(claim), vm
+
+
+def _removal(trace: Claim) -> Move:
+    return "unbind" if trace.role == "binding" else "unexport", trace
+
+
+def can_remove_a_trace(world: World) -> bool:
+    steps = Steps(rows := Lookups(world))
+    return any(steps.can_do(trace.source, _removal(trace)[0]) for trace, _ in left.removable_traces(rows))
 
 
 def leftovers(world: World, goal: Goal) -> Plan:

@@ -7,13 +7,12 @@ from rollcall.model.views import QueueItem, ScopeView
 from rollcall.replica.ledger import traced, traces
 from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.world import World
-from rollcall.replica.queries import leftovers
+from rollcall.replica.queries import leftovers, plans
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
 
-_ADVICE = [
-    "Each was deleted unseen, or is between two hosts. One that arrives clears by itself.",
-    "Once you know that they are gone, the plan removes these records. `abandon` gives up one VM and keeps them.",
-]
+_ADVICE = "Each was deleted unseen, or is between two hosts. One that arrives clears by itself."
+_WITH_PLAN = "Once you know that they are gone, the plan removes these records. `abandon` gives one up and keeps them."
+_NO_PLAN = "No plan can remove these records now. Once you know that a VM is gone, `abandon` it. They then stay."
 
 
 def trace_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
@@ -21,8 +20,13 @@ def trace_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueIte
     if not (named := list(islice(leftovers.nowhere(world), 3))):
         return
     found = traced.find(world)
-    evidence = [f"VM {vm}: {_describe(world, traces.of(world, vm)[0])}.{_copy(world, vm)}" for vm in named] + _ADVICE
-    commands = [command("explain", "vm", named[0]), command("plan", "leftovers", "--out", "leftovers.json")]
+    evidence = [f"VM {vm}: {_describe(world, traces.of(world, vm)[0])}.{_copy(world, vm)}" for vm in named]
+    commands = [command("explain", "vm", named[0])]
+    if plans.can_remove_a_trace(world):
+        evidence += [_ADVICE, _WITH_PLAN]
+        commands.append(command("plan", "leftovers", "--out", "leftovers.json"))
+    else:
+        evidence += [_ADVICE, _NO_PLAN]
     title = f"VMs on no host that still have a binding or an export: {len(found.vms):,}"
     item = make_item("traces", "", title, evidence, commands + [command("abandon", vm) for vm in named])
     names = ["cloud", *(f"subnet:{subnet}" for subnet in found.subnets)]
