@@ -170,7 +170,6 @@ def test_a_volume_that_tgtd_has_forgotten_is_not_free_while_a_hypervisor_is_sile
     assert desk.provision("later", subnet=SUBNET, volume=VOLUME).outcome == "created"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-router-pair.md")
 def test_two_routers_may_both_permit_an_address_that_the_backup_calls_shared():
     floating = {"subnet": SUBNET, "ip": "10.1.0.254", "shared": "true"}
     seen = {}
@@ -181,4 +180,4 @@ def test_two_routers_may_both_permit_an_address_that_the_backup_calls_shared():
     desk = Desk(rows(hosts=[host_row("hv1")], ips=[floating | {"port": guest.port} for guest in (A, B)]))
     desk.join("hv1", seen)
     desk.settle()
-    assert desk.read("ip", floating["ip"], SUBNET) != "unknown conflict"
+    assert desk.read("ip", floating["ip"], SUBNET) == "live"

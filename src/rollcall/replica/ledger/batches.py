@@ -18,6 +18,7 @@ from rollcall.replica.ledger.column import Hashes, Numbers, view
 from rollcall.replica.ledger.hashing import BLANK, hash_keys, mix
 from rollcall.replica.ledger.reported import BINDING, CURRENT, UNBOUND
 from rollcall.replica.ledger.state import State
+from rollcall.replica.ledger.troubles import hiding_sharing
 
 _SHARED_COLUMN = 4
 
@@ -75,6 +76,9 @@ class Batch:
             # Judging gives such a claim another role, and does that only to the rows of the key that it looks at.
             recast = rows.claim & rows.current & ((rows.role == UNBOUND) == registered[rows.at])
             alone = alone | rows.any(recast) & rows.unheld()
+        if self._table == "ips":
+            met = np.flatnonzero((wanted & rows.any(rows.depth > 0))[rows.at])
+            alone = alone | rows.any(met[hiding_sharing(self._claims.columns, rows.rows[met])])
         kinds: dict[int, list[Key]] = {}
         if (wanted := wanted & ~alone).any():
             for kind, key in zip(self._traits(wanted).tolist(), compress(keys, wanted.tolist()), strict=True):

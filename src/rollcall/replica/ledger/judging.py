@@ -46,7 +46,8 @@ class Judging:
         return sum(len(self._due[table]) for table in _ORDER) + parents + len(self._claims.newly_registered)
 
     def backup_changed(self) -> None:
-        """The backup says whether a volume on a silent storage node is multi-attach."""
+        """The backup says whether a volume on a silent storage node is multi-attach, and some addresses shared."""
+        self._due["ips"].update(self._troubles.shared_on_record)
         self._due["volumes"].update((volume,) for volume in self._troubles.shared_volumes)
 
     def collect(self) -> None:

@@ -9,11 +9,15 @@ from itertools import groupby
 from operator import itemgetter
 from typing import Literal, NamedTuple
 
-from rollcall.model.tables import Key, Row, unpack_attributes
+import numpy as np
+
+from rollcall.model.tables import COLUMNS, Key, Row, unpack_attributes
 from rollcall.replica.ledger import cards, flights, latest
 from rollcall.replica.ledger.backup import Backup
+from rollcall.replica.ledger.chains import Flags
 from rollcall.replica.ledger.claims import Claims
-from rollcall.replica.ledger.columns import PARENT_COLUMN
+from rollcall.replica.ledger.column import Numbers
+from rollcall.replica.ledger.columns import PARENT_COLUMN, Columns
 from rollcall.replica.ledger.reported import JUDGED, Claim
 from rollcall.replica.ledger.spaces import Spaces
 from rollcall.replica.ledger.state import State, Stay
@@ -51,6 +55,22 @@ def is_multiattach(volume: Row, backup: list[Row]) -> bool:
     return all(row[4] == "true" for row in (backup if backup and "multiattach" in unseen_columns(volume) else [volume]))
 
 
+def hides_sharing(address: Row) -> bool:
+    return "unseen" in address[-1] and "shared" in unseen_columns(address)
+
+
+def hiding_sharing(columns: Columns, addresses: Numbers) -> Flags:
+    """The same for many rows."""
+    texts, places = columns.values("ips", len(COLUMNS["ips"]), addresses)
+    return np.array([hides_sharing((text,)) for text in texts], np.bool_)[places]
+
+
+def is_shared(address: Row, backup: list[Row]) -> bool:
+    """If its source cannot see that, the backup must say so of this very port."""
+    listed = [row for row in backup if row[2] == address[2]] if hides_sharing(address) else []
+    return all(row[4] == "true" for row in listed or [address])
+
+
 def _migration_pair(claims: list[Claim]) -> bool:
     """A definition that a finished migration left behind is a stopped copy like any other."""
     powers = {"stopped" if unpack_attributes(claim.row[-1]).get("leftover") else claim.row[6] for claim in claims}
@@ -69,6 +89,7 @@ class Troubles:
         self.unbound: dict[str, dict[str, int]] = {}  # subnet -> address that its registrar never held -> claimant
         self.shared_volumes: set[str] = set()  # With two attachments or more, so their kind matters.
         self.shared_addresses: dict[Key, frozenset[int]] = {}  # With the sources that claim each, if several do.
+        self.shared_on_record: set[Key] = set()  # Addresses of several ports, which only the backup can call shared.
         # Travellers with a flight open, and the ports that left with one, each with that traveller. They may be live.
         self.flying: dict[str, dict[Key, Name]] = {"vms": {}, "ports": {}}
         # What has a row under one of those. A copy's claim hides that it is moving, until that ends.
@@ -85,7 +106,7 @@ class Troubles:
         """Judging these again, after a restore, rebuilds all that is kept here."""
         keys = {table: [key[:1] if table == "attachments" else key for key in self.found[table]] for table in JUDGED}
         keys["ips"] += [(subnet, ip) for subnet, addresses in self.unbound.items() for ip in addresses]
-        keys["ips"] += self.shared_addresses
+        keys["ips"] += [*self.shared_addresses, *sorted(self.shared_on_record)]
         keys["volumes"] += [(volume,) for volume in self.shared_volumes]
         for table, more in (*self.flying.items(), *self.carried.items()):
             keys[table] += [key[:1] if table == "attachments" else key for key in sorted(more)]
@@ -107,7 +128,7 @@ class Troubles:
         if table == "ips" and (unbound := self.unbound):
             noted.update(key for key in keys if key[0] in unbound and key[1] in unbound[key[0]])
         if table == "ips":
-            noted |= self.shared_addresses.keys() & keys
+            noted |= self.shared_addresses.keys() & keys | self.shared_on_record & keys
         return noted | keys & self.carried.get(table, set())
 
     def _find(self, table: str, key: Key) -> list[Claim]:
@@ -189,14 +210,15 @@ class Troubles:
         ports = {claim.row[2] for claim in claims}
         named = ports | {binding.row[2] for binding in bindings if binding.row[2] and not binding.ending}
         several = len(named) > 1 or bool(cards.strange(self._claims, everything))
-        clash = several and not all(claim.row[4] == "true" for claim in claims)
+        listed = self._listed_holders(key, everything)
+        shared = all(is_shared(claim.row, listed) for claim in claims)
+        clash = several and not shared
         held = [claim for claim in everything if claim.role == "witness" and claim.ending]
         verdict = self._inherit("ips", keys, rows if claims else rows + held, claims, clash=clash)
         if any(claim.role == "witness" and (claim.row[2],) in self.flying["ports"] for claim in everything):
             self.carried["ips"].update(keys)  # Or the end of that row would not be judged.
         if claims and verdict[0] in _FAINT:
-            shared = all(claim.row[4] == "true" for claim in claims)
-            others = [claim for claim in rows if claim.row[2] not in ports and not (shared and claim.row[4] == "true")]
+            others = [c for c in rows if c.row[2] not in ports and not (shared and is_shared(c.row, listed))]
             verdict = ("moving", traveller) if (traveller := self._between_hosts("ips", others)) else verdict
         if root := self._spaces.clash(key, claims):
             verdict = "conflict", ("ips", root)
@@ -207,6 +229,14 @@ class Troubles:
         elif self.shared_addresses:
             for each in keys:
                 self.shared_addresses.pop(each, None)
+
+    def _listed_holders(self, key: Key, rows: list[Claim]) -> list[Row]:
+        """The backup's rows for an address, if they matter."""
+        if len({claim.row[2] for claim in rows}) > 1 and any(hides_sharing(claim.row) for claim in rows):
+            self.shared_on_record.add(key)
+            return [] if self._state.backup_missing else self._backup.find("ips", key)
+        self.shared_on_record.discard(key)
+        return []
 
     def check_registrar(self, key: Key) -> None:
         """The one part of judging an address that does not depend on its port."""

@@ -13,7 +13,7 @@ from rollcall.replica.ledger.latecomers import Leaving
 from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.state import Proof, Source
 from rollcall.replica.ledger.topology import Subnet
-from rollcall.replica.ledger.troubles import Trouble
+from rollcall.replica.ledger.troubles import Trouble, is_shared
 from rollcall.replica.ledger.world import World
 
 HOST_COLUMN = {table: columns.index("host") for table, columns in COLUMNS.items() if "host" in columns}
@@ -53,7 +53,7 @@ def judge(world: World, table: str, key: Key) -> Verdict:
     key = world.claims.names.own(table, key)
     rows, backup = world.claims.find(table, key), world.backup.find(table, key)
     claims = [claim for claim in rows if not claim.ending and claim.role == "claim"]
-    shown = _shown(world, table, rows, claims)
+    shown = _shown(world, table, rows, claims, backup)
     silent = tuple(claim.source.host for claim in claims if not claim.source.reachable)
     if any(len(world.topology.sources[claim.source.host]) > 1 for claim in claims):
         return Verdict("unknown", "conflict", "two machines report under its host's identity", shown, backup)
@@ -111,9 +111,9 @@ def _stems(text: str, table: str, key: Key, found: Trouble) -> str:
     return text if found.root == (table, key) else f"{text} for {found.root[0][:-1]} {' '.join(found.root[1])}"
 
 
-def _shown(world: World, table: str, rows: list[Claim], claims: list[Claim]) -> list[Claim]:
+def _shown(world: World, table: str, rows: list[Claim], claims: list[Claim], backup: list[Row]) -> list[Claim]:
     """For a shared address, a claim for each port. For an unclaimed one, a current record if it has any."""
-    if table == "ips" and len(claims) > 1 and all(claim.row[4] == "true" for claim in claims):
+    if table == "ips" and len(claims) > 1 and all(is_shared(claim.row, backup) for claim in claims):
         ranked = sorted(claims, key=lambda claim: (claim.source.reachable, claim.number))
         return list({claim.row[2]: claim for claim in ranked}.values())
     if not claims and (records := [claim for claim in rows if not claim.ending]):

@@ -15,7 +15,7 @@ from rollcall.replica.ledger.column import Hashes, Numbers, view
 from rollcall.replica.ledger.columns import PARENT_COLUMN, Columns
 from rollcall.replica.ledger.hashing import hash_text
 from rollcall.replica.ledger.reported import CURRENT, FORGOTTEN, JUDGED
-from rollcall.replica.ledger.troubles import PARENT_TABLE, unseen_columns
+from rollcall.replica.ledger.troubles import PARENT_TABLE, hiding_sharing, unseen_columns
 from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census, holders, losses, pairs, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
@@ -107,7 +107,8 @@ def _counterparts(world: World, found: census.Census) -> Numbers:
     if found.table != "ips":
         return listed
     at = np.flatnonzero((found.claim >= 0) & (listed >= 0))
-    at = at[ours.hashes("ips", 4, found.claim[at]) == np.uint64(hash_text("true"))]
+    said = ours.hashes("ips", 4, found.claim[at]) == np.uint64(hash_text("true"))
+    at = at[said | hiding_sharing(ours, found.claim[at])]
     rows, chosen = listed[at], dict[int, int]()
     while len(at):
         match = ours.same("ips", [2], found.claim[at], theirs, rows)

@@ -25,6 +25,7 @@ from rollcall.replica.ledger.hashing import BLANK, hash_keys, hash_text, mix
 from rollcall.replica.ledger.index import Index
 from rollcall.replica.ledger.reported import BINDING, CURRENT, ENDED
 from rollcall.replica.ledger.state import Source
+from rollcall.replica.ledger.troubles import hiding_sharing
 from rollcall.replica.ledger.world import World
 
 UNREACHABLE, CLONED = 1, 2  # All that `judge` reads of the source of a claim that stands alone.
@@ -144,6 +145,8 @@ class Likeness:
             traits += [np.maximum(role, BINDING - 1), ports == np.uint64(BLANK), shared]
             ids.append(ports)
             claimed &= role < BINDING
+            hiding = at[claimed][hiding_sharing(claims.columns, rows[claimed])]
+            self._traits.add(hiding, self._keys[hiding])  # What it shows depends on the backup's ports.
             if len(bare := np.flatnonzero((role >= BINDING) & (ports == np.uint64(BLANK)))):
                 named = _by_text(claims.columns, table, 5, rows[bare], lambda packed: bool(cards.named(packed)))
                 self._traits.add(at[bare], named)

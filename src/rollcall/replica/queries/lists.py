@@ -14,7 +14,7 @@ from rollcall.replica.ledger.column import view
 from rollcall.replica.ledger.columns import Columns
 from rollcall.replica.ledger.hashing import hash_text
 from rollcall.replica.ledger.reported import CURRENT
-from rollcall.replica.ledger.troubles import unseen_columns
+from rollcall.replica.ledger.troubles import hiding_sharing, unseen_columns
 from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
@@ -94,7 +94,12 @@ def _on_another_side(world: World, found: census.Census, ours: census.Flags) -> 
 
 def _each_once(world: World, found: census.Census) -> census.Census:
     """A census has an entry for each holder of a shared address."""
-    if found.table != "ips" or not len(shared := np.flatnonzero(found.hashes(world, 4) == np.uint64(_TRUE))):
+    if found.table != "ips":
+        return found
+    may_be_shared, reported = found.hashes(world, 4) == np.uint64(_TRUE), found.claim >= 0
+    if world.troubles.shared_on_record:
+        may_be_shared[reported] |= hiding_sharing(world.claims.columns, found.claim[reported])
+    if not len(shared := np.flatnonzero(may_be_shared)):
         return found
     kept = np.ones(len(found.label), np.bool_)
     kept[shared] = False
