@@ -13,6 +13,7 @@ if it leaves fewer such requests and no others (`migrate/first_release.py`). A l
 
 **Still open.** With no grant after it, the `release` is still undone: its address is withheld again, and the audit log lacks it. No fix is possible. 0.2.0 writes
 the very same entries when it refuses that `release`, and to accept it there would free the address of a VM that may be running.
+A comparison of the two releases' stored types found one difference, `Apply.side_by_side`, and that is left out when false.
 
 Three further scripts showed rules splitting in a rolling upgrade from 0.2.0. That cannot arise now: processes of different versions refuse
 each other, so the scripts stop while they wait for a mixed cluster to answer.

@@ -18,7 +18,8 @@ export ended is waited for too. Its answer either shows the departure, or that t
 **Cost.** While such a host is silent and the volume has an unused export, its unclaimed attachments read `unknown`, and `plan leftovers`
 does not offer that export. It clears when the host answers or is retired, or the export is used or goes.
 
-**Not covered.** The rule needs the ended export's row, which may be dropped once 100,000 more rows have ended.
+**History.** The rule needs the ended export's row, and the wait ended when that was dropped. History now keeps a silent client's last export of each volume
+that is still served (`history._names_a_silent_client`). That costs one row for each.
 
 **Tests.** `tests/outsider/test_silent_former_client.py`, and `test_a_silent_former_client_is_waited_for_while_an_export_awaits_a_vm` in
 `tests/sim/test_findings.py`. The test before that one required `absent` in just this case, so its former client now answers before it falls silent.
