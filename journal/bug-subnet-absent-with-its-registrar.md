@@ -1,0 +1,14 @@
+# A subnet that is in use reads `absent` once its registrar is retired, and the next backup lacks it
+
+**Found by** an independent tester (a model), part: the operator's tools and the clients.
+
+**How it shows.** Only the registrar reports a subnet. It is retired, and the subnet is sealed, as the queue says. VMs run in it and provisions succeed,
+but `get subnet` says `absent`. So does the export, whose readers are told to filter on `state`. As the next backup it has the live addresses and no subnet, so
+the range, the gateway and the pools are lost.
+
+**The promise.** 4, and docs/export.md: the export is exact, and can be the next backup.
+
+**Cause.** `judge_subnet` in `queries/readings.py` calls a subnet that no agent reports `absent` if its row names a registrar. It looks neither at
+whether that is retired, nor at the seal, nor at live addresses. `strip_verdicts` then skips the row.
+
+**Test.** `tests/outsider/test_subnet_absent_with_its_registrar.py`.
