@@ -11,4 +11,8 @@ The page goes on showing the VMs of b as `live`, and its footer says "up to date
 with the same rows moves. `isDue` knows that "two hosts can swap states", but reads again by age only what is cheap. By the code, the queue, the
 changes and a search go stale too.
 
+**Fix.** The version includes the number of the last roll call. A swap needs a host to return, and every return brings a call.
+
+**Cost.** An open page is read again after each call of everyone, still within a tenth of the store's time.
+
 **Test.** `tests/outsider/test_console_keeps_a_silent_host_live.py`.

@@ -12,4 +12,6 @@ need one replica. The console pages with it. [The journal](diff.md) calls the or
 **Cause.** `diff` cuts its page from the census in the order that it has. `census._troubles` takes that from `world.troubles.found`,
 which is in the order in which each replica happened to judge its keys.
 
+**Fix.** The census sorts those keys by their hash. It costs one sort of the conflicts and moves.
+
 **Test.** `tests/outsider/test_diff_pages_differ.py`. With `ROLLCALL_CONTROL=1` one replica gives every page, and it passes.

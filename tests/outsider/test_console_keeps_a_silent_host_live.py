@@ -39,7 +39,6 @@ def pause(cloud, host):
 
 
 @pytest.mark.skipif(not shutil.which("chromium"), reason="chromium is not on PATH")
-@pytest.mark.xfail(not CONTROL, reason="the counts are as they were", strict=True, raises=AssertionError)
 def test_a_list_is_read_again_when_one_host_has_returned_and_another_fallen_silent(tmp_path):
     """It happens while the tab is in the background. In the control, the first host stays away."""
     machines = {host: ("hypervisor", guest(f"on-{host}", host, f"10.1.0.{n}")) for n, host in enumerate("abc", 5)}

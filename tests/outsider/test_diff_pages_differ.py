@@ -1,7 +1,5 @@
 """See journal/bug-diff-pages-differ.md. With `ROLLCALL_CONTROL=1` one replica gives every page."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, setting_up
@@ -14,7 +12,6 @@ def page(cloud, replica, offset):
     return [each["id"] for each in answer]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each replica has its own order")
 def test_the_pages_of_an_unchanged_diff_hold_each_difference_once(tmp_path):
     names = [f"vm{number}" for number in range(COUNT)]
     twins = {host: {"vms": [row("vms", name, host, "", "p", 1, 1, "running") for name in names]} for host in "ab"}

@@ -2,14 +2,11 @@
 
 import json
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import read_table, row
 from tests.outsider.small_cloud import CONTROL, guest, provision, rebuilt, roll_call, setting_up, state
 
 
-@pytest.mark.xfail(not CONTROL, reason="only its registrar reported it", strict=True, raises=AssertionError)
 def test_a_subnet_in_use_is_not_absent_once_its_registrar_is_retired(tmp_path):
     """In the control it has no registrar. The export's absent rows are left out of the next backup."""
     subnet = row("subnets", "s", "n", "10.1.0.0/24", "", "" if CONTROL else "sw", gateway_ip="10.1.0.1")

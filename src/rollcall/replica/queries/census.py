@@ -159,14 +159,15 @@ def _overlapping(world: World) -> set[str]:
 
 
 def _troubles(world: World, table: str) -> tuple[Hashes, Numbers]:
-    """The keys that have one, and a number for how it counts now."""
+    """The keys that have one, and a number for how it counts now. Sorted, as each replica judges in its own order."""
     found = world.troubles.found[table]
     counted = {"conflict": 1, "moving": 2, "half-moving": 3}
 
     def number(item: tuple[Key, Trouble]) -> int:
         return counted.get(item[1].reason) or 4 + bool(verdicts.trouble(world, table, item[0]))
 
-    return hash_keys(list(found)), np.fromiter(map(number, found.items()), np.int64)
+    order = np.argsort(keys := hash_keys(list(found)))
+    return keys[order], np.fromiter(map(number, found.items()), np.int64)[order]
 
 
 def _by_resource(columns: Columns, table: str) -> Index:

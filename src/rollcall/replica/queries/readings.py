@@ -7,7 +7,7 @@ from rollcall.model.errors import BadInput
 from rollcall.model.requests import Kind, Ref
 from rollcall.model.tables import KINDS, Key, Row, first_part, row_fields, unpack_attributes
 from rollcall.model.views import Reading, ScopeView, State
-from rollcall.replica.ledger import dropped, identity, verdicts
+from rollcall.replica.ledger import crossings, dropped, identity, verdicts
 from rollcall.replica.ledger.columns import hash_key
 from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.troubles import unseen_columns
@@ -126,8 +126,10 @@ def judge_subnet(world: World, name: str) -> Judgement:
     if source != "operator" and not (world.state.reports_count and windows.whole()):
         silent = windows.missing + windows.attested
         return Judgement("unknown", "unconfirmed", "no agent reports it so far", source, row, backup, silent)
-    if subnet and not subnet.registrar:
-        return Judgement("reserved", "", "it is on record, and no agent holds an address in it", source, row, backup)
+    if subnet and (not subnet.registrar or name in world.state.sealed):
+        return Judgement("reserved", "", "it is on record, but no agent describes it", source, row, backup)
+    if name in world.claims.notes.subnet_numbers and len(crossings.rows_in(world.claims, [name])):
+        return Judgement("reserved", "", "agents have addresses in it, but none describes it", source, row, backup)
     return Judgement("absent", "", "no agent reports it", source, row, backup)
 
 

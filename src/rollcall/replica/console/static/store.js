@@ -13,7 +13,7 @@ const REST_FACTOR = 10;
 const RETRY_MS = 4000;
 const LASTS_MS = 12_000; // A conflict enters the queue up to 10 s after it appears, with no change in status.
 const MOVE_MS = 60_000; // So does a migration, after minutes.
-const CHEAP_AGE_MS = 30_000; // Two hosts can swap states and leave every count as it was.
+const CHEAP_AGE_MS = 30_000;
 const COSTLY = ["queue-page", "diff", "list", "search"]; // Each of these forks the store.
 const CURSOR_MS = 300_000; // The store keeps an unused one for twice as long.
 const MAX_KEPT = 30;
@@ -90,7 +90,8 @@ async function load(entry) {
   redraw();
 }
 
-// The log's index is left out: leases move it all the time.
+// The log's index is left out: leases move it all the time. Two hosts can swap states and leave every count as it
+// was, but the one that returns brings a roll call.
 function versionOf(status) {
   const { phase, settled, generation, backup, backup_missing, conflicts, moving, changed_index, notices } = status;
   const counts = [status.hosts, status.scopes].map((each) => Object.entries(each).sort());
@@ -103,6 +104,7 @@ function versionOf(status) {
     conflicts,
     moving,
     changed_index,
+    status.round,
     notices,
     counts,
   ]);
