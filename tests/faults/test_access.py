@@ -87,6 +87,34 @@ def test_a_bad_certificate_is_refused_and_logged(shared_rig, tmp_path, link, fla
     until(lambda: reason in rig.log(0)[logged:], f"{reason!r} in the log")
 
 
+@pytest.mark.parametrize("damage", ["overwritten", "emptied", "deleted"])
+def test_a_list_of_revoked_serials_that_is_damaged_at_run_time_still_bars(shared_rig, tmp_path, damage):
+    rig, file = shared_rig, shared_rig.data(0) / "revoked"
+    who = rig.cluster.authority.issue(tmp_path, "replica", "1", days=1)
+    (tmp_path / "ca.pem").write_bytes(rig.cluster.authority.root.pem)
+
+    def listed():
+        return file.exists() and who.serial.encode() in file.read_bytes()
+
+    revoke(rig, who)
+    until(listed, "the list")
+    if damage == "deleted":
+        file.unlink()
+    else:
+        file.write_bytes(bytes(file.stat().st_size * (damage == "overwritten")))
+    until(listed, "the list to be mended")
+
+    def barred():
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection(split_address(rig.cluster.replicas[0].log)) as plain,
+        ):
+            tls.context(tmp_path, server=False).wrap_socket(plain).close()
+        return f"{who.serial} is revoked" in rig.log(0)
+
+    until(barred, "a refusal")
+
+
 def test_a_revoked_replica_is_shut_out_until_it_has_a_new_certificate(rig):
     leader, *others = rig.roles()
     folder = rig.cluster.server_config(leader).parent

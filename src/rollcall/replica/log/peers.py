@@ -101,7 +101,7 @@ class Peers:
 
     def _drop_revoked(self) -> None:
         if (version := revoked.version(self._config.data)) != self._revoked_version:
-            self._revoked_version, self._revoked = version, revoked.read(self._config.data)
+            self._revoked_version, self._revoked = version, self._revoked | revoked.read(self._config.data)
             for wire in [*self._dialled.values(), *self._accepted]:
                 if wire.open and tls.peer(wire.transport).serial in self._revoked:
                     wire.close("its certificate is revoked")

@@ -2,7 +2,7 @@
 
 The list is part of the ledger, but a log must choose its peers before it can replay anything. Format 1 is a header
 line, then one serial on each line. The file only grows, as the list does. It is only a copy, so damage stops nothing:
-what can be read counts, and the store writes it again when it starts.
+what can be read counts, and the store writes it again when it changes.
 """
 
 from collections.abc import Iterable
@@ -35,7 +35,10 @@ def add(data: Path, serials: Iterable[str]) -> None:
         folder.sync_names()
 
 
-def version(data: Path) -> tuple[int, int]:
-    """Changes when the list does."""
-    path = data / _NAME
-    return ((found := path.stat()).st_ino, found.st_size) if path.exists() else (0, 0)
+def version(data: Path) -> tuple[int, ...]:
+    """Changes when the file does."""
+    try:
+        found = (data / _NAME).stat()
+    except OSError:
+        return ()
+    return found.st_ino, found.st_size, found.st_ctime_ns

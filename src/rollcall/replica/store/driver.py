@@ -89,7 +89,8 @@ class Driver:
         self._scheduled, self._judge_at = False, 0.0
         self._changed_index, self._changed_at = 0, 0.0
         self._chores_at = self._bulk_at = self._busy_at = time.monotonic()
-        self._bytes_seen = self._revoked_told = self._signed_told = 0
+        self._bytes_seen = self._signed_told = 0
+        self._revoked_told: object = None
         self._poll: asyncio.TimerHandle | None = None
         self._snapshot: asyncio.Task[None] | None = None
 
@@ -304,10 +305,11 @@ class Driver:
         if len(documents := self.node.world.state.revocations) != self._signed_told:  # The API reads them there.
             Revocations(self._config.credentials).learn(documents)
             self._signed_told = len(documents)
-        if len(serials := self.node.world.state.revoked) != self._revoked_told:
+        serials = self.node.world.state.revoked
+        if serials and (told := (len(serials), revoked.version(self._config.data))) != self._revoked_told:
             try:
                 revoked.add(self._config.data, serials)
-                self._revoked_told = len(serials)
+                self._revoked_told = told
             except (OSError, BadInput) as error:
                 logger.warning("cannot tell the log of revoked certificates; trying again", error=str(error))
 
