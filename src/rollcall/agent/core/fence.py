@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from rollcall.agent.core.memory import Memory
 from rollcall.model.errors import Forbidden
 from rollcall.model.protocol.agent import Declined, Position, Welcome
-from rollcall.model.signed import FRESH_FOR_S, Generation, Signed, sign, verify
+from rollcall.model.signed import FRESH_FOR_S, Generation, Signed, contents, sign, verify
 
 
 class Trust(Enum):
@@ -70,7 +70,7 @@ class Fence:
         try:
             offered = verify(welcome.generation, Generation, self._operator)
         except Forbidden:
-            return Decline("bad-signature")
+            return Decline("continuity" if _has_lost_history(welcome, asked) else "bad-signature")
         store = memory.store if memory and memory.generation == self.generation else self._floor.store
         if offered.number < self.generation:
             return Decline("continuity" if offered.store == store else "older-generation")
@@ -147,6 +147,15 @@ def rehearse() -> None:
     """A process's first check of a signature sets up the libraries. Do that while nobody waits."""
     key = Ed25519PrivateKey.from_private_bytes(bytes(32))
     verify(sign(Generation(0, "", 0), key), Generation, key.public_key())
+
+
+def _has_lost_history(welcome: Welcome, asked: Memory | None) -> bool:
+    """By its own unchecked word. A copy from before the signing key was replaced has only the old key's signature."""
+    with suppress(Forbidden):
+        if asked and welcome.generation and (offered := contents(welcome.generation, Generation)).store == asked.store:
+            is_same = offered.number == asked.generation
+            return offered.number < asked.generation or (is_same and welcome.proof != asked.position.nonce)
+    return False
 
 
 def _precedes(first: Position, second: Position) -> bool:
