@@ -97,7 +97,8 @@ def test_a_whole_store_restored_from_an_old_copy_provisions_nothing_until_the_ep
 
     # Asked at once: the old copy holds the subnet as sealed, its one address as free and every agent as covered.
     early = provision(rig.client, "too-early", subnet="tiny")
-    assert (early.outcome, early.problem.code) == ("refused", "rolled-back")
+    assert (early.outcome, early.problem.code) == ("uncertain", "history-lost")
+    assert early.problem.evidence[0].startswith("rolled-back: ")
     assert "rollcall epoch advance" in early.problem.next_step
     status = rig.client.status(allow_stale=False)
     assert (status.phase, status.settled, status.cloud) == ("rolled-back", False, "blocked")
@@ -110,3 +111,4 @@ def test_a_whole_store_restored_from_an_old_copy_provisions_nothing_until_the_ep
     assert rig.client.read(Ref(kind="ip", id=made.ip, within="tiny")).fields["port"] == made.port
     create(rig, "recovered")
     assert provision(rig.client, "second", subnet="tiny").problem.code == "subnet-full"
+    assert rig.client.read(Ref(kind="vm", id=early.vm)).state != "live"

@@ -367,7 +367,8 @@ def test_a_seal_needs_answers_to_its_own_roll_call():
 def test_an_agent_that_has_gone_on_to_a_later_generation_stops_provisioning(host, code):
     desk = cloud("sw")
     decline(desk, host, code, 101)
-    assert desk.provision("web", host="b").problem.code == "rolled-back"
+    assert desk.provision("web", host="b").problem.evidence[0].startswith("rolled-back: ")
+    assert not (desk.world.state.jobs or desk.world.state.created)
 
 
 def test_an_agent_that_never_obeyed_and_remembers_another_store_stops_nothing():
@@ -389,7 +390,9 @@ def test_a_request_that_was_open_in_a_restored_copy_is_never_refused(reported):
     come_back(desk, "a")
     advance(desk)
     if not reported:
-        return assert_in_doubt(desk, request)
+        desk.run(40)
+        assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
+        return
     desk.report("a", create.rows)
     desk.run(1)
     assert said(desk, request) == f"created {IP}"

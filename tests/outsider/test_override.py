@@ -26,6 +26,11 @@ def awaits_an_override(cloud, replica, unheard):
     return "rollcall override" in words and ("cannot be heard" in words) == unheard
 
 
+def makes_nothing(answer):
+    """Both answers are final."""
+    return answer["outcome"] == "refused" or (answer["problem"] or {}).get("code") == "history-lost"
+
+
 def still_granted(cloud, load, replica):
     granted = [(wish, answer) for wish, answer in load.provisions if answer.get("outcome") == "created"]
     return all(cloud.post(replica, "provision", **wish)[1] == answer for wish, answer in granted)
@@ -76,12 +81,15 @@ def test_after_an_override_that_loses_history_no_address_is_given_twice(tmp_path
             for n, grant in enumerate(load.granted)
         ]
         cloud.ready(0)
-        assert cloud.post(0, "provision", **wishes[0])[1]["outcome"] == "refused"
+        assert makes_nothing(cloud.post(0, "provision", **wishes[0])[1])
         until(lambda: cloud.get(0, "status")[1]["phase"] == "rolled-back")
         cloud.start(2)
         cloud.cli("epoch", "advance")
         cloud.ready()
-        assert {cloud.post(2, "provision", **wish)[1]["outcome"] for wish in wishes} == {"refused"}
+        assert all(makes_nothing(cloud.post(2, "provision", **wish)[1]) for wish in wishes)
         until(lambda: cloud.hosts_are("covered"))
+        again = [wish | {"request": f"{wish['request']}-again"} for wish in wishes]
+        assert {cloud.post(2, "provision", **wish)[1]["outcome"] for wish in again} == {"refused"}
+        assert "live" not in {cloud.get(2, "read", kind="vm", id=wish["vm"])[1]["state"] for wish in wishes}
         assert {cloud.get(2, "read", kind="vm", id=grant["vm"])[1]["state"] for grant in load.granted} == {"live"}
         load.judge()

@@ -3,14 +3,17 @@
 import json
 import shutil
 
+import pytest
+
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, roll_call, setting_up, state
 
-WISH = ("provision", "--request", "order-77", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--json")
+WISH = ("provision", "--request", "order-77", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--json", "--host", "a")
 
 
-def test_a_request_whose_vm_runs_is_not_refused(tmp_path):
-    with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud:
+@pytest.mark.parametrize("when", ["rolled back", "its host is silent", "its VM is reported"])
+def test_a_request_whose_vm_runs_is_not_refused(tmp_path, when):
+    with rebuilt(tmp_path, {host: ("hypervisor", {}) for host in "ab"}, {"subnets": [SUBNET]}) as cloud:
 
         def restart(change):
             for number in cloud.replicas:
@@ -27,11 +30,20 @@ def test_a_request_whose_vm_runs_is_not_refused(tmp_path):
             restart(shutil.copytree)
             until(lambda: cloud.hosts_are("covered"))
             vm = json.loads(cloud.cli(*WISH))["vm"]
+            if when == "its host is silent":
+                cloud.kill("a")
             if not CONTROL:
                 restart(restore)
-                until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
-            cloud.cli("epoch", "advance")
-            roll_call(cloud)
-            until(lambda: state(cloud, "vm", vm) == "live")
+                if when != "its host is silent":
+                    until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
+            if when != "rolled back":
+                cloud.cli("epoch", "advance")
+            if when == "its VM is reported":
+                roll_call(cloud)
+                until(lambda: state(cloud, "vm", vm) == "live")
+
+        def ended():
             again = json.loads(cloud.cli(*WISH, codes=(0, 3, 6)))
-        assert again["outcome"] != "refused", again
+            return (again["problem"] or {}).get("code") != "unanswered" and again
+
+        assert until(ended)["outcome"] != "refused"

@@ -39,6 +39,14 @@ def refusal(sim, vm=None, **terms):
     return answer.problem.code if answer.outcome == "refused" else answer.outcome
 
 
+def is_stopped(sim, **terms):
+    """As rolled back. It cannot tell a new request from a lost one, so it makes nothing and does not refuse."""
+    before, answer = acts(sim), sim.provision(**terms)
+    if (answer.outcome, answer.problem and answer.problem.code) != ("uncertain", "history-lost"):
+        return False
+    return answer.problem.evidence[0].startswith("rolled-back: ") and acts(sim) == before
+
+
 def depart(sim, vm, source, why="migrated", **cause):
     """It is on no host until `land`."""
     sim.plane.leave(vm, sim.truth.boxes[source], **({"why": why, **cause} if why else {}))

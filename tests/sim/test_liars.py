@@ -8,7 +8,7 @@ from rollcall.model.protocol import agent as wire
 from rollcall.model.signed import Generation, sign
 from tests.sim.agents import KEY
 from tests.sim.chaos import roll_back
-from tests.sim.stage import copy_of_store, rebuilt, refusal, restart
+from tests.sim.stage import copy_of_store, is_stopped, rebuilt, refusal, restart
 
 STRANGER = Ed25519PrivateKey.from_private_bytes(bytes(range(32)))
 
@@ -61,7 +61,7 @@ def test_a_receipt_from_a_lost_history_is_of_no_use_after_the_epoch_has_advanced
     sim.provision(host="hv1", subnet="wide")
     lost = sim.agents["hv1"].core.fence.memory
     roll_back(sim, *copy)
-    assert refusal(sim, host="hv2", subnet="wide") == "rolled-back"
+    assert is_stopped(sim, host="hv2", subnet="wide")
     sim.operator.epoch(advance=True)
     sim.clock.run(12)
     claim(sim, "continuity", sim.agents["hv1"].core.fence.generation, lost.position, lost.signed)
@@ -74,7 +74,7 @@ def test_a_copy_from_before_an_advance_is_stopped():
     sim.operator.epoch(advance=True)
     sim.clock.run(12)
     roll_back(sim, *copy)
-    assert refusal(sim, host="hv2", subnet="wide") == "rolled-back"
+    assert is_stopped(sim, host="hv2", subnet="wide")
 
 
 def test_an_agent_that_has_gone_on_to_another_store_stops_the_old_one():
@@ -86,4 +86,4 @@ def test_an_agent_that_has_gone_on_to_another_store_stops_the_old_one():
     agent.swap_disk(replace(memory, generation=memory.generation + 1, **elsewhere))
     agent.start()
     sim.clock.run(8)
-    assert refusal(sim, host="hv2", subnet="wide") == "rolled-back"
+    assert is_stopped(sim, host="hv2", subnet="wide")

@@ -13,7 +13,7 @@ from tests.sim.chaos import command, roll_back
 from tests.sim.estates import guest
 from tests.sim.mutations import MUTATIONS, without
 from tests.sim.owed import Violation
-from tests.sim.stage import acts, cloud, rebuilt, refusal, shift
+from tests.sim.stage import acts, cloud, is_stopped, rebuilt, refusal, shift
 from tests.sim.truth import rows, vm_rows
 
 INCIDENTS = {}
@@ -290,7 +290,7 @@ def the_whole_store_is_restored_from_an_old_copy():
     copy = ([replica.folder.copy() for replica in sim.replicas], sim.clock.now, sim.world.state.index)
     assert sim.provision(host="hv1").outcome == "created"
     roll_back(sim, *copy)
-    assert refusal(sim, host="hv1") == "rolled-back"
+    assert is_stopped(sim, host="hv1")
     assert "rollcall epoch advance" in sim.provision().problem.next_step
     sim.recover()
 

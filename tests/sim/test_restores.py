@@ -4,7 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from tests.sim.chaos import roll_back
-from tests.sim.stage import copy_of_store, rebuilt, refusal
+from tests.sim.stage import copy_of_store, is_stopped, rebuilt, refusal
 
 
 @pytest.mark.parametrize(("subnet", "code"), [("flat", "subnet-blocked"), ("wide", "ip-taken")])
@@ -15,7 +15,7 @@ def test_a_dark_host_keeps_what_the_lost_history_gave_it(subnet, code):
     made = sim.provision(host="hv1", subnet=subnet, volume="v1")
     sim.cut("hv1")
     roll_back(sim, *copy)
-    assert refusal(sim, host="hv2") == "rolled-back"
+    assert is_stopped(sim, host="hv2")
     assert not sim.promises.owed.is_owed(("vms", (made.vm,)))
     sim.operator.epoch(advance=True)
     sim.clock.run(12)

@@ -8,10 +8,12 @@ from math import inf
 from random import Random
 from typing import Literal
 
+from msgspec.structs import replace
+
 from rollcall.replica.control import regulars
 from rollcall.replica.control.laggards import Laggards
-from rollcall.replica.control.placement import RETRY_S, Calls, Placement
-from rollcall.replica.ledger import chores, entries, history
+from rollcall.replica.control.placement import PATIENCE_S, RETRY_S, Calls, Placement
+from rollcall.replica.ledger import chores, entries, history, jobs, made
 from rollcall.replica.ledger.state import Source
 from rollcall.replica.ledger.world import JUDGED_KEYS, World
 
@@ -55,6 +57,7 @@ class Planner:
         self._placement = Placement(random)
         self._laggards = Laggards(now)
         self._began_at = self._chores_at = now
+        self._generation, self._generation_at = 0, now
         self._calling: dict[str, tuple[float, int]] = {}
         self._everyone_at = now - REMOVAL_GAP_S
         self._everyone_round = -1  # The ledger's round when that call was proposed.
@@ -69,7 +72,10 @@ class Planner:
         # If every disk is old, the one agent that ran a later command may be the only one to know.
         state = world.state
         doubted = state.awaits_vouching and not state.rolled_back and now < self._began_at + VOUCH_S
-        planned = [] if doubted else self._placement.plan(world, now, calls)
+        if state.generation != self._generation:
+            self._generation, self._generation_at = state.generation, now
+        placed = [] if doubted else self._placement.plan(world, now, calls)
+        planned = [each for entry in placed if (each := self._allowing_for_a_loss(world, entry, now))]
         if state.awaits_vouching and not doubted and now > self._waited_at + RETRY_S:
             self._waited_at = now
             planned.append(entries.Waited(state.cold))
@@ -86,6 +92,21 @@ class Planner:
             self._settled_at = now
             planned.append(entries.Warm(state.generation))
         return planned + self._rounds(world, now, calls) + self._next_slices(world, now)
+
+    def _allowing_for_a_loss(self, world: World, entry: entries.Planned, now: float) -> entries.Planned | None:
+        """A request that looks new may have made its VM in a history that is lost, so it is not refused."""
+        state = world.state
+        if not isinstance(entry, entries.Refuse):
+            return entry
+        unheard = [] if state.rolled_back else made.unheard_since_a_loss(world, state.jobs[entry.vm])
+        if not (unheard or state.rolled_back):
+            return entry
+        if unheard and now < self._generation_at + PATIENCE_S:
+            return None  # They are likely to report, and the job is looked at again.
+        why = entry.problem
+        evidence = [f"{why.code}: {why.message}", *why.evidence]
+        evidence += [f"{host} has not reported since the store's last cold start" for host in unheard[:10]]
+        return replace(entry, problem=jobs.history_lost(entry.vm, evidence, why.next_step * bool(state.rolled_back)))
 
     def _next_slices(self, world: World, now: float) -> list[entries.Planned]:
         applied = world.state.slices

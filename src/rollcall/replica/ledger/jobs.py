@@ -27,7 +27,8 @@ MAX_CREATED = 100_000
 MAX_REFUSED = 50_000
 MAX_TAKEN = 8
 # The problems that leave the outcome uncertain.
-_LOST, _ABANDONED, _MADE_BEFORE = _UNDECIDED = "host-retired", "abandoned", "made-before"
+_UNDECIDED = "host-retired", "abandoned", "made-before", "history-lost"
+_LOST, _ABANDONED, _MADE_BEFORE, _HISTORY_LOST = _UNDECIDED
 
 
 def outcome(state: State, request: Provision) -> Provisioned | None:
@@ -98,6 +99,13 @@ def _made_before(vm: str) -> Problem:
         f"VM {vm} was made by a request of which this store has no record, as after a restore. It may be this one."
     )
     return Problem(code=_MADE_BEFORE, message=message, next_step=f"See `{command('explain', 'vm', vm)}`.")
+
+
+def history_lost(vm: str, evidence: list[str], first: str = "") -> Problem:
+    message = f"This store makes no VM for this request, but a history that it has lost may have made VM {vm}."
+    look = command("get", "vm", vm)
+    next_step = f"{first} Use a new id only if this request was never sent before, or `{look}` reads absent."
+    return Problem(code=_HISTORY_LOST, message=message, evidence=evidence, next_step=next_step.lstrip())
 
 
 def reserve(world: World, entry: entries.Reserve) -> None:
@@ -324,11 +332,10 @@ def _doubt(world: World, job: Job, why: str) -> None:
 def _doubts_history(world: World, job: Job) -> bool:
     """Puts the job in doubt if it may have been carried out in a history that the store has lost."""
     state = world.state
-    restored = "the store may have been restored from a copy made while the request was under way"
     if job.revived and (state.rolled_back or job.rolled_back or made.has_trace(world, job)):
-        _doubt(world, job, restored)
+        _doubt(world, job, made.RESTORED)
     elif job.revived and job.revived_in != state.generation:  # The advance may have come before any agent could object.
-        _doubt(world, job, f"{restored}, and {made.AWAITS_ANSWERS}")
+        _doubt(world, job, f"{made.RESTORED}, and {made.AWAITS_ANSWERS}")
     elif job.create_unheard and made.has_trace(world, job):
         _doubt(world, job, "an agent had no record of its create, but its port has been reported")
     return bool(job.doubt)
@@ -351,12 +358,18 @@ def confirm(world: World, vm: str) -> None:
     elif step == "requeue":
         job.doubt, job.revived_in = "", world.state.generation
         _requeue(world, job)
+    elif step == "close":
+        _close(world, job, history_lost(vm, ["Every hypervisor has answered since, and none has it."]))
 
 
 def give_up(world: World, job: Job) -> None:
-    """The operator's word frees what a job in doubt has reserved. Its VM id is never given out again."""
+    _close(world, job, Problem(code=_ABANDONED, message=f"An operator gave up waiting for the VM: {job.doubt}."))
+
+
+def _close(world: World, job: Job, problem: Problem) -> None:
+    """Frees what a job in doubt has reserved. Its VM id is never given out again."""
     terms.spend_vm_id(world.state, job.request.vm)
-    _fail(world, job, Problem(code=_ABANDONED, message=f"An operator gave up waiting for the VM: {job.doubt}."))
+    _fail(world, job, problem)
 
 
 def abandon_tasks(world: World, source: Source) -> None:

@@ -9,6 +9,7 @@ from rollcall.replica.ledger.state import Created, Job, Source
 from rollcall.replica.ledger.world import World
 
 AWAITS_ANSWERS = "no roll call of every hypervisor has shown that it made nothing"
+RESTORED = "the store may have been restored from a copy made while the request was under way"
 
 
 def has_trace(world: World, job: Job) -> bool:
@@ -22,10 +23,27 @@ def by_a_lost_request(world: World, job: Job) -> bool:
     return has_trace(world, job) and bool(world.claims.find("vms", (vm,))) and not terms.is_spent_vm_id(world.state, vm)
 
 
-def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "requeue"]:
+def unheard_since_a_loss(world: World, job: Job) -> list[str]:
+    """Hypervisors on which a lost history may have made this VM: they last reported before a cold start and an advance.
+
+    An operator who has restored the store may advance the epoch before any agent objects.
+    """
+    state, kinds = world.state, world.state.map.reported_hosts
+    return [
+        source.host
+        for source in state.sources.values()
+        if (last := source.last_report) and last.log_index < state.cold and 0 < last.generation < state.generation
+        if not source.retired and job.request.host in ("", source.host)
+        if (row := kinds.get(source.id)) and row[1] == "hypervisor"
+    ]
+
+
+def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "requeue", "close"]:
     """For a job in doubt. A create that may have been begun goes only to the same host, which may know that it ran."""
     if whole(world, job):
         return "confirm"
+    if job.doubt == RESTORED:  # The lost history may have refused it, or made a VM that is gone. So it never goes on.
+        return "close" if job.rolled_back and _is_nowhere(world, job) else ""
     source = proofs.commandable(world, job.host, "hypervisor") if job.orders else None
     can_order = isinstance(source, Source) and source.tells_intents and world.state.reports_count
     if can_order and job.doubt.endswith(AWAITS_ANSWERS) and _awaits_start(world, job):
@@ -60,9 +78,11 @@ def _awaits_start(world: World, job: Job) -> bool:
 
 def _never_began(world: World, job: Job) -> bool:
     """Its agent or the store may have forgotten a create, but no hypervisor has told of the VM."""
-    if not job.doubt.endswith(AWAITS_ANSWERS) or has_trace(world, job) or not world.state.reports_count:
-        return False
-    if world.claims.find("vms", (job.request.vm,)):
+    return job.doubt.endswith(AWAITS_ANSWERS) and _is_nowhere(world, job)
+
+
+def _is_nowhere(world: World, job: Job) -> bool:
+    if has_trace(world, job) or not world.state.reports_count or world.claims.find("vms", (job.request.vm,)):
         return False
     return world.cover.anywhere("hypervisor", table="vms").whole()
 

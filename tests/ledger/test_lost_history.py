@@ -1,0 +1,99 @@
+"""A restored store does not say that nothing happened where the history that it has lost may have done it."""
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.replica.queries.queue import queue
+from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, said, sent
+
+TOO_LARGE = {"ram_mb": 10**9}
+
+
+def restored(noticed=True):
+    """`a` stays silent."""
+    desk = cloud("sw")
+    new_term(desk, "cold")
+    if noticed:
+        decline(desk, "b", "continuity", 100)
+    else:
+        come_back(desk, "b")
+    come_back(desk, "sw", "st")
+    return desk
+
+
+def ending(desk, name="web", **terms):
+    answer = desk.provision(name, **terms)
+    return answer.outcome, answer.problem.code
+
+
+def test_no_request_is_refused_while_the_store_is_rolled_back():
+    desk = restored()
+    request = desk.ask("web")
+    desk.run(1)
+    assert said(desk, request) == "uncertain history-lost"
+    advance(desk)
+    desk.restart()
+    desk.ask("web", request=request.request)
+    desk.run(5)
+    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
+
+
+@pytest.mark.parametrize("noticed", [True, False])
+@pytest.mark.parametrize("until", ["it reports", "it is retired"])
+def test_nor_while_a_host_that_could_have_its_vm_has_not_reported_since(noticed, until):
+    desk = restored(noticed)
+    advance(desk)
+    desk.run(12)
+    assert ending(desk, **TOO_LARGE) == ending(desk, host="a") == ("uncertain", "history-lost")
+    assert ending(desk, host="b", **TOO_LARGE)[0] == "refused"
+    assert desk.provision("other").outcome == "created"
+    if until == "it reports":
+        come_back(desk, "a")
+        desk.run(1)
+        desk.cut("a")
+    else:
+        desk.decide(requests.Retire(hosts=["a"]))
+    assert ending(desk, **TOO_LARGE)[0] == "refused"
+
+
+def test_a_refusal_waits_for_hosts_that_are_about_to_report():
+    desk = restored()
+    advance(desk)
+    desk.connect("a")
+    request = desk.ask("web", subnet="wide", volume="none")
+    desk.run(3)
+    desk.report("a")
+    desk.run(12)
+    assert said(desk, request).startswith("refused")
+
+
+@pytest.mark.parametrize("event", ["a power cut", "an advance"])
+def test_a_silent_host_alone_changes_no_refusal(event):
+    if event == "a power cut":
+        desk = restored(noticed=False)
+    else:
+        (desk := cloud("sw")).cut("a")
+        advance(desk)
+    desk.run(12)
+    assert ending(desk, **TOO_LARGE)[0] == "refused"
+
+
+def test_a_request_that_was_open_in_the_copy_ends_by_itself_once_every_hypervisor_has_answered():
+    desk = cloud("sw")
+    request = desk.ask("web", host="a", ip=IP)
+    sent(desk, "sw")
+    new_term(desk, "cold")
+    decline(desk, "a", "continuity", 100)
+    come_back(desk, "sw", "st")
+    desk.run(1, obey=False)
+    come_back(desk, "a")
+    advance(desk)
+    desk.run(40, obey=False)
+    assert said(desk, request) is None and desk.world.state.jobs[request.vm].doubt
+    desk.restart()
+    come_back(desk, "b")
+    desk.run(5)
+    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
+    assert not [item for item in queue(desk.world) if item.cause == "uncertain-provisions"]
+    assert ending(desk, host="a") == ("refused", "vm-exists")
+    assert desk.provision("other", ip=IP).outcome == "created"
