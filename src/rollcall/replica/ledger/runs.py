@@ -34,6 +34,7 @@ class _Late(NamedTuple):
 def advance(world: World, run: Run) -> None:
     state, progress = world.state, run.progress
     patient = progress.plan in state.last_calls  # The operator hears at once of a host that was gone beforehand.
+    run.began = run.began if patient else state.index
     call = state.last_calls.setdefault(progress.plan, LastCall())
     if not (progress.problem or run.under_way or run.waiting) and progress.done < progress.steps:
         run.waiting, run.carried_out, call.index = _next_stretch(run), [], 0
@@ -52,10 +53,11 @@ def advance(world: World, run: Run) -> None:
                 break
             found = f"it needs an answer from {found.host}, and got none"
         fate = "was sent, but no outcome came" if place in run.unheard else "was not sent"
+        fate = "may have run before the store was restored" if _may_have_run(world, run) else fate
         lapse(run, f"Step {place + 1} {fate}: {found}.")
     if not run.under_way and (progress.problem or not run.waiting):
         del state.last_calls[progress.plan]
-        _end(run)
+        _end(world, run)
 
 
 def carry_on(world: World) -> None:
@@ -187,11 +189,34 @@ def lapse(run: Run, message: str) -> None:
     run.progress.problem = run.progress.problem or problem
 
 
-def _end(run: Run) -> None:
+def _done(run: Run) -> set[int]:
+    return {*range(run.progress.done - len(run.carried_out)), *run.carried_out}
+
+
+def _may_have_run(world: World, run: Run) -> set[int]:
+    """The steps that are left, if the store may be a copy from before it sent them.
+
+    An agent that has reported since the cold start, in the plan's generation, knows of no later history.
+    """
+    state = world.state
+    if run.began >= state.cold and not state.rolled_back:
+        return set()
+
+    def vouches(step: Approval) -> bool:
+        last = (source := world.topology.agent(step.host)) and source.last_report
+        return bool(last and last.log_index > state.cold and last.generation == step.generation)
+
+    left = sorted(set(range(run.progress.steps)) - _done(run))
+    is_sure = not state.rolled_back and all(vouches(_step(run, at)) for at in (left if run.side_by_side else left[:1]))
+    return set() if is_sure else set(left)
+
+
+def _end(world: World, run: Run) -> None:
     progress = run.progress
     if problem := progress.problem:
-        done = {*range(progress.done - len(run.carried_out)), *run.carried_out} if run.side_by_side else set()
-        lists = {"Steps carried out": done, "Steps that may have been carried out": set(run.unheard)}
+        done = _done(run) if run.side_by_side else set()
+        unsure = {*run.unheard, *_may_have_run(world, run)}
+        lists = {"Steps carried out": done, "Steps that may have been carried out": unsure}
         evidence = [f"{label}: {_ranges(places)}." for label, places in lists.items() if places]
         progress.problem = replace(problem, evidence=evidence)
     progress.state = "failed" if problem else "done"

@@ -273,6 +273,7 @@ class Run(msgspec.Struct):
     carried_out: list[int] = []
     unheard: list[int] = []  # Sent to a session that ended before it said what it had done.
     uncertain: list[Signed] = []  # Steps that may take effect after the plan has ended.
+    began: int = 0  # The index at which it was applied.
 
 
 class LastCall(msgspec.Struct):
