@@ -1,6 +1,5 @@
 """`rollcall provision`."""
 
-import hashlib
 import shlex
 import uuid
 from typing import Annotated
@@ -9,14 +8,10 @@ import msgspec
 import typer
 
 from rollcall.cli.common import ConfigOption, Exit, JsonOption, connect, print_json, print_problem, say
+from rollcall.model.ids import vm_for
 from rollcall.model.requests import Provision
 
 _EXITS = {"created": Exit.OK, "refused": Exit.REFUSED, "uncertain": Exit.UNCERTAIN}
-
-
-def _vm_for(store: str, request: str) -> str:
-    """The same on every run, yet as random as the store's id: no VM from before this store can have it."""
-    return str(uuid.UUID(bytes=hashlib.sha256(f"{store} {request}".encode(errors="replace")).digest()[:16], version=4))
 
 
 def provision(
@@ -36,7 +31,7 @@ def provision(
     """Create a VM with a port and an address. Refused if it touches anything unknown."""
     client = connect(config)
     if request and not vm:
-        vm = _vm_for(client.status(allow_stale=False).store, request)
+        vm = vm_for(client.status(allow_stale=False).store, request)
     wanted = Provision(
         request=request or str(uuid.uuid4()),
         vm=vm or str(uuid.uuid4()),

@@ -33,6 +33,11 @@ def as_uuid(identifier: str) -> str:
     return identifier if is_one else str(uuid.uuid5(uuid.NAMESPACE_URL, f"urn:rollcall:{identifier}"))
 
 
+def vm_for(store: str, request: str) -> str:
+    """The same on every run, yet as random as the store's id: no VM from before this store can have it."""
+    return str(uuid.UUID(bytes=hashlib.sha256(f"{store} {request}".encode(errors="replace")).digest()[:16], version=4))
+
+
 def mac_for(port: str) -> str:
     """A locally administered address, for a new port that was given none."""
     return "02:" + hashlib.sha256(port.encode()).digest()[:5].hex(":")

@@ -11,6 +11,7 @@ import msgspec
 from rollcall.model import requests, views
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import Refused, Revoked, RollcallError, Unavailable
+from rollcall.model.ids import vm_for
 from rollcall.model.protocol.gateway import Turned
 from rollcall.replica.control.node import PROPOSE_AGAIN_S, Done
 from rollcall.replica.ledger import entries, jobs, parts, terms, tracker
@@ -31,6 +32,7 @@ MAX_JOBS = 20_000
 MAX_SCOPES_LISTED_HERE = 1000  # About 30 ms.
 TURNED_EVERY_S = 0.2
 SECRET_BYTES = 16
+COMPARED_AT_ONCE = 2000
 
 
 class StoreService:
@@ -265,10 +267,21 @@ class StoreService:
         while not self._node.world.cover.progress().answered(due) and time.monotonic() < deadline:
             await asyncio.sleep(0.05)
 
+    async def _check_no_repeat(self, request: requests.Provision) -> None:
+        """For a VM id that was derived from the request's. A store that has yet to load its data cannot tell."""
+        state = (self._node.world if self._node.world.state.store else await self._world()).state
+        if request.vm != vm_for(state.store, request.request):
+            return
+        earlier = terms.made_without_ids((await self._world()).state, request)
+        for start in range(0, len(earlier), COMPARED_AT_ONCE):
+            terms.check_unlike(request, earlier[start : start + COMPARED_AT_ONCE])
+            await asyncio.sleep(0)
+
     async def provision(self, request: requests.Provision, who: str, *, serial: str) -> views.Provisioned:
         node = self._node
         if request.ip:
             request = msgspec.structs.replace(request, ip=canonical_ip(request.ip.strip()))
+        await self._check_no_repeat(request)
         terms.check(node.world.state, request)
 
         def taken() -> bool:
