@@ -10,8 +10,4 @@ None has a test or a known cause. All were noted by models, in the project's own
 | A store's memory rose 36 to 58 MiB in an hour | The hour of churn |
 | Four provisions that the evidence allowed were refused | 0.3.0 at ten times Larkspur |
 | A VM stayed `moving` after an aborted migration and a deletion in a dark rack | One load run |
-| A returning replica's lease renewals skip the check of its history that reads get | Read in the code |
-| A `data/revoked` that is damaged at run time bars nobody until the store restarts | Read in the code |
 | A process whose stderr is a file on a hung disk waits for it | Read in the code |
-| After a restore, a delete that had been carried out was reported as not sent | One load run |
-| A store restored from before a new signing key was not `rolled-back` until `epoch renew` | Once |
