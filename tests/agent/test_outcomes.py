@@ -182,6 +182,19 @@ def test_creates_whose_outcomes_are_unsaved_never_outgrow_the_page():
     assert len(agent.machine.acts) == len(ids) and agent.verdict("x" * memory.MAX_ID_BYTES) == "bad-order"
 
 
+@pytest.mark.parametrize("again", [False, True])
+def test_the_machine_expects_only_a_first_create_and_before_leave_is_asked(again):
+    world, agent = started()
+    agent.holding = (Save,)
+    world.store.order(replace(MAKE, again=again))
+    world.run()
+    assert not any(report.intent for report in agent.sent(Report))
+    agent.release()
+    world.run()
+    assert agent.machine.acts and [save.creating for save in agent.did(Save) if save.creating] == ["new"] * (not again)
+    assert agent.did(Save)[-1].creating == ""
+
+
 def test_an_older_generation_of_the_very_store_that_it_remembers_is_a_rollback():
     _, agent = started(memory=memory.Memory(101, "ours", Position(5000, b"later")))
     assert agent.sent(Declined)[0].code == "continuity"

@@ -273,8 +273,8 @@ class Agent:
                 self._run(self._collector.scan, self._scanned, on=self._probes)
             case Act(action, rows):
                 self._run(partial(self._actuator.act, action, rows), self._acted, on=self._probes)
-            case Save(memory):
-                self._run(partial(self._write, memory), self._saved, on=self._savers)
+            case Save(memory, creating):
+                self._run(partial(self._write, memory, creating), self._saved, on=self._savers)
             case Judged(link, order, accepted, reason):
                 self._judged(link, order, accepted, reason)
             case Dial(link, address, timeout_s):
@@ -364,9 +364,11 @@ class Agent:
         error = "" if result is None else str(result) or repr(result)
         self._core.acted(_now(), UNCERTAIN * isinstance(result, TimeoutError) + error, certain=certain)
 
-    def _write(self, memory: Memory) -> None:
+    def _write(self, memory: Memory, creating: str) -> None:
         with self._disk:
             if not self._killed.is_set():
+                if creating and (expect := getattr(self._actuator, "expect", None)):
+                    expect(creating)
                 self._generation.write(memory.signed)
                 self._state.write(memory)
 

@@ -53,7 +53,8 @@ UNCERTAIN = "uncertain: "
 
 # Attributes of a `vms` row, on machines that say `migrations=overlap`. The machine sets the first on a VM that a create
 # defined and never started. The agent sets the second on a create that may have been begun before: to `start` if only
-# that is left to do, or else to `make`. The machine must then not make a VM that it knows to have run already.
+# that is left to do, or else to `make`. The machine must then make it only if it can prove that it never ran. So
+# that it can, an actuator may have `expect(vm)`, which the agent calls before it asks leave for a VM's first create.
 UNSTARTED, AGAIN = "unstarted", "again"
 
 

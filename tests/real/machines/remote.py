@@ -40,6 +40,9 @@ class RemoteMachine:
     def act(self, action, rows):
         self._call("act", action, rows)
 
+    def expect(self, vm):
+        self._call("expect", vm)
+
     def change(self, action, **target):
         """Act on what an operator would be shown for the target."""
         now = self.whole()

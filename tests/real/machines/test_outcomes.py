@@ -84,6 +84,7 @@ def test_a_create_that_is_ordered_again_does_not_make_a_vm_that_has_run(hv1):
     boot(hv1, A)
     order = create_order("hv1", "came and went", "10.1.0.51")
     with watch(hv1) as machine:
+        machine.expect("came and went")
         machine.act("create", again(order, "make"))
         assert order["vms"][0] in machine.whole()["vms"]
         machine.change("delete", vms=order["vms"])

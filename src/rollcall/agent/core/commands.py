@@ -69,6 +69,12 @@ class Commands:
         first = next(iter(self._waiting.values()), None)
         return first is not None and first.revision <= self._fence.synced and not first.lacks_leave
 
+    @property
+    def creating(self) -> str:
+        """The VM whose create is next, if neither this order nor an earlier one has been given leave."""
+        job = next(iter(self._waiting.values()), None)
+        return job.command.order.resource if job and job.noted and not (job.told_in or job.command.order.again) else ""
+
     def prepare_create(self, now: Now) -> None:
         """Only the create that is next, since a crash leaves in doubt each one whose intent the store has."""
         while not self._running and (job := next(iter(self._waiting.values()), None)) and job.lacks_leave:

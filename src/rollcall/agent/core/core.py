@@ -394,7 +394,7 @@ class AgentCore:
             self._saving, self._save_at = fence.revision, now.steady + SAVE_EVERY_S * self._random.uniform(0.5, 1.0)
             # A new generation's save gives no report until it ends, and the store has a deadline for that.
             self._save_hung_at = now.steady + SAVE_DEADLINE_S if fence.generation_synced else inf
-            self._effects.append(Save(fence.memory))
+            self._effects.append(Save(fence.memory, self._commands.creating))
 
     def _occupy(self, effect: Effect, deadline_s: float, name: str, now: Now) -> None:
         self._busy, self._hung_at = True, now.steady + deadline_s

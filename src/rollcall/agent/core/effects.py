@@ -46,6 +46,7 @@ class Save(msgspec.Struct, frozen=True):
     """Replace the state file and fsync it, then answer with `saved`. At most one is outstanding."""
 
     memory: Memory
+    creating: str = ""  # The VM whose first create will then ask for leave. The actuator must `expect` it beforehand.
 
 
 class Look(msgspec.Struct, frozen=True):

@@ -85,6 +85,10 @@ class Machine:
         del self._changes[:-_MAX_CHANGES]
         return reading
 
+    def expect(self, vm: str) -> None:
+        for source in self._sources:
+            source.expect(vm)
+
     def act(self, action: Action, rows: Tables) -> None:
         able = [source for source in self._sources if source.offers(action, rows)]
         with programs.acting_on(self._host):

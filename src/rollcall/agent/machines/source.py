@@ -61,6 +61,10 @@ class Source(ABC):
     def offers(self, action: Action, rows: Tables) -> bool:
         return False
 
+    def expect(self, vm: str) -> None:
+        """This VM has never been made, and its create may soon begin. Called from another thread than the rest."""
+        return
+
     def act(self, action: Action, rows: Tables) -> None:
         raise ActionFailed(f"this source cannot {action}")
 

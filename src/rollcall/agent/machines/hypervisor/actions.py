@@ -35,8 +35,8 @@ class Actions:
         if action == "create":
             fields = row_fields("vms", rows["vms"][0])
             again = fields.pop(AGAIN, "")
-            if again and logbook.last_run(name := domain_name(fields["vm"])) is not None:
-                raise TimeoutError(f"libvirt's log shows that domain {name} has run here already")
+            if again and not logbook.never_ran(call.uri, name := domain_name(fields["vm"])):
+                raise TimeoutError(f"domain {name} has run here, or libvirt's log does not prove that it has not")
             call.xml = "" if again == "start" else self._definition(rows | {"vms": [make_row("vms", fields)]})
             self.withdrawn.discard(as_uuid(rows["vms"][0][0]))
         command = [sys.executable, "-Ic", _PROGRAM, *sys.path]

@@ -14,7 +14,7 @@ from xml.etree.ElementTree import fromstring, tostring
 import libvirt
 import msgspec
 
-from rollcall.agent.machines.hypervisor import dhcp
+from rollcall.agent.machines.hypervisor import dhcp, logbook
 from rollcall.agent.machines.hypervisor.domain import Nic, parse
 from rollcall.agent.machines.source import Fields, fields_of
 from rollcall.model.ids import as_uuid, mac_for
@@ -111,6 +111,7 @@ def _create(connection: libvirt.virConnect, call: Call) -> None:
                 handle.undefine()
             dhcp.release(again, domain)
         raise ActionFailed(f"libvirt could not start VM {vm}: {error}") from error
+    logbook.sync(domain.fields["domain"])
 
 
 def _reconnect(uri: str) -> libvirt.virConnect:

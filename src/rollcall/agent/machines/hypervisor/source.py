@@ -6,7 +6,7 @@ from pathlib import Path
 import libvirt
 
 from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import departures, nova, qemu
+from rollcall.agent.machines.hypervisor import departures, logbook, nova, qemu
 from rollcall.agent.machines.hypervisor.actions import ACTIONS, Actions
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.hypervisor.folders import REBOOT_WITHIN_S, Folders
@@ -14,6 +14,7 @@ from rollcall.agent.machines.hypervisor.history import MAX_SIGHTINGS, Trace
 from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings, plug_of
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
+from rollcall.agent.machines.hypervisor.template import domain_name
 from rollcall.agent.machines.hypervisor.watch import Look, Watch
 from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.witnesses import add_links
@@ -48,6 +49,9 @@ class Hypervisor(Source):
     def offers(self, action: Action, rows: Tables) -> bool:
         of_no_vm = action == "unplug" and not any(port["vm"] for port in fields_of(rows, "ports"))
         return action in ACTIONS and not of_no_vm
+
+    def expect(self, vm: str) -> None:
+        logbook.begin(self._described.uri, domain_name(vm))
 
     def act(self, action: Action, rows: Tables) -> None:
         self._actions.act(action, rows)
