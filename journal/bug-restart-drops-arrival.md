@@ -24,3 +24,7 @@ pass for an arrival and could end another VM's flight. Plain arrivals alone are 
 Tests: tests/agent/test_departures.py, and `test_a_vm_that_passed_through...` in tests/real/machines/test_unseen_arrivals.py.
 
 If the VM leaves while no agent runs, and the machine does not say so later, its stay ended with no cause. The fourth rule counts that as no arrival.
+
+In 1,500 random stories of one VM on three hosts with whole scans, late reports and restarts, it never read `absent` while alive, and always did
+once deleted. Before, about three in ten ended `moving`. A first version left two, which had
+a VM that was already `migrating-out` again at the restart, and only `running` counted as still here.

@@ -99,8 +99,9 @@ def test_a_whole_stay_is_told_after_a_restart(tmp_path, why):
     assert told_after_restart(tmp_path, scans, {}) == [*CAME, ("running", None, why)]
 
 
-def test_an_arrival_that_ended_while_no_agent_ran_is_told_whole(tmp_path):
-    assert told_after_restart(tmp_path, COMING, WEB) == CAME
+@pytest.mark.parametrize("power", ["running", "paused", "migrating-out"])
+def test_an_arrival_that_ended_while_no_agent_ran_is_told_whole(tmp_path, power):
+    assert told_after_restart(tmp_path, COMING, web(power)) == [CAME[0], ("migrating-in", power, "")]
 
 
 @pytest.mark.parametrize("now", [{}, web("stopped")])

@@ -20,6 +20,7 @@ from rollcall.model.travellers import POWER, Traveller, travellers
 
 DEPARTURES_FILE = "departures"
 _FORMAT = b"rollcall-departures/1\n"
+_ACTIVE = ("running", "paused", "migrating-out")  # A stopped VM may be what a further move has left behind.
 
 log = structlog.get_logger()
 
@@ -62,7 +63,7 @@ class Departures:
         for row in whole.get("vms", ()):
             if not (before := self._vms.get(row[0])):
                 changes += [Change(added={"vms": [row]})] * self._knows_all
-            elif _has_landed(before, row) and (self._knows_all or row[POWER] == "running"):
+            elif _has_landed(before, row) and (self._knows_all or row[POWER] in _ACTIVE):
                 changes.append(Change({"vms": [before]}, {"vms": [row]}))
         return changes
 
@@ -125,7 +126,7 @@ def _accounted_for(kept: list[Change], later: list[Change], whole: Tables) -> li
     followed = {thing for change in later for thing in _leaving(change)}
     for change in reversed(kept):
         came = {} if change.why == "migrated" else travellers(change.added)
-        is_good = all(thing in followed or here.get(thing) in (power, "running") for thing, power in came.items())
+        is_good = all(thing in followed or here.get(thing) in (power, *_ACTIVE) for thing, power in came.items())
         left = travellers(change.removed).keys()
         is_good &= change.why == "migrated" or untold.isdisjoint(left)
         for thing in (*came, *left):  # An earlier arrival needs a sequel of its own.
