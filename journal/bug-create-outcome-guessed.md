@@ -63,7 +63,7 @@ tells these apart. So a create that may have begun keeps its reservation, and is
 An unsigned order can start only a VM that its machine calls `unstarted`, and only with the very rows that it was made from.
 A mark in the state folder was not chosen, since it goes with the disk. One in the domain's metadata cannot be removed in one step with the
 start. Starting before defining would leave a transient domain, which vanishes when it stops.
-If someone deletes that log as well, or QEMU does not run under the system's libvirtd, the old outcomes remain.
+A missing log [proves nothing](bug-lost-log-creates-twice.md).
 
 Tests: two in `tests/real/machines` (`..._killed_is_started` and `..._a_vm_that_has_run`), and `begun_under_libvirt` in `tests/ledger/test_grants.py`.
 Two expected failures were rewritten, since the fix is in the machine. The simulated one now remembers what has run, and its test lets the second
