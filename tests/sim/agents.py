@@ -9,6 +9,7 @@ from rollcall.agent.core.core import AgentCore
 from rollcall.agent.core.memory import Memory
 from rollcall.drill.machine import effect as change_of
 from rollcall.model.machine import UNCERTAIN, Scan
+from rollcall.model.places import Place
 from rollcall.model.protocol import agent as wire
 from rollcall.model.signed import Generation, sign
 from tests.sim.truth import flat, vm_rows
@@ -25,6 +26,7 @@ class Agent(Process):
     def __init__(self, sim, box, name=None):
         super().__init__(sim, name or box.host)
         self.box, self.host = box, box.host
+        self.place = Place(kernel=self.name, folder="credentials", hardware=self.name)
         self.disk, self.copies = OLD_MEMORY, [OLD_MEMORY]
         self.disk_full, self.disk_s, self.scan_s, self.act_s = False, 0.004, 0.004, 0.02
         self.probe = ""  # Or: fails, hangs, empty.
@@ -46,6 +48,7 @@ class Agent(Process):
         self.core = AgentCore(
             self.host, f"boot{next(self.sim.ids)}", self.disk, KEY.public_key(), self.random, self.now
         )
+        self.core.place = str(self.place)
         self.core.add_link([gateway.name for gateway in self.sim.gateways], self.now)
         self.flush()
 

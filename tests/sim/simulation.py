@@ -94,7 +94,7 @@ class Simulation:
             self.network.isolate(host, [gateway.name for gateway in self.gateways])
 
     def clone(self, host, tables):
-        """A second machine with the same identity. While the first is silent, nothing can tell it from a restart."""
+        """A second machine with the same identity."""
         original = self.truth.boxes[host]
         box = Box(host, original.kind, original.rack, self.truth.shared_subnets)
         self.truth.change(box, Change(added={"hosts": original.table("hosts"), **tables}))

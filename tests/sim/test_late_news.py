@@ -233,9 +233,13 @@ def an_abandoned_vms_rows_are_trimmed_while_a_host_is_silent():
 
 @found("an awaited attachment may be anywhere")
 def a_copy_passes_for_the_arrival_until_a_silent_host_tells_of_its_departure():
-    sim = rebuilt([guest("v", "hv1", volume="v1")], dark=["hv1"], hypervisors=4)
-    for step in (("hv1", "hv2"), ("hv2", "hv3")):
-        sim.plane.move("v", *(sim.truth.boxes[host] for host in step), "instant")
+    """The store never sees the silent host's export, which would make it wait for that host anyway."""
+    sim = cloud([guest("v", "hv1", volume="v1")], dark=["hv1"], hypervisors=4)
+    sim.agents["st1"].kill()
+    sim.plane.move("v", sim.truth.boxes["hv1"], sim.truth.boxes["hv2"], "instant")
+    sim.agents["st1"].lose_events()
+    sim.agents["st1"].start()
+    sim.rebuild().plane.move("v", sim.truth.boxes["hv2"], sim.truth.boxes["hv3"], "instant")
     sim.truth.change(sim.truth.boxes["hv4"], Change(added=placed(sim.truth.boxes["hv3"].vm("v"), "hv4")), "v")
     delete(sim, "v", "hv4")
     depart(sim, "v", "hv3")
