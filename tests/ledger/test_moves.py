@@ -286,6 +286,15 @@ def test_a_journal_that_is_told_again_brings_back_nothing_that_history_has_dropp
     assert racks.desk.read("vm", "v") == "absent" and not racks.desk.world.claims.find("vms", ("v",))
 
 
+@pytest.mark.parametrize("listed_again", [False, True])
+def test_nor_does_that_of_a_host_that_returns_from_retirement(listed_again):
+    racks = after("a> +b b! call call trim")
+    retire(racks, "a")
+    if listed_again:
+        racks.desk.decide(requests.Roster(hosts=[host_row("a")]))
+    assert racks.play("start:a call").desk.read("vm", "v") == "absent"
+
+
 def test_the_host_that_a_vm_may_have_left_must_answer_before_its_row_counts_again():
     racks = after("+b b!")
     assert racks.readings() == MOVING
