@@ -16,9 +16,17 @@
 "within 10 s". docs/promises.md lets the time of day judge only approvals, tokens, certificates and overrides, and docs/agents.md
 says that the agent's own clock judges an approval's expiry. Both deletions are signed, so promise 1 holds in its letter.
 
-**Cause.** `state.at` is the time of day of whichever replica proposed the latest entry, so it jumps both ways. The ledger measures
+**Cause.** `state.at` was the time of day of whichever replica proposed the latest entry, so it jumped both ways. The ledger measured
 with it: `Grounds._may_yet_go`, `PATIENCE_S` in `runs.advance`, `FRESH_S` in `last_calls.awaited`, and `_lasts` in `queries/conflicts.py`.
 The last also offers `abandon` at once for a VM in flight, if clocks differ by five minutes (read in the code).
 And by the code `_may_yet_go` ends with the approval even with right clocks, although a step that has begun can land later.
 
-**Test.** `tests/outsider/test_replica_clocks_time_plans.py`. With `ROLLCALL_CONTROL=1` every clock is right, and all three pass.
+**Fix.** The leader's list of leases already carried the time that had passed by its steady clock. `ledger/clock.py` adds those up, and
+everything that measures uses it. `state.at` is now only shown. An uncertain step no longer expires: it protects the other side until its own row has left its host.
+
+**Cost.** The ledger keeps ten minutes of ticks, about 600 pairs. After a step that never lands, `resolve` cannot keep that step's side, and the other one
+has to be removed by hand. After an upgrade, a long migration reaches the queue five minutes later.
+
+**Wrong turn.** Dating an entry by the tick before it was simpler, but would list a conflict up to a second sooner than it should.
+
+**Tests.** `tests/outsider/test_replica_clocks_time_plans.py`, and `test_an_uncertain_step_outlasts_its_approval_until_its_row_has_gone`.

@@ -9,7 +9,7 @@ from random import Random
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.model import blocks, requests
-from rollcall.model.protocol import agent, gateway, log
+from rollcall.model.protocol import agent, gateway, leases, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import make_row
 from rollcall.replica.control.planner import Planner
@@ -51,6 +51,7 @@ class Desk:
         """Few tests cable their fleet. So with `roster`, the operator confirms a backup's list of hosts."""
         self._roster = roster
         self.world, self.log, self.now = World(), [], 0.0
+        self._listed_at = 0.0
         self.connections, self._numbers = {}, count(1)
         self._planner = Planner(Random(1), self.now)
         self._append("cold", b"nonce-1")
@@ -63,6 +64,11 @@ class Desk:
         apply(self.world, self.log[-1])
 
     def commit(self, entry):
+        if self.now >= self._listed_at + 1:  # A leader lists the leases each second. The first and the last will do.
+            for elapsed_s in (0.0, self.now - self._listed_at):
+                held = dict.fromkeys(self.world.state.gateways, 0.0)
+                self._append("member", leases.encode(leases.Holders(self.now, None, held, elapsed_s)))
+            self._listed_at = self.now
         self._append("data", entries.encode(entry, self.now))
 
     def order(self, backup, observe=False):

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import decisions, history, jobs, world
+from rollcall.replica.ledger import clock, decisions, history, jobs, world
 from tests import containers
 from tests.ledger.desk import Desk, rows, vm
 
@@ -65,6 +65,7 @@ def small_bounds(monkeypatch):
     monkeypatch.setattr(world, "MAX_PROVISIONS", 10)
     monkeypatch.setattr(history, "KEPT_ROWS", 30)
     monkeypatch.setattr(history, "_STEP", 10)
+    monkeypatch.setattr(clock, "KEPT_S", 10)
 
 
 @pytest.mark.parametrize("seed", [1, 2])

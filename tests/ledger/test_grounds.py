@@ -114,6 +114,21 @@ def test_opposite_plans_at_one_time_leave_a_copy(outcome):
     assert not sent(desk) and "was to stay" in ending(desk, second)
 
 
+@pytest.mark.parametrize("has_landed", [False, True])
+def test_an_uncertain_step_outlasts_its_approval_until_its_row_has_gone(has_landed):
+    desk = cloud(a=vm("v", "a"), b=vm("v", "b"))
+    start(desk, first := approved(desk, resolving(VM, "a")))
+    answer(desk)
+    desk.report("b", outcomes=[agent.Outcome(f"{first.id}.0", False, "uncertain: it was asked")])
+    if has_landed:
+        desk.report("b", removed=vm("v", "b"), why="deleted")
+        desk.report("b", vm("v", "b"))
+    desk.now = contents(first.approvals[0], Approval).expires_at + 1
+    start(desk, approved(desk, resolving(VM, "b")))
+    answer(desk)
+    assert sent(desk) == [("a", "delete")] * has_landed
+
+
 def test_a_step_that_a_paused_agent_has_not_begun_is_proven_again():
     desk = cloud(a=vm("v", "a"), b=vm("v", "b"))
     start(desk, file := approved(desk, resolving(VM, "a")))

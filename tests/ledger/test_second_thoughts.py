@@ -152,7 +152,8 @@ CONFLICTS = {
 def test_the_last_side_of_a_conflict_is_not_removed_once_the_kept_one_has_gone(conflict, is_lost):
     kept, loser, ref, keep = CONFLICTS[conflict]
     desk = cloud(a=kept, b=loser)
-    desk.world.state.at += 20
+    desk.now += 20
+    desk.roll_call()
     goal = requests.Goal(goal="resolve" if ref else "conflicts", ref=ref, keep=keep, like="stopped-duplicates")
     (file := PlanFile(plan=plans.draft(desk.world, goal))).approve(KEY, 3600)
     if is_lost:

@@ -14,7 +14,6 @@ from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, SUBNET, roll_call, setting_up, state
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger compares replicas' clocks")
 WRONG = 1  # The replica whose time of day is wrong.
 SHIM = r"""
 #define _GNU_SOURCE

@@ -8,6 +8,7 @@ from rollcall.model.views import AuditRecord
 from rollcall.replica.ledger import (
     absences,
     chores,
+    clock,
     decisions,
     entries,
     history,
@@ -51,6 +52,7 @@ def apply(world: World, entry: log.Entry) -> None:
                 sessions.expire(world, name)
     elif holders := leases.decode(entry.data):
         sessions.keep_leases(world, holders)
+        clock.tick(state, holders)
         absences.remember(world, None)
         world.cover.keep_up()
     if state.last_calls:

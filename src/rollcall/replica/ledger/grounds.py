@@ -129,7 +129,7 @@ class Grounds:
             if not _among(row, [claim.row for claim in world.claims.current(table, key)]):
                 return _GONE
             if self._may_yet_go(table, row):
-                return "a step of another plan may yet remove the side that was to stay"
+                return "another plan's step may yet remove the side that was to stay, so only that side can be removed"
             is_over = is_over and self._trouble(table, key) != "conflict"  # Its binding may be in another subnet.
         if is_over:
             return "the conflict is over"
@@ -140,9 +140,13 @@ class Grounds:
         return ""
 
     def _may_yet_go(self, table: str, row: Row) -> bool:
-        state = self._world.state
-        steps = (contents(signed, Approval) for run in state.runs.values() for signed in run.uncertain)
-        return any(state.at < step.expires_at and _among(row, step.rows.get(table, [])) for step in steps)
+        """A step that has begun outlasts its approval. It is over only once the row has left its host."""
+        world, key = self._world, row_key(table, row)
+        own = (claim for claim in world.claims.find(table, key) if _among(row, [claim.row]))
+        left = max((end.log_index for claim in own if (end := claim.ending) and end.why != "changed"), default=-1)
+        runs = (run for run in world.state.runs.values() if run.uncertain_since > left)
+        steps = (contents(signed, Approval) for run in runs for signed in run.uncertain)
+        return any(_among(row, step.rows.get(table, [])) for step in steps)
 
     def _to_unbind(self, step: Approval, row: Row) -> str:
         claims, port = self._world.claims, row[2]

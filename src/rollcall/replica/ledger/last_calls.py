@@ -3,7 +3,7 @@
 Steps that run side by side share one call, for a few seconds.
 """
 
-from rollcall.replica.ledger import sessions
+from rollcall.replica.ledger import clock, sessions
 from rollcall.replica.ledger.grounds import Witnesses
 from rollcall.replica.ledger.state import LastCall
 from rollcall.replica.ledger.world import World
@@ -18,10 +18,10 @@ def awaited(world: World, call: LastCall, witnesses: Witnesses, *, everyone: boo
     if silent := windows.missing + windows.attested:
         call.index = 0  # The others' answers will be old by the time that it is back.
         return silent[0]
-    if not call.index or (call.used_at is not None and state.at > call.used_at + FRESH_S):
+    if not call.index or (call.used_at is not None and clock.now(state) > call.used_at + FRESH_S):
         call.index, call.used_at = state.index, None
     if windows.answered(call.index - 1):
-        call.used_at = state.at if call.used_at is None else call.used_at
+        call.used_at = clock.now(state) if call.used_at is None else call.used_at
         return ""
     sources = sorted(filter(None, map(world.topology.agent, witnesses.hosts or ())), key=lambda source: source.round)
     if state.round < call.index:

@@ -16,7 +16,7 @@ from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.signed import Approval, contents
 from rollcall.model.tables import Key, row_key
 from rollcall.model.views import Problem
-from rollcall.replica.ledger import last_calls, sessions, verdicts
+from rollcall.replica.ledger import clock, last_calls, sessions, verdicts
 from rollcall.replica.ledger.grounds import Grounds, needs_proof
 from rollcall.replica.ledger.state import LastCall, Run, Source, Task
 from rollcall.replica.ledger.world import World
@@ -47,9 +47,9 @@ def advance(world: World, run: Run) -> None:
             _send(world, run, found, place)
             continue
         if isinstance(found, _Late):
-            call.waits_since = state.at if call.waits_since is None else call.waits_since
+            call.waits_since = clock.now(state) if call.waits_since is None else call.waits_since
             hopeless = not patient and found.is_silent and not last_calls.is_pausing(world, found.host)
-            if not hopeless and state.at <= call.waits_since + last_calls.PATIENCE_S:
+            if not hopeless and clock.now(state) <= call.waits_since + last_calls.PATIENCE_S:
                 break
             found = f"it needs an answer from {found.host}, and got none"
         fate = "was sent, but no outcome came" if place in run.unheard else "was not sent"
@@ -169,6 +169,7 @@ def settle(world: World, source: Source, task: Task, outcome: Outcome | None) ->
     elif outcome.reason.startswith(UNCERTAIN):
         run.unheard.append(place)
         run.uncertain.append(run.approvals[place])
+        run.uncertain_since = world.state.index
         message = f"Step {place + 1} may yet take effect on {source.host}: {outcome.reason[len(UNCERTAIN) : 300]}."
         problem = Problem(code="step-uncertain", message=message, next_step="Wait, then draft the plan again.")
         run.progress.problem = run.progress.problem or problem

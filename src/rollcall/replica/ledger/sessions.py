@@ -9,6 +9,7 @@ from rollcall.model.protocol.gateway import Opened, Renew, Standing
 from rollcall.model.protocol.leases import RUN_OUT_S, Holders
 from rollcall.model.signed import MAX_HEARD_GENERATION
 from rollcall.replica.ledger.state import Chore, Connection, Gateway, Lapse, Source, State, Window, remember
+from rollcall.replica.ledger.stays import has_reported
 from rollcall.replica.ledger.world import World
 
 MAX_EXPIRED = 10_000
@@ -146,7 +147,7 @@ def _new_source(world: World, host: str) -> Source:
     state, peers = world.state, world.topology.sources.get(host)
     state.last_source += 1
     source = Source(state.last_source, host)
-    for earlier in state.sources.values() if peers or host in state.map.retired else ():
+    for earlier in state.sources.values() if peers or has_reported(world, host) else ():
         if earlier.retired and earlier.host == host:
             source.last_passage = earlier.last_passage or source.last_passage
             source.last_numbered = earlier.last_numbered or source.last_numbered

@@ -274,6 +274,7 @@ class Run(msgspec.Struct):
     unheard: list[int] = []  # Sent to a session that ended before it said what it had done.
     uncertain: list[Signed] = []  # Steps that may take effect after the plan has ended.
     began: int = 0  # The index at which it was applied.
+    uncertain_since: int = 0
 
 
 class LastCall(msgspec.Struct):
@@ -326,7 +327,8 @@ class Map(msgspec.Struct):
 
 class State(msgspec.Struct):
     index: int = 0
-    at: float = 0
+    at: float = 0  # A time of day to show, never to measure with.
+    ticks: list[tuple[int, float]] = []  # See `clock`.
     store: str = ""
     terms: list[tuple[int, int, bytes]] = []  # First index, term and nonce.
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from rollcall.model.requests import Like
 from rollcall.model.tables import Key
-from rollcall.replica.ledger import cards, verdicts
+from rollcall.replica.ledger import cards, clock, verdicts
 from rollcall.replica.ledger.reported import JUDGED, Claim
 from rollcall.replica.ledger.world import World
 from rollcall.replica.queries.lookups import Lookups
@@ -83,25 +83,26 @@ def _lasts(rows: Lookups, table: str, key: Key, reason: str) -> bool:
         endings = [claim.ending for _, claim in claims if claim.ending]
         if len(endings) == len(claims) and max(endings, key=lambda ending: ending.log_index).why == "retired":
             return True  # The operator should see at once what a retirement has left open.
-        return world.state.at > max([origin.at for origin in origins] + [ending.at for ending in endings]) + LONG_MOVE_S
+        last = max([origin.log_index for origin in origins] + [ending.log_index for ending in endings])
+        return clock.age_s(world.state, last) > LONG_MOVE_S
     current = [(claim.source, origin) for (_, claim), origin in zip(claims, origins, strict=True) if not claim.ending]
     newest = max(current, key=lambda each: each[1].log_index)[1]
     answered = all(source.round > newest.log_index for source, _ in current)
-    if world.state.at > newest.at + (2.0 if answered else LASTING_S):
+    if clock.age_s(world.state, newest.log_index) > (2.0 if answered else LASTING_S):
         return True
-    return world.state.at > _last_arrival(rows, claims) + LASTING_S
+    return clock.age_s(world.state, _last_arrival(rows, claims)) > LASTING_S
 
 
-def _last_arrival(rows: Lookups, claims: list[tuple[str, Claim]]) -> float:
-    """When the last side came. A row that only takes the place of its host's earlier one, as in a crash loop, is no
+def _last_arrival(rows: Lookups, claims: list[tuple[str, Claim]]) -> int:
+    """Where the last side came. A row that only takes the place of its host's earlier one, as in a crash loop, is no
     new side. One that ends a migration is."""
-    came: dict[tuple[object, ...], float] = {}
+    came: dict[tuple[object, ...], int] = {}
     replaced: dict[tuple[object, ...], int] = {}
-    latest = 0.0
+    latest = 0
     for table, claim in claims:
         origin, side = rows.provenance(table, claim), (table, claim.source.id, claim.row[1:3] * (table != "vms"))
         if replaced.pop(side, 0) != origin.log_index:
-            came[side] = origin.at
+            came[side] = origin.log_index
         if not claim.ending:
             latest = max(latest, came[side])
         elif not (table == "vms" and claim.row[6].startswith("migrating")):
