@@ -17,4 +17,10 @@ open in the copy may need `abandon`" (docs/promises.md).
 **Cause.** `Migration.takes_entry` gives the released ledger every entry before the first *data* entry of today's format. That includes the new version's own
 `cold` entry. So `State.cold` stays 0, and no job is marked `revived`. By the code, an override on such folders is the same.
 
+**Fix.** Every upgrade stops all replicas, so the converter ends with the very steps of a cold start.
+
+**Cost.** After an upgrade, a sealed subnet with no registrar waits for the hosts in its reach, as after any cold start.
+`test_a_released_address_of_a_sealed_subnet_is_given_out` expected a grant beside a silent host, which is this bug. It now expects the refusal, and
+after `attest` a grant that rests on the seal.
+
 **Test.** `tests/outsider/test_upgrade_is_no_cold_start.py` (set `ROLLCALL_ALL_ESTATES=1`).

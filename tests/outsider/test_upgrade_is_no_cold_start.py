@@ -5,15 +5,12 @@ import shutil
 import signal
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import Cloud, ask, slow, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, SUBNET, provision, roll_call, setting_up
 from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 
-known = pytest.mark.xfail(not CONTROL, reason="the old ledger takes the cold entry", strict=True, raises=AssertionError)
-pytestmark = [slow, latest, known]
+pytestmark = [slow, latest]
 HYPERVISORS = {"a": ("hypervisor", {}), "b": ("hypervisor", {})}
 
 

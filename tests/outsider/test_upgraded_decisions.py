@@ -17,7 +17,11 @@ def test_a_released_address_of_a_sealed_subnet_is_given_out(tmp_path, old):  # n
         cloud.cli("seal", "s2", source=old)
         upgrade(cloud)
         wish = WISH | {"vm": random_id("new"), "ip": "10.2.0.9"}
-        assert cloud.post(0, "provision", **wish)[1]["outcome"] == "created"
+        early = cloud.post(0, "provision", **wish | {"request": "early", "vm": random_id("early")})[1]
+        assert "since every replica was restarted" in str(early)  # The folder may be an old copy.
+        cloud.cli("attest", "--host", "scrapped")
+        granted = cloud.post(0, "provision", **wish)[1]
+        assert (granted["outcome"], granted["proof"]) == ("created", "sealed")
 
 
 @pytest.mark.parametrize("old", ["0.2.0"], indirect=True)

@@ -42,14 +42,8 @@ def apply(world: World, entry: log.Entry) -> None:
         state.store = state.store or entry.data.hex()
         state.terms.append((entry.index, entry.term, entry.data))
         world.effects.everyone = True
-        if entry.kind == "cold":  # Every disk may be old: believe no agent reachable until it vouches for this history.
-            state.unvouched |= {source.id for source in state.sources.values() if source.reachable}
-            state.cold = entry.index
-            for job in state.jobs.values():
-                if not job.revived:
-                    job.revived, job.revived_in = True, state.generation
-            for name in list(state.gateways):
-                sessions.expire(world, name)
+        if entry.kind == "cold":
+            start_cold(world)
     elif holders := leases.decode(entry.data):
         sessions.keep_leases(world, holders)
         clock.tick(state, holders)
@@ -57,6 +51,18 @@ def apply(world: World, entry: log.Entry) -> None:
         world.cover.keep_up()
     if state.last_calls:
         runs.carry_on(world)
+
+
+def start_cold(world: World) -> None:
+    """Every disk may be old: believe no agent reachable until it vouches for this history."""
+    state = world.state
+    state.unvouched |= {source.id for source in state.sources.values() if source.reachable}
+    state.cold = state.index
+    for job in state.jobs.values():
+        if not job.revived:
+            job.revived, job.revived_in = True, state.generation
+    for name in list(state.gateways):
+        sessions.expire(world, name)
 
 
 def _apply(world: World, entry: entries.Entry) -> None:

@@ -11,6 +11,7 @@ from rollcall.model import blocks
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.tables import COLUMNS, Row
 from rollcall.replica.ledger import terms
+from rollcall.replica.ledger.apply import start_cold
 from rollcall.replica.ledger.state import Ending, Provenance, State
 from rollcall.replica.ledger.world import World
 from rollcall.replica.migrate import itineraries, words
@@ -47,6 +48,7 @@ def convert(old: OldWorld) -> World:
     notes.dropped_floor = notes.dropped_to = old.claims.notes.horizon
     itineraries.derive(world)
     words.derive(world)
+    start_cold(world)  # An upgrade is one, but its entry went to the released ledger.
     return world
 
 
