@@ -19,6 +19,9 @@ wrote the SQL that lets neutron start although it knew that such a host was unse
 hosts is not proven whole. That ends when the host reports or is retired, or when the operator has taken the message bus from it and says
 so with `--isolated HOST`. An agent that starts with no bus changes no port. A cloud without the Open vSwitch agent is not refused.
 
+The same harm threatened a host that answers, if it runs a port that the repair cannot write, such as a new trunk's. Only the report said to keep
+its agent stopped, and a service manager restarts one that is killed. That repair is now refused too, with the list, until `--isolated @unrestored`.
+
 `attest` was the nearest existing word, but says that the host is off. That is false of one that is only cut off, and would let its
 addresses be given out. Nor can it name a skipped or unlisted host. The option is not stored, so each repair asks again.
 

@@ -44,8 +44,8 @@ class Export:
         manifest.write_text(manifest.read_text().replace('"hosts_whole":true', '"hosts_whole":false'))
 
     def unseen(self):
-        """Every host that may not have reported, for an operator who has isolated them all."""
-        return ["@unlisted", "hv1", "hv2", *(row["host"] for row in self.rows("hosts"))]
+        """Every host that a repair may ask about, for an operator who has isolated them all."""
+        return ["@unlisted", "@unrestored", "hv1", "hv2", *(row["host"] for row in self.rows("hosts"))]
 
     def rows(self, table, **where):
         return [row for row in read_table(self.folder, table) if where.items() <= row.items()]

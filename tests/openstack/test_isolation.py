@@ -42,6 +42,13 @@ def test_so_does_a_list_of_hosts_that_is_not_proven_whole(repair, complete):
     repair(complete, isolated=["@unlisted"])
 
 
+def test_so_does_a_running_port_that_cannot_be_written(repair, complete):
+    port = complete.one("ports", vm=complete.vm("pioneer"))["port"]
+    complete.change("ports", {"port": port}, vif="vhostuser")
+    assert refusal(repair, complete) == "--isolated=@unrestored"
+    assert port in "".join(section(repair(complete, isolated=["@unrestored"])[1], "Keep neutron"))
+
+
 @pytest.mark.parametrize(
     ("host", "changes"),
     [("hv2", {}), ("hv2", {"state": "absent"}), ("hv2", {"unsure": "vms"}), ("ceph1", {"state": "unknown"})],

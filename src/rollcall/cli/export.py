@@ -47,7 +47,7 @@ def export(
         list[str] | None,
         typer.Option(
             metavar="HOST",
-            help="openstack: say that this unseen hypervisor cannot reach the message bus. Repeat for each.",
+            help="openstack: say that this host's neutron agent cannot reach the message bus. Repeat for each.",
         ),
     ] = None,
     config: ConfigOption = None,

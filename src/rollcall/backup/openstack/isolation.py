@@ -1,7 +1,7 @@
-"""No repair is written while an unseen hypervisor could act on it.
+"""No repair is written while a neutron agent could act on it to a running VM's harm.
 
-When neutron's Open vSwitch agent starts, it cuts off each port that the database lacks or binds elsewhere. Only the
-host knows its newer ports, so no SQL can prevent that. See journal/bug-restarted-neutron-agent.md.
+When neutron's Open vSwitch agent starts, it cuts off each port that the database lacks or binds elsewhere. No SQL can
+prevent that for a port that is unseen, or cannot be written. See journal/bug-restarted-neutron-agent.md.
 """
 
 import shlex
@@ -14,10 +14,11 @@ from rollcall.backup.openstack.work import Topic, Work
 from rollcall.model.errors import Refused
 
 UNLISTED = "@unlisted"  # Stands for every host that nobody has listed.
+UNRESTORED = "@unrestored"  # For every host with a port that the repair cannot write as it runs.
 
 
 def require_isolation(work: Work, isolated: Collection[str]) -> None:
-    """`isolated` are the hosts that an operator says cannot reach the message bus."""
+    """`isolated` are the hosts whose neutron agents, an operator says, cannot reach the message bus."""
     if not any(agent.agent_type == OVS_AGENT for agent in work.databases.one("neutron").rows(schema.Agent)):
         return
     evidence = work.evidence
@@ -26,15 +27,18 @@ def require_isolation(work: Work, isolated: Collection[str]) -> None:
     unseen |= dict.fromkeys(evidence.left_out, "has no agent")
     if not evidence.hosts_whole:
         unseen[UNLISTED] = "may exist, since the list of hosts is not proven whole; see `rollcall roster confirm`"
-    if exposed := sorted(unseen.keys() - set(isolated)):
+    risks = {host: [why] for host, why in unseen.items()}
+    if ports := work.findings.get(Topic.KEEP_STOPPED):
+        risks[UNRESTORED] = ports
+    if exposed := sorted(risks.keys() - set(isolated)):
         options = one_line(shlex.join(f"--isolated={host}" for host in exposed))
+        mend = "Have each unseen host report, or `rollcall retire` one that is gone or is no hypervisor. Or keep"
         raise Refused(
-            "no repair is written, because neutron's agent on an unseen host would cut off running VMs if it restarted",
+            "no repair is written, because neutron's agent on these hosts would cut off running VMs if it restarted",
             code="hosts-not-isolated",
-            evidence=[f"{one_line(host)} {unseen[host]}" for host in exposed],
-            next_step="Have each host report, or `rollcall retire` one that is gone or is no hypervisor. Or keep them "
-            "from OpenStack's message bus until a later repair, by a firewall or by a new password that they lack, "
-            f"and say so by adding {options}",
+            evidence=[one_line(f"{host} {why}") for host in exposed for why in risks[host]],
+            next_step=f"{'Keep' if exposed == [UNRESTORED] else mend} these agents from OpenStack's message bus, by "
+            f"disabling them, a firewall or a new password that they lack, and say so by adding {options}",
         )
     for host in sorted(unseen):
         work.note(Topic.ISOLATED, host)

@@ -37,7 +37,7 @@ def write_repair(
 
     `dumps` show the databases that the script will be applied to: the backup the first time, and fresh ones later.
     `delete` is an earlier repair's list of what seems gone, as an operator has approved it.
-    `isolated` are the unseen hosts that the operator keeps from OpenStack's message bus.
+    `isolated` are the hosts whose neutron agents the operator keeps from OpenStack's message bus.
     """
     evidence = Evidence(export)
     if delete and not evidence.hosts_whole:
@@ -52,7 +52,6 @@ def write_repair(
     safeguards.require_the_dumped_database(work)
     safeguards.advance_row_ids(work)
     hypervisors = Hypervisors(work)  # First, since it completes the list of what nobody sees.
-    require_isolation(work, isolated)
     segments = Segments(work)
     segments.prepare()
     work.script.about("All of the rest happens, or none of it")
@@ -61,6 +60,7 @@ def write_repair(
         _repair(work, hypervisors, segments)
     except (ValueError, msgspec.DecodeError) as error:
         raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
+    require_isolation(work, isolated)
     work.findings[Topic.GONE] = gone.waiting
     for entry in gone.unused():
         work.note(Topic.LOST, f"{entry} is approved for deletion, but is not in this repair's list of what is gone.")
