@@ -1,6 +1,6 @@
 # After the repair, a router and a running VM have the same public address
 
-**Found by** an independent tester (a model), part: connectors. Open.
+**Found by** an independent tester (a model), part: connectors.
 
 **How it shows.** The dump has a floating IP. Its owner releases it, and a new VM on the shared external network gets that address.
 The cloud reads `complete`. The report says only that the address "passes from port A to port B". After step 9, neutron has it both as
@@ -12,4 +12,10 @@ forwards its traffic to the former owner's VM.
 **Cause.** `Addresses.give` moves the allocation away from the floating IP's own port, but the row in `floatingips` has its own copy of the address.
 `_stop_forwarding` looks only for floating IPs that point *to* the port, never for one whose `floating_port_id` it is.
 
-**Test.** tests/real/cloud/test_floating_address.py, which runs neutron's L3 agent.
+**Fix.** A floating IP whose own port loses the address is removed, with a line in the report. Its port stays, with no address. Dissociating it
+would leave its former owner free to associate it again. If the guest's claim is too weak to move the address, as with nova's metadata alone,
+the floating IP stays, and the repair is refused until the operator says that the L3 agents are kept stopped (`--isolated @unrestored`).
+
+**Tests.** tests/real/cloud/test_floating_address.py, which runs neutron's L3 agent, and `test_sql.py` for both outcomes.
+
+**Cost.** None beyond that refusal.

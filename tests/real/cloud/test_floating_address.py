@@ -2,8 +2,6 @@
 
 import re
 
-import pytest
-
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.cloud.scene import Scene, addresses
 from tests.real.lab.nodes import wait_for
@@ -32,7 +30,6 @@ def on_routers(node):
     return {ip for name in names for ip in re.findall(r"inet ([\d.]+)", node.run("ip", "-n", name, "address"))}
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="The floating IP's own row is left")
 def test_a_router_does_not_take_back_an_address_that_a_guest_now_has(cloud, operator):
     scene, api, node = Scene(cloud), cloud.api, cloud.network
 
@@ -80,7 +77,6 @@ def test_a_router_does_not_take_back_an_address_that_a_guest_now_has(cloud, oper
         operator.hold()
         operator.wait_until_complete()
         repair = operator.export("repair", scene.dump)
-        print((repair / "report.txt").read_text())
         cloud.restore(scene.dump)
         operator.apply(repair)
         cloud.start_control_plane()

@@ -359,6 +359,25 @@ def test_a_floating_ip_does_not_follow_an_address(db, complete, repair):
     assert db.rows("fixed_port_id, fixed_ip_address", "FROM neutron.floatingips") == [[None, None]]
 
 
+@pytest.mark.parametrize("basis", ["flows", "metadata"])
+def test_a_floating_ip_does_not_take_back_an_address_that_a_guest_has(db, complete, repair, basis):
+    own, new = port_of(complete, "doomed"), ipv4_of(complete, "diskless")
+    address = min(addresses(db, own))
+    db.execute(f"""
+        USE neutron;
+        UPDATE ports SET device_id = 'f', device_owner = 'network:floatingip' WHERE id = '{own}';
+        INSERT INTO standardattributes (id, resource_type) VALUES (900, 'floatingips'), (901, 'floatingips');
+        INSERT INTO floatingips (id, floating_ip_address, floating_network_id, floating_port_id, standard_attr_id)
+            VALUES ('f', '{address}', 'n', '{own}', 900), ('g', '{address}', 'm', '{port_of(complete, "steady")}', 901);
+    """)
+    complete.remove("ips", ip=address)
+    complete.change("ips", {"ip": new["ip"]}, ip=address)
+    complete.change("ports", {"port": new["port"]}, owned_by=basis)
+    report, is_sure = repair(complete, approve=False), basis == "flows"
+    assert (f"Floating IP {address} is removed" in report, "with an L3 agent" in report) == (is_sure, not is_sure)
+    assert db.rows("id", "FROM neutron.floatingips ORDER BY id") == [["f"], ["g"]][is_sure:]
+
+
 def test_a_vm_that_is_not_understood_stays_locked_until_an_operator_unlocks_it(db, complete, repair):
     vm = complete.vm("pioneer")
     complete.change("vms", {"vm": vm}, features="cputune/vcpupin")

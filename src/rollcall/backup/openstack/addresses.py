@@ -12,7 +12,7 @@ from sys import intern
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.evidence import Address
 from rollcall.backup.openstack.networks import Networks, Subnet, unlinked
-from rollcall.backup.openstack.sql import Columns, literal
+from rollcall.backup.openstack.sql import Columns, Raw, literal
 from rollcall.backup.openstack.work import Topic, Work
 from rollcall.model.tables import ANY_SUBNET
 
@@ -40,7 +40,9 @@ class Addresses:
             if row.ipam_subnet_id in by_ipam and row.ip_address not in self.holders[by_ipam[row.ipam_subnet_id]]
         } | {uuid for uuid in self.subnets if unlinked(uuid) in networks.links}
         self._floating: dict[tuple[str, str], list[str]] = defaultdict(list)
+        self._floats_on: set[tuple[str, str]] = set()  # Each floating IP's own port, with its address.
         for floating in database.rows(schema.FloatingIp):
+            self._floats_on.add((floating.floating_port_id, floating.floating_ip_address))
             self._floating[floating.fixed_port_id, floating.fixed_ip_address].append(floating.floating_ip_address)
         self._listed = 0
 
@@ -60,6 +62,10 @@ class Addresses:
         """The port that has the address on this port's network."""
         subnet = self.networks.subnet_of(port.network_id, ip)
         return None if subnet is None else self.holders[subnet.id].get(ip)
+
+    def is_floating(self, port: schema.Port, ip: str) -> bool:
+        """Whether a floating IP has the address on this port's network."""
+        return (self.holder(port, ip), ip) in self._floats_on
 
     def give(self, port: schema.Port, ip: str, *, take: bool) -> bool:
         """Whether the port has the address afterwards. Only with `take` does another port lose it."""
@@ -84,11 +90,21 @@ class Addresses:
 
     def _stop_forwarding(self, port: str, ip: str) -> None:
         """A router translates to the address, whoever has it, so the old owner's traffic would reach the new one."""
+        if (port, ip) in self._floats_on:
+            self._remove_floating(port, ip)
         for floating in self._floating.pop((port, ip), ()):
             self.work.note(Topic.LOST, f"Floating IP {floating} is dissociated: port {port} has {ip} no more.")
         unset = dict.fromkeys(("fixed_port_id", "fixed_ip_address", "router_id"))
         self.sql.update("floatingips", {"fixed_port_id": port, "fixed_ip_address": ip}, {**unset, "status": "DOWN"})
         self.sql.delete("portforwardings", {"internal_neutron_port_id": port, "internal_ip_address": ip})
+
+    def _remove_floating(self, port: str, ip: str) -> None:
+        """Its row has its own copy of the address, which its router would take from the new owner."""
+        self.work.note(Topic.LOST, f"Floating IP {ip} is removed: its port {port} has that address no more.")
+        self._floats_on.remove((port, ip))
+        attributes = self.sql.select("floatingips", "standard_attr_id", {"floating_port_id": port})
+        self.work.script.add(f"SET @attributes = {attributes.sql}")
+        self.sql.delete("standardattributes", {"id": Raw("@attributes")})  # Its row and its forwardings follow.
 
     def free_all_of(self, port: str) -> None:
         for subnet, ip in list(self.of_port[port]):

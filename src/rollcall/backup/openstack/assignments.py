@@ -39,6 +39,8 @@ class Assignments:
             is_own = (is_new and not fact["network"]) or self.is_leased(row, ip)
             if is_own and self.addresses.give(row, ip, take=False):
                 continue
+            if is_own:
+                self._check_floating(row, fact, ip)
             if where == "flows":
                 self._allow(row, ip, _shown(fact, mac))
             elif is_own:
@@ -70,6 +72,7 @@ class Assignments:
             is_given = self.addresses.give(row, ip, take=is_sure and not is_hearsay)
         if is_given:
             return
+        self._check_floating(row, fact, ip)
         if is_enforced := is_in_use and not is_hearsay:
             self._allow(row, ip, "")
         if address.disputed or not is_enforced:
@@ -77,6 +80,12 @@ class Assignments:
             self._doubt(row, fact, why)
             if is_in_use and is_hearsay:
                 self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {row.id} {why}")
+
+    def _check_floating(self, row: schema.Port, fact: Fact, ip: str) -> None:
+        """For an address that the port seems to have, but not so surely that it passes."""
+        if self.work.evidence.is_in_use(fact) and self.addresses.is_floating(row, ip):
+            why = f"it would take {ip} from port {row.id}, unless that floating IP is deleted first"
+            self.work.note(Topic.KEEP_STOPPED, f"every host with an L3 agent: {why}")
 
     def _rival(self, row: schema.Port, ip: str) -> str:
         holder = self.addresses.holder(row, ip)

@@ -325,6 +325,7 @@ class GroupBinding(Record, frozen=True):
 class FloatingIp(Record, frozen=True):
     table = "floatingips"
     floating_ip_address: str
+    floating_port_id: str
     fixed_port_id: str
     fixed_ip_address: str
 
