@@ -23,10 +23,28 @@ def releases(old: OldWorld) -> dict[str, Release]:
     attests, readmits = ([each.index for each in state.decisions if each.what.startswith(w)] for w in _WORDS)
     first = min(attests, default=0)
     last = state.index if state.attested else max(readmits, default=0)
+    answered = _answered_by_rack(old)
     return {
-        subnet: Release(index, Proof() if first < index <= last else Proof(state.released_rounds.get(subnet, 0), index))
+        subnet: Release(index, Proof() if first < index <= last else _proof(old, subnet, answered))
         for subnet, index in state.released_subnets.items()
     }
+
+
+def _answered_by_rack(old: OldWorld) -> dict[str, int]:
+    """The last call that all its hosts have answered."""
+    answered: dict[str, int] = {}
+    for name, host in old.topology.hosts.items():
+        own = max((source.round for source in old.topology.sources.get(name, ())), default=0)
+        answered[host.rack] = min(own, answered.get(host.rack, own))
+    return answered
+
+
+def _proof(old: OldWorld, name: str, answered: dict[str, int]) -> Proof:
+    """With a registrar, the old rules also released beside a silent host, and noted only the others' answers."""
+    subnet, noted = old.topology.subnet(name), old.state.released_rounds.get(name, 0)
+    racks = (*subnet.racks, "") if subnet and subnet.racks else answered
+    everyone = min((answered.get(rack, noted) for rack in racks), default=noted)
+    return Proof(noted, old.state.released_subnets[name]) if everyone >= noted else Proof(everyone, everyone)
 
 
 def once_attested(old: OldWorld) -> list[str]:
