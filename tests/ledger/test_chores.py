@@ -5,8 +5,9 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.control.planner import is_settled
-from rollcall.replica.ledger import chores, entries
+from rollcall.replica.ledger import chores, entries, tracker
 from rollcall.replica.ledger.decisions import roster
+from rollcall.replica.queries import scopes, status
 from tests.ledger.desk import KEY, Desk, host_row, rows
 
 HOSTS = [f"hv-{n}" for n in range(5)]
@@ -107,3 +108,9 @@ def test_a_long_roster_counts_only_once_it_is_all_in_and_a_bad_row_changes_nothi
         assert desk.world.state.roster and decided.count == len(desk.world.topology.hosts) == 11
     else:
         assert "toaster" in problem.message and not desk.world.state.roster and not desk.world.topology.hosts
+
+
+def test_status_does_not_follow_all_traces_in_one_step(desk, monkeypatch):
+    left = [True] * (scopes.BRIEF_STEPS + 5)
+    monkeypatch.setattr(tracker.Tracker, "step", lambda _: bool(left) and left.pop())
+    assert [status.status(desk.world, None, False, {}).cloud for _ in range(2)] == ["open", "complete"]

@@ -14,6 +14,7 @@ from rollcall.replica.ledger.troubles import Name, Place, Trouble, places
 from rollcall.replica.ledger.world import World
 
 UNSURE_GUEST = "a VM may have more ports or attachments than are reported"
+BRIEF_STEPS = 100  # Of the tracker, at a few milliseconds each.
 
 
 def troubles(world: World) -> Iterator[tuple[Name, Trouble]]:
@@ -38,8 +39,10 @@ def scope_of(world: World, place: Place) -> str:
 class Scopes:
     """Valid until the next entry is applied."""
 
-    def __init__(self, world: World, names: int = 10, *, hasty: bool = False) -> None:
-        """If `hasty`, it judges no key, and no scope is complete while any is yet to be judged."""
+    def __init__(self, world: World, names: int = 10, *, hasty: bool = False, brief: bool = False) -> None:
+        """If `hasty`, it judges no key, and no scope is complete while any is yet to be judged. If `brief`, it follows
+        only so many traces, and none that rests on them is complete while more are left."""
+        self._brief, self.gave_up = brief, False
         self._world, self._names, self._hasty = world, names, hasty
         self._closed = verdicts.why_not_counting(world) if proofs.open_for_business(world) else ""
         if not self._closed and proofs.foreign_backup(world):
@@ -104,6 +107,10 @@ class Scopes:
         kind, _, name = scope.partition(":")
         if kind not in ("cloud", "subnet"):
             return False
+        if self._brief and not (self._traced or self.gave_up):
+            self.gave_up = all(tracker.of(self._world).step() for _ in range(BRIEF_STEPS))
+        if self.gave_up:
+            return True
         self._traced = self._traced or tracker.up_to_date(self._world)
         return name in self._traced.subnets if name else bool(self._traced.vms)
 

@@ -188,7 +188,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         hosts=counts,
         rows={table: world.claims.count(table) for table in COLUMNS},
         scopes=scopes,
-        cloud=Scopes(world, hasty=not exact).get("cloud").state,
+        cloud=Scopes(world, hasty=not exact, brief=True).get("cloud").state,
         conflicts=roots["conflict"],
         conflicts_behind=not exact,
         moving=roots["moving"] + roots["half-moving"] * verdicts.halves_count(world),

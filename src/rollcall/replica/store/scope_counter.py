@@ -16,24 +16,25 @@ SHARE = 1 / 20  # Of the store's time, at most.
 STEP_S = 0.003
 KEYS_PER_STEP = 100
 FEW = 100  # Racks and subnets. A caller waits for these to be counted.
-FOLLOW_S = 3.0  # If news of traces keeps coming for this long, what is left is done in one step.
+FOLLOW_S = 3.0  # If news of traces keeps coming for this long, no more is waited for.
 
 
 def _are_few(world: World) -> bool:
     return len(world.topology.racks) + len(world.topology.subnet_names()) <= FEW
 
 
-def _work(world: World, counts: Counter[str]) -> Iterator[None]:
+def _work(world: World, counts: Counter[str]) -> Iterator[bool]:
+    """After each step: whether some are counted as open only because traces were left to follow."""
     deadline = time.monotonic() + FOLLOW_S
     while world.cover.progress().answered() and time.monotonic() < deadline:
         if world.judge(KEYS_PER_STEP) and not tracker.of(world).step():
             break
-        yield
-    for state in Scopes(world, hasty=True).states():
+        yield False
+    for state in (scopes := Scopes(world, hasty=True, brief=True)).states():
         counts[state] += 1
-        yield
+        yield scopes.gave_up
         while not (world.judge(0) or is_gathering(world) or world.judge(KEYS_PER_STEP)):
-            yield
+            yield scopes.gave_up
 
 
 class ScopeCounter:
@@ -60,7 +61,9 @@ class ScopeCounter:
         task, spent_s, counts = asyncio.current_task(), 0.0, Counter[str]()
         try:
             start = began = time.monotonic()
-            for _ in _work(world, counts):
+            behind = False
+            for gave_up in _work(world, counts):
+                behind |= gave_up
                 if (now := time.monotonic()) > began + STEP_S:
                     spent_s += now - began
                     # Each answer to a roll call spoils what the steps have worked out, and they would delay it.
@@ -72,8 +75,8 @@ class ScopeCounter:
                     began = time.monotonic()
             spent_s += time.monotonic() - began
             if task is self._recount:
-                self._counts, self._behind = status.count_states(counts.elements()), False
-                self._fresh_until = start + spent_s / SHARE
+                self._counts, self._behind = status.count_states(counts.elements()), behind
+                self._fresh_until = start + spent_s / SHARE * (not behind)
         finally:
             if task is self._recount:
                 self._recount = None
