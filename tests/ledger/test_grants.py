@@ -421,6 +421,20 @@ def test_an_epoch_that_is_advanced_between_two_cold_starts_does():
     assert said(desk, request) == f"created {IP}"
 
 
+def test_a_request_for_an_older_vms_id_is_not_taken_to_have_made_that_vm():
+    desk = cloud("sw")
+    desk.report("a", vm(new_id("web"), "a"))
+    request = desk.ask("web")
+    new_term(desk, "cold")
+    advance(desk)
+    come_back(desk, "a", "sw", "st")
+    assert_in_doubt(desk, request)
+    assert not [command for item in queue(desk.world) for command in item.commands if "delete" in command]
+    come_back(desk, "b")
+    desk.run(10)
+    assert said(desk, request) == "refused vm-exists"
+
+
 def test_a_request_goes_on_through_a_power_cut_and_then_an_advance():
     desk = cloud("sw")
     request = desk.ask("web", host="a", ip=IP)

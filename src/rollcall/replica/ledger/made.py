@@ -17,6 +17,13 @@ def has_trace(world: World, job: Job) -> bool:
     return bool(world.claims.find("ports", (proofs.port_id(job.request.vm),)))
 
 
+def may_be_its_own(world: World, job: Job) -> bool:
+    """A VM has been reported under its id. One that was known before the request would have had it refused."""
+    claims, key = world.claims, (job.request.vm,)
+    told = [claims.provenance("vms", claim).log_index for claim in claims.find("vms", key)]
+    return bool(told) and (bool(job.host) or not (min(told) < job.asked or world.backup.find("vms", key)))
+
+
 def by_a_lost_request(world: World, job: Job) -> bool:
     """Rollcall made this VM, but not in any history that the store remembers."""
     vm = job.request.vm
@@ -82,7 +89,7 @@ def _never_began(world: World, job: Job) -> bool:
 
 
 def _is_nowhere(world: World, job: Job) -> bool:
-    if has_trace(world, job) or not world.state.reports_count or world.claims.find("vms", (job.request.vm,)):
+    if has_trace(world, job) or not world.state.reports_count or may_be_its_own(world, job):
         return False
     return world.cover.anywhere("hypervisor", table="vms").whole()
 

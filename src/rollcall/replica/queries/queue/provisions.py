@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from rollcall.model.views import QueueItem
+from rollcall.replica.ledger import made
 from rollcall.replica.ledger.world import World
 from rollcall.replica.queries.queue.items import command, make_item
 
@@ -18,6 +19,7 @@ def provision_items(world: World) -> Iterator[QueueItem]:
     named = [job.request.vm for job in doubted[:3]]
     evidence = [f"VM {job.request.vm}: {job.doubt}." for job in doubted[:3]] + _ADVICE
     commands = [command("explain", "vm", named[0])]
-    commands += [command("plan", "delete", vm) for vm in named if world.claims.current("vms", (vm,))]
+    own = [job.request.vm for job in doubted[:3] if made.may_be_its_own(world, job)]
+    commands += [command("plan", "delete", vm) for vm in own if world.claims.current("vms", (vm,))]
     title = f"Provisions that may or may not have made a VM: {len(doubted):,}"
     yield make_item("uncertain-provisions", "", title, evidence, commands + [command("abandon", vm) for vm in named])
