@@ -5,8 +5,6 @@ import sys
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from tests.machines.samples import Guest, some_uuid
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.machines.cluster import Site
@@ -22,10 +20,6 @@ EXPORT = """import json, sys
 listing = json.load(open("/run/storage.json")) | json.load(sys.stdin)["rows"]
 json.dump(listing, open("/run/storage.json", "w"))
 """
-
-
-def known_bug(reason):
-    return pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason=reason)
 
 
 def file_disk(path, format):
@@ -55,14 +49,12 @@ def is_given_out(site, hv, disk):
     return outcome == "created"
 
 
-@known_bug("A link is taken for a local file of the VM's own")
 def test_a_volume_behind_a_link_is_not_given_out(hv1, bare):
     site, volume = with_files(hv1, bare)
     hv1.run("ln", "-s", volume, link := "/var/lib/libvirt/data.img")
     assert not is_given_out(site, hv1, file_disk(volume if CONTROL else link, "raw"))
 
 
-@known_bug("Only a header's backing file is read, and not its data file")
 def test_a_volume_that_is_a_qcow2_files_data_is_not_given_out(hv1, bare):
     site, volume = with_files(hv1, bare)
     place = f"backing_file={volume},backing_fmt=raw" if CONTROL else f"data_file={volume},data_file_raw=on"
@@ -70,7 +62,6 @@ def test_a_volume_that_is_a_qcow2_files_data_is_not_given_out(hv1, bare):
     assert not is_given_out(site, hv1, file_disk("/run/top", "qcow2"))
 
 
-@known_bug("A disk that is named by its pool has no path, so its header is not read")
 def test_the_volume_under_an_overlay_in_a_pool_is_not_given_out(hv1, bare):
     site, top = with_ceph(hv1, bare, DATA), f"volume-{some_uuid('top')}"
     hv1.run("mkdir", "/run/pool")

@@ -1,8 +1,9 @@
 """Which volume each disk is, and the volumes that a rescued or suspended VM will get back."""
 
+import contextlib
 import os
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -12,9 +13,10 @@ from rollcall.model.ids import UUID
 _SHARED_FILESYSTEMS = ("nfs", "cifs", "smb", "ceph", "glusterfs", "gfs", "ocfs", "lustre", "gpfs", "fuse", "autofs")
 _NOVAS_OWN = re.compile(rf"({UUID}_)?disk(\.\w+)*")  # Root, swap, ephemeral and rescue disks, and the config drive.
 _LONGER_ID = re.compile(rf"volume-({UUID}(?:[-_](?!lun-\d|part\d)[A-Za-z0-9]+)+)")  # Not udev's unit or partition.
+_MAX_STEPS = 500  # Links may form a loop.
 
 # How a VM holds an image that is not one of its present disks.
-Role = Literal["", "backing-store", "copy-target", "next-boot", "host-device"]
+Role = Literal["", "backing-store", "copy-target", "next-boot", "host-device", "link-target", "data-file"]
 
 
 @dataclass
@@ -30,6 +32,13 @@ class Disk:
     format: str = ""
     role: Role = ""
     top: str = ""  # The name of the disk that rests on it.
+    pool: str = ""  # libvirt's, if that names it,
+    folder: str = ""  # and where that keeps its files, once read.
+
+    @property
+    def path(self) -> str:
+        """If it is a file."""
+        return os.path.join(self.folder, self.source) if self.folder or self.protocol == "file" else ""
 
     @property
     def name(self) -> str:
@@ -76,11 +85,30 @@ def _is_local(disk: Disk) -> bool:
     return disk.protocol == "file" and not disk.serial and is_local_file(disk.source)
 
 
+def behind_links(path: str, shared: Collection[str]) -> str:
+    """Where it leads. Links under these mount points are not followed, nor those under /dev, whose names say more."""
+    reached, rest = "/", path.split("/")[::-1]
+    for _ in range(_MAX_STEPS):
+        if not rest:
+            break
+        above, reached = reached, os.path.normpath(os.path.join(reached, rest.pop()))
+        if reached == "/dev" or reached in shared:
+            break
+        with contextlib.suppress(OSError):  # It is no link.
+            target = os.readlink(reached)
+            reached, rest = "/" if target.startswith("/") else above, rest + target.split("/")[::-1]
+    return os.path.normpath(os.path.join(reached, *rest[::-1]))
+
+
 def mounts_of(pid: str) -> list[tuple[str, str]]:
     """Each mount point and its type. The kernel writes spaces and the like in octal."""
     with open(f"/proc/{pid}/mounts", encoding="utf-8", errors="replace") as file:
         lines = [line.split(" ") for line in file]
     return [(re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), line[1]), line[2]) for line in lines]
+
+
+def shared_mounts() -> set[str]:
+    return {point for point, kind in dict(mounts_of("self")).items() if kind.startswith(_SHARED_FILESYSTEMS)}
 
 
 def is_local_file(path: str, pid: str = "self") -> bool:

@@ -137,8 +137,9 @@ def _images_behind(element: Element) -> Iterator[Disk]:
     for image in map(_disk, element.iterfind("mirror")):
         if image.source:
             yield replace(image, device=top.device, kind=top.kind, role="copy-target")
-    for image in map(_disk, element.iterfind(".//backingStore")):
-        if image.source and not image.is_template_of(top):
+    for base in element.iterfind(".//backingStore"):
+        if (image := _disk(base)).source and not image.is_template_of(top):
+            image.format = _attribute(base, "format", "type")
             yield replace(image, device=top.device, kind=top.kind, role="backing-store", top=top.name)
 
 
@@ -161,6 +162,7 @@ def _disk(element: Element) -> Disk:
         source=source,
         serial=element.findtext("serial", ""),
         format=_attribute(element, "driver", "type"),
+        pool=_attribute(element, "source", "pool"),
         access={
             "servers": " ".join(servers),
             "auth_user": _attribute(element, ".//auth", "username"),

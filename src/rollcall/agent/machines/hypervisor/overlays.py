@@ -1,4 +1,5 @@
-"""The images under a local qcow2 file. libvirt lists them only while the VM runs, and reads them anew at each start."""
+"""The images behind a local file. libvirt lists a qcow2 file's bases only while the VM runs, and reads them anew at
+each start. It lists neither where a link leads nor, as a rule, a data file."""
 
 import contextlib
 import os
@@ -10,13 +11,15 @@ from typing import Literal
 
 import msgspec
 
-from rollcall.agent.machines.hypervisor.disks import Disk, is_local_file
+from rollcall.agent.machines.hypervisor.disks import Disk, Role, behind_links, is_local_file, shared_mounts
 
 _HEADER = struct.Struct(">4sIQI")  # Magic, version, and the place and length of the backing image's name.
 _MAGIC = b"QFI\xfb"
 _WORD, _EXTENSION = struct.Struct(">I"), struct.Struct(">II")  # An extension begins with its type and length.
 _OLD_HEADER_BYTES, _LENGTH_AT = 72, 100  # Since version 3, the header gives its own length.
-_BACKING_FORMAT = 0xE2792ACA
+_BACKING_FORMAT, _DATA_FILE = 0xE2792ACA, 0x44415441
+_FEATURES = struct.Struct(">20xI48xQ")  # The size of a cluster as a power of two, and the incompatible features.
+_HAS_DATA_FILE = 4
 _MAX_NAME_BYTES, _MAX_DEPTH = 1023, 200  # QEMU's limit, and libvirt's.
 _MAX_CLUSTER_BYTES = 2 << 20  # The header, its extensions and the name are in the first cluster.
 
@@ -34,18 +37,43 @@ class _Options(msgspec.Struct):
 def bases(disks: Iterable[Disk]) -> Iterator[Disk]:
     for top in disks:
         disk = top
+        if top.pool and not top.folder and top.format == "qcow2":  # Nothing tells what it rests on.
+            yield _behind(top, "backing-store", top.protocol, top.pool)
         for _ in range(_MAX_DEPTH):
-            # A guest can write anything to a raw image, such as a header.
-            if not (disk.format == "qcow2" and disk.protocol == "file" and is_local_file(disk.source)):
-                break
-            name, format = _backing(disk.source)
+            name, format = _backing(disk.path) if _has_header(disk) else ("", "")
             if not name:
                 break
-            protocol, source = _located(name, disk.source)
-            disk = Disk(top.device, kind=top.kind, protocol=protocol, source=source, format=format, top=top.name)
-            disk.volume = disk.identify()
+            disk = replace(_behind(top, "backing-store", *_located(name, disk.path)), format=format)
             if not disk.is_template_of(top):
-                yield replace(disk, role="backing-store")
+                yield disk
+
+
+def other_names(disks: Iterable[Disk]) -> Iterator[Disk]:
+    """Their data files, and what they or those are links to."""
+    files = [disk for disk in disks if disk.path]
+    shared = shared_mounts() if files else set()
+    for disk in files:
+        name = _data_file(disk.path) if _has_header(disk) else ""
+        data = [_behind(disk, "data-file", *_located(name, disk.path))] if name else []
+        yield from data
+        for each in (disk, *data):
+            if each.path.startswith("/") and (target := behind_links(each.path, shared)) != os.path.normpath(each.path):
+                image = _behind(each, "link-target", *_located(target, ""))
+                if image.volume or not each.volume:  # Otherwise the link names it.
+                    yield image
+
+
+def _behind(top: Disk, role: Role, protocol: str, source: str) -> Disk:
+    disk = Disk(top.device, kind=top.kind, protocol=protocol, source=source, role=role, top=top.top or top.name)
+    disk.volume = disk.identify()
+    is_base = "backing-store" in (role, top.role)  # Clones rest on one image.
+    disk.access = {"shareable": "true" if is_base else top.access.get("shareable", "")}
+    return disk
+
+
+def _has_header(disk: Disk) -> bool:
+    """A guest can write anything to a raw image, such as a header."""
+    return bool(disk.format == "qcow2" and disk.path and is_local_file(disk.path))
 
 
 def _located(name: str, above: str) -> tuple[str, str]:
@@ -70,19 +98,30 @@ def _backing(path: str) -> tuple[str, str]:
                 return "", ""
             file.seek(0)
             header = file.read(place)
-            return file.read(min(length, _MAX_NAME_BYTES)).decode(errors="replace"), _backing_format(header, version)
+            # An old header gives no format. The domain's definition may then say that it is qcow2.
+            format = _extension(header, version, _BACKING_FORMAT) or "qcow2"
+            return file.read(min(length, _MAX_NAME_BYTES)).decode(errors="replace"), format
     except FileNotFoundError:  # The VM cannot start.
         return "", ""
 
 
-def _backing_format(header: bytes, version: int) -> str:
-    """An old header gives none. The domain's definition may then say that it is qcow2."""
+def _data_file(path: str) -> str:
+    with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+        start = file.read(_FEATURES.size).ljust(_FEATURES.size, b"\0")
+        (magic, version, *_), (cluster, features) = _HEADER.unpack_from(start), _FEATURES.unpack(start)
+        if magic == _MAGIC and version > 2 and features & _HAS_DATA_FILE:
+            file.seek(0)
+            return _extension(file.read(min(1 << min(cluster, 31), _MAX_CLUSTER_BYTES)), version, _DATA_FILE)
+    return ""
+
+
+def _extension(header: bytes, version: int, wanted: int) -> str:
     with contextlib.suppress(struct.error):  # At the end of the extensions.
         at = _WORD.unpack_from(header, _LENGTH_AT)[0] if version > 2 else _OLD_HEADER_BYTES
         while (found := _EXTENSION.unpack_from(header, at))[0]:
             kind, length = found
             at += _EXTENSION.size
-            if kind == _BACKING_FORMAT:
-                return header[at : at + length].decode(errors="replace")
+            if kind == wanted:
+                return header[at : at + min(length, _MAX_NAME_BYTES)].decode(errors="replace")
             at += -(-length // 8) * 8
-    return "qcow2"
+    return ""

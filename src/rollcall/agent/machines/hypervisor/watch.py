@@ -7,7 +7,7 @@ import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from xml.etree.ElementTree import ParseError
+from xml.etree.ElementTree import ParseError, fromstring
 
 import libvirt
 
@@ -226,10 +226,22 @@ def _read(handle: libvirt.virDomain, power: str, is_leftover: bool) -> Domain:
     if domain.is_active and handle.isPersistent():
         domain.add_next_boot(parse(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE), ""))
     unopened = [disk for disk in domain.further_disks if disk.role == "next-boot"] + (domain.dormant or [])
+    for disk in domain.disks + unopened:
+        disk.folder = _folder_of(handle.connect(), disk.pool) if disk.pool else ""
     domain.further_disks += list(overlays.bases(unopened if domain.is_active else unopened + domain.disks))
+    domain.further_disks += list(overlays.other_names(domain.disks + domain.further_disks + (domain.dormant or [])))
     if domain.manager != "nova":
         domain.leases = leases.of(handle, domain)
     return domain
+
+
+def _folder_of(connection: libvirt.virConnect, pool: str) -> str:
+    """Empty if the pool cannot be read, or its volumes are no files."""
+    with contextlib.suppress(libvirt.libvirtError):
+        root = fromstring(connection.storagePoolLookupByName(pool).XMLDesc())
+        if root.get("type") in ("dir", "fs", "netfs"):
+            return root.findtext("target/path", "")
+    return ""
 
 
 def _before_rescue(domain: Domain) -> str:
