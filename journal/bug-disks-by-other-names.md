@@ -1,6 +1,6 @@
-# A volume that a stopped VM reaches by another name is given to a second VM
+# A volume that a stopped VM reaches by another name was given to a second VM
 
-**Found by** an independent tester (a model), part: connectors. Open.
+**Found by** an independent tester (a model), part: connectors.
 
 **How it shows.** A VM has run with a volume and is switched off. `provision` with that volume answers `created`, and the new VM
 runs on it. The first VM's disk is one of these:
@@ -15,4 +15,12 @@ Neither a link nor a data file shows while the VM runs, either. Only storage tha
 
 **Promise.** 5: no single-attach volume is given out twice.
 
-**Test.** tests/real/machines/test_disks_by_other_names.py. With the volume's own path, a backing file, or the overlay's path, each is refused.
+**Fix.** `overlays.other_names` follows the links in each disk's path and reads each local qcow2 header's data file, whether the VM runs or not.
+What it finds is held, or raises the doubt that it would under its own name. A pool's folder comes from libvirt. If that cannot be read, a stopped VM's qcow2
+disk in it raises a doubt. Links are not followed on a file server, which could hang, nor under /dev, where the first name says most.
+
+Nothing shows a hard link or a bind mount of a volume's file by name, and a header on a file server is still not read.
+
+**Cost.** At each scan, a `readlink` for each part of each file's path, a header for each running qcow2 disk, and a call for each disk in a pool.
+
+**Test.** tests/machines/test_links.py, and tests/real/machines/test_disks_by_other_names.py. With the volume's own path, a backing file, or the overlay's path, each is refused.
