@@ -110,7 +110,7 @@ class Scripted:
         return [arguments for name, arguments in self.calls if name == method]
 
     def __getattr__(self, method):
-        async def run(*arguments, serial=""):
+        async def run(*arguments, serial="", since=0):
             self.calls.append((method, arguments))
             step = self.script[method]
             if isinstance(step, Exception):

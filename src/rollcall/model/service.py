@@ -6,6 +6,7 @@ the time it is applied.
 """
 
 from collections.abc import AsyncIterator
+from math import inf
 from typing import Literal, Protocol
 
 from rollcall.model import requests, views
@@ -61,6 +62,8 @@ class Service(Protocol):
         share of `backup_part`: the API process proposes the part itself."""
 
     async def part_saved(self, backup: str, number: int, *, serial: str) -> None: ...
-    async def decide(self, decision: requests.Decision, who: str, *, serial: str) -> views.Decided: ...
+    async def decide(self, decision: requests.Decision, who: str, *, serial: str, since: float = inf) -> views.Decided:
+        """It was sent no earlier than `since`, by this machine's monotonic clock."""
+
     async def provision(self, request: requests.Provision, who: str, *, serial: str) -> views.Provisioned:
         """Waits up to 15 s for the outcome, and then says `uncertain`."""

@@ -23,7 +23,7 @@ class Checked(Proxy):
         self._verify_order(order)
         return await self._ask("rebuild", order, who, serial=serial)
 
-    async def decide(self, decision: requests.Decision, who: str, *, serial: str) -> object:
+    async def decide(self, decision: requests.Decision, who: str, *, serial: str, since: float) -> object:
         if isinstance(decision.what, requests.Epoch):
             verify(decision.what.generation, Generation, self._key)
         elif isinstance(decision.what, requests.Revoke) and decision.what.signed:
@@ -33,4 +33,4 @@ class Checked(Proxy):
         elif isinstance(decision.what, requests.Apply):
             approvals = decision.what.approvals
             await asyncio.to_thread(lambda: [verify(approval, Approval, self._key) for approval in approvals])
-        return await self._ask("decide", decision, who, serial=serial)
+        return await self._ask("decide", decision, who, serial=serial, since=since)

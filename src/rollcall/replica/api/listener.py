@@ -1,7 +1,9 @@
 """Serves an aiohttp application. It takes connections slowly, so that handshakes cannot crowd out requests."""
 
+import asyncio
 import socket
 import ssl
+import time
 from collections.abc import Callable
 from typing import cast
 
@@ -18,6 +20,21 @@ HANDSHAKE_TIMEOUT_S = 5
 MAX_LINE_BYTES = 256 << 10  # Room for an id of 64 KiB, percent-encoded.
 
 
+class Connection(web.RequestHandler):
+    __slots__ = ("quiet_since",)
+
+    def __init__(self, server: web.Server) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+            max_line_size=MAX_LINE_BYTES,
+            keepalive_timeout=IDLE_S,
+        )
+        self.quiet_since = time.monotonic()  # Its handshake's start, or its last answer. A request is sent after that.
+
+
 class Listener:
     def __init__(
         self,
@@ -26,14 +43,7 @@ class Listener:
         on_refusal: Callable[[str, str], None] | None = None,
         shares_port: bool = False,
     ) -> None:
-        self._runner = web.AppRunner(
-            app,
-            access_log=None,
-            auto_decompress=False,
-            max_line_size=MAX_LINE_BYTES,
-            keepalive_timeout=IDLE_S,
-            shutdown_timeout=0.1,
-        )
+        self._runner = web.AppRunner(app, shutdown_timeout=0.1)
         self._tls, self._on_refusal, self._shares_port = tls, on_refusal, shares_port
 
     async def start(self, address: str) -> "Listener":
@@ -48,7 +58,7 @@ class Listener:
             has_room=lambda: len(server.connections) < MAX_CONNECTIONS,
             on_refusal=self._refused,
         )
-        self._listener = listener.Listener(address, self._tls, server, policy)
+        self._listener = listener.Listener(address, self._tls, lambda: Connection(server), policy)
         self._listener.open()
         return self
 

@@ -71,6 +71,7 @@ class Call:
     serial: str
     query: Any
     body: Any
+    since: float  # As in `Connection.quiet_since`.
 
 
 @dataclass(frozen=True, slots=True)
@@ -157,7 +158,8 @@ ROUTES = (
     Route("POST", "/v1/write-off", "What retiring these hosts would write off. Changes nothing.",
           lambda c: c.relay.write_off(c.body), views.Losses, "survey", body=requests.Retire, max_bytes=4 << 20),
     Route("POST", "/v1/decide", "Record a decision, or apply an approved plan. Safe to repeat with the same `id`.",
-          lambda c: c.service.decide(c.body, c.who, serial=c.serial), views.Decided, "decide", "operate",
+          lambda c: c.service.decide(c.body, c.who, serial=c.serial, since=c.since),
+          views.Decided, "decide", "operate",
           body=requests.Decision, max_bytes=64 << 20),
     Route("POST", "/v1/rebuild", "Order the rebuild. Repeating it changes nothing.",
           lambda c: c.service.rebuild(c.body, c.who, serial=c.serial), views.Decided, "decide", "operate",

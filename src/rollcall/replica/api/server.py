@@ -19,7 +19,7 @@ from rollcall.model.signed import Signed
 from rollcall.model.views import Provisioned
 from rollcall.replica.api import http, machine, openapi
 from rollcall.replica.api.board import Board
-from rollcall.replica.api.listener import Listener
+from rollcall.replica.api.listener import Connection, Listener
 from rollcall.replica.api.monitoring import Monitoring
 from rollcall.replica.api.proxy import Proxy, StoreLink
 from rollcall.replica.api.routes import LANE_LIMITS, OUTCOME_STATUS, RANK, ROUTES, Call, Route
@@ -85,6 +85,8 @@ class Api:
             if error.code == http.Shed.code:
                 await self._await_turn_to_shed("write" if request.method in ("POST", "PUT") else "read")
             raise
+        finally:
+            cast(Connection, request.protocol).quiet_since = time.monotonic()
 
     async def _await_turn_to_shed(self, kind: str) -> None:
         """Shedding costs nearly as much as a read. A caller that is kept waiting cannot ask again meanwhile."""
@@ -119,8 +121,8 @@ class Api:
     async def _run(self, route: Route, request: web.Request) -> web.StreamResponse:
         query = http.read_query(request, route.query or Request)
         body = route.body and await http.read_body(request, route.body, route.max_bytes)
-        caller = request[_CALLER]
-        result = await route.run(self._call(caller.name, caller.serial, query, body))
+        caller, since = request[_CALLER], cast(Connection, request.protocol).quiet_since
+        result = await route.run(self._call(caller.name, caller.serial, query, body, since))
         if route.method == "GET":  # A replica that lagged has caught up for this read, and may know of a revocation.
             self._check(caller, route.path)
         if route.answer is None:

@@ -7,6 +7,7 @@ import random
 import secrets
 import shutil
 import time
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any, BinaryIO
 
@@ -47,6 +48,7 @@ JUDGING_REST = 5
 JUDGING_CALM_S = 1.0  # A storm whose rows have stood still for this long may not be over soon.
 POLL_S = 0.001  # While an entry waits for its rows to be indexed.
 CHORES_EVERY_S = 0.25
+INDEXES_KEPT_S = 200  # Longer than a connection may idle, and then take over a body.
 SNAPSHOT_BYTES = 32 << 20  # Of log since the last snapshot.
 SNAPSHOT_CALM_S = 3.0  # A snapshot waits this long after the last bulk of reports, so it stays out of a storm.
 SNAPSHOT_POOL_BYTES_PER_S = 80 << 20  # A snapshot of a ledger with so many bytes of text takes about a second.
@@ -91,6 +93,7 @@ class Driver:
         self._chores_at = self._bulk_at = self._busy_at = time.monotonic()
         self._bytes_seen = self._signed_told = 0
         self._revoked_told: object = None
+        self._indexes: deque[tuple[float, int]] = deque(maxlen=round(INDEXES_KEPT_S / CHORES_EVERY_S))
         self._poll: asyncio.TimerHandle | None = None
         self._snapshot: asyncio.Task[None] | None = None
 
@@ -269,6 +272,7 @@ class Driver:
         now, node = time.monotonic(), self.node
         if now < self._chores_at + CHORES_EVERY_S:
             return
+        self._indexes.append((now, node.world.state.index))
         self._tell_revoked()
         self._log_watch.ask()
         self._chores_at = now
@@ -300,6 +304,10 @@ class Driver:
         if not self._snapshot and (self._migrated or (calm and node.applied_bytes > max(SNAPSHOT_BYTES, size // 4))):
             self._migrated = False
             self._snapshot = self.loop.create_task(self._take_snapshot())
+
+    def index_by(self, moment: float) -> int:
+        """An index that the log had reached by then."""
+        return max(1, next((index for at, index in reversed(self._indexes) if at <= moment), 0))
 
     def _tell_revoked(self) -> None:
         if len(documents := self.node.world.state.revocations) != self._signed_told:  # The API reads them there.

@@ -5,6 +5,7 @@ import hashlib
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
+from math import inf
 
 import msgspec
 
@@ -15,6 +16,7 @@ from rollcall.model.ids import vm_for
 from rollcall.model.protocol.gateway import Turned
 from rollcall.replica.control.node import PROPOSE_AGAIN_S, Done
 from rollcall.replica.ledger import entries, jobs, parts, terms, tracker
+from rollcall.replica.ledger.decisions import lateness
 from rollcall.replica.ledger.decisions.hosts import retirable
 from rollcall.replica.ledger.world import JUDGED_KEYS, World
 from rollcall.replica.queries import diff, explain, losses, plans, queue, readings, search, status
@@ -32,6 +34,7 @@ MAX_JOBS = 20_000
 MAX_SCOPES_LISTED_HERE = 1000  # About 30 ms.
 TURNED_EVERY_S = 0.2
 SECRET_BYTES = 16
+PROMPT_S = 2.0  # A decision counts as made this long after its connection was last heard, since stores lag a little.
 COMPARED_AT_ONCE = 2000
 
 
@@ -241,13 +244,29 @@ class StoreService:
             if await self.part_wanted(backup, number):
                 raise self._not_done(serial)
 
-    async def decide(self, decision: requests.Decision, who: str, *, serial: str) -> views.Decided:
+    async def decide(self, decision: requests.Decision, who: str, *, serial: str, since: float = inf) -> views.Decided:
         if isinstance(decision.what, requests.Seal):
             await self._call_for_seal()
         if isinstance(decision.what, requests.Seal | requests.Release):
             await self._await_roll_call()
             await self._judge_all(WRITE_S)  # Or else applying it would, in one step.
+        if not decision.after and lateness.can_undo(decision):
+            decision = await self._dated(decision, since + PROMPT_S)
         return await self._decide(decision.id, entries.Decide(who, decision, secrets.token_bytes(SECRET_BYTES)), serial)
+
+    async def _dated(self, decision: requests.Decision, made_at: float) -> requests.Decision:
+        """It does not say what its sender had seen. If it may be older than a word on its subject, it is shed: a sender
+        that still waits asks again, and one that has given up does not."""
+        deadline = time.monotonic() + WRITE_S
+        while not await self._confirmed():
+            if time.monotonic() > deadline:
+                raise self._no_quorum()
+        world = self._node.world
+        may_be_late = made_at < time.monotonic() and decision.id not in world.state.decided_terms
+        if may_be_late and lateness.is_overtaken(world, decision, self._driver.index_by(made_at)):
+            message = "Another decision on the same matter may be newer than this one. Nothing was changed."
+            raise Unavailable(message, code="overloaded", next_step="If you still mean it, send it again.")
+        return msgspec.structs.replace(decision, after=world.state.index)
 
     async def _call_for_seal(self) -> None:
         index, deadline, again_at = (await self._world()).state.index, time.monotonic() + WRITE_S, 0.0

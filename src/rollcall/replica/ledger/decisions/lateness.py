@@ -18,9 +18,13 @@ _TIMELESS = requests.RollCall | requests.Revoke | requests.Apply | requests.AddS
 
 
 def check(state: State, after: int, subjects: list[str]) -> None:
-    """`after` is 0 if the sender did not say."""
-    if after and after < max(state.spoken_floor, *(state.spoken.get(subject, 0) for subject in subjects)):
+    if _is_spoken_of(state, after, subjects):
         raise _overtaken()
+
+
+def _is_spoken_of(state: State, after: int, subjects: list[str]) -> bool:
+    """`after` is 0 if the sender did not say."""
+    return 0 < after < max(state.spoken_floor, *(state.spoken.get(subject, 0) for subject in subjects))
 
 
 def _overtaken() -> Refused:
@@ -35,10 +39,26 @@ def note(state: State, subjects: list[str]) -> None:
             state.spoken_floor = next(iter(state.spoken.values()))
 
 
+def can_undo(decision: requests.Decision) -> bool:
+    return not isinstance(decision.what, _TIMELESS)
+
+
+def is_overtaken(world: World, decision: requests.Decision, after: int) -> bool:
+    subjects, rivals = _subjects(world, decision)
+    return _is_spoken_of(world.state, after, subjects + rivals) or 0 < after < world.state.backup_index
+
+
 def admit(world: World, decision: requests.Decision) -> None:
-    state, what = world.state, decision.what
-    if isinstance(what, _TIMELESS):
+    if not can_undo(decision):
         return
+    if is_overtaken(world, decision, decision.after):
+        raise _overtaken()
+    note(world.state, _subjects(world, decision)[0] + [_RETIREMENT] * isinstance(decision.what, requests.Retire))
+
+
+def _subjects(world: World, decision: requests.Decision) -> tuple[list[str], list[str]]:
+    """Its own, and the others that it must not come behind."""
+    what = decision.what
     subjects, rivals = [terms.digest(decision).hex()], [EPOCH]
     if isinstance(what, requests.OnHosts):
         subjects += [*(f"host {host}" for host in hosts.meant(world, what)), *(f"rack {rack}" for rack in what.racks)]
@@ -48,7 +68,4 @@ def admit(world: World, decision: requests.Decision) -> None:
         rivals.append(_ROSTER)
     if isinstance(what, requests.Epoch):
         subjects = [EPOCH]
-    check(state, decision.after, subjects + rivals)
-    if 0 < decision.after < state.backup_index:
-        raise _overtaken()
-    note(state, subjects + [_RETIREMENT] * isinstance(what, requests.Retire))
+    return subjects, rivals
