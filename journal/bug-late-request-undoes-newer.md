@@ -35,5 +35,11 @@ A roster of over 1,000 hosts is taken in slices. If a rival order lands between 
 so those hosts are waited for. `rebuild` then tries again by itself. One run of this change's tests stalled on a busy machine with two tests
 unfinished, for a reason that was not found.
 
-**Still open** (`tests/ledger/test_late_limits.py`, expected to fail). A raw request with no `after` can land late. No fix is possible: its bytes
-are those of a new request, and refusing both would break programs written for 0.3.0.
+**A raw decision with no `after`** has the bytes of a new one, but its connection says how early it can have been sent: after the handshake
+began, or after the last answer. The replica looks up how far its log had come by then. If the subject has been decided since, it answers 429.
+A sender that still waits asks again, which is then fresh, so programs written for 0.3.0 go on. One that has given up does not. A decision that passes
+gets the present index as its `after`, so it cannot land late from inside a replica that is cut off either. The test is `tests/outsider/test_late_raw_decision.py`.
+It costs one read for each such decision, and a 429 on an idle connection after someone else's word on the same subject.
+
+**Still open** (`tests/ledger/test_late_limits.py`, expected to fail). The replica allows 2 s, because its store may not yet have applied what the sender has just
+decided at another, and a script that never repeats would fail. So a decision that is repeated and countermanded within those 2 s can still land last.
