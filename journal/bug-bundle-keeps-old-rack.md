@@ -30,10 +30,22 @@ calls them. `check_host` wants the subnet to reach every rack in `Cables.rival_r
 each. That includes the old rack of a moved host, which calls the new one's. With no cables, no `rack` settings and no roster file, such a
 provision calls everyone. A host in dispute takes no VM in a subnet of only one of its racks. No format changes.
 
-**What remains.** `rollcall hosts` shows the rack on record, and the queue has no item for a dispute. A stale setting that no cable
-or roster row contradicts is believed, as `roster confirm` with no file says it may be. A moved host whose old rack has no other cabled
-hypervisor looks like one that shares a switch: it is called in both racks, but can get a VM of the old one.
-`tests/ledger/test_beyond_evidence.py` shows that, and is expected to fail.
+## An old rack that is empty, a stale roster, and what the operator sees
+
+A host that had left its rack empty could still get a VM of that rack, and so could one whose roster row was as stale as its setting. No command showed a dispute.
+
+**Fix.** The leader chooses hosts by a stricter rule. A cable to another rack's switch is a dispute whatever the roster says, if the host's own rack's switch
+leads to others. Without a roster row it is one too, unless the two racks seem to share the switch: the host's rack has none that has reported, and
+other hosts of it use that one. A switch in a rack with no hypervisors, such as a core switch, disputes nothing by this second test. The ledger checks
+a choice by the earlier rule, so a stored log means what it did. `rollcall hosts` describes each dispute, and the queue has one item for them.
+
+**Cost.** A rack of one hypervisor that uses another rack's switch needs a roster file before a subnet of that rack alone takes VMs. So does a rack that uses another's
+switch and has a machine of the kind `switch` itself. Two tests had such a rack of one, and now have two hosts in it. A host that is cabled only to the next rack, unlike
+its neighbours, takes no VM of a subnet that reaches only one of the two.
+
+**What remains.** A stale setting that no cable or roster row contradicts is believed, as `roster confirm` with no file says it may be. Several hosts that all left a rack
+whose switch is gone too give the same reports as two racks that share a switch. They are called in both racks, but can get a VM of the old one. Refusing that would
+make every cloud with shared switches wait for a roster file. `tests/ledger/test_beyond_evidence.py` shows it, and is expected to fail.
 
 **Tests.** `tests/outsider/test_bundle_keeps_old_rack.py`, `tests/outsider/test_cabled_host_not_called.py`, and
 `test_a_host_that_answers_counts_where_it_could_be` with those after it in `tests/ledger/test_cables.py`.

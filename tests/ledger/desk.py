@@ -127,7 +127,7 @@ class Desk:
 
     def decide(self, what):
         id = f"decision-{next(self._numbers)}"
-        self.commit(entries.Decide("operator", requests.Decision(id=id, what=what)))
+        self.commit(entries.Decide("operator", requests.Decision(id=id, what=what), wary=True))
         decided, problem = self.world.state.decided[id]
         return decided or problem
 

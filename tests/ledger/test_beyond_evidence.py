@@ -3,7 +3,7 @@
 import pytest
 
 from tests.ledger.desk import Desk, host_row, rows
-from tests.ledger.test_cables import fleet
+from tests.ledger.test_cables import SHARED, fleet, without
 from tests.ledger.test_second_machine import WEB, first_machine, succeed
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
@@ -57,7 +57,7 @@ def test_a_restored_store_does_not_refuse_a_request_whose_vm_is_on_a_silent_host
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-bundle-keeps-old-rack.md")
-def test_a_host_that_left_a_rack_empty_takes_no_vm_of_that_rack():
-    """`x` is now in r2, but its setting says r1. The two racks might as well share a switch."""
-    desk = fleet({"sw2": "b x", "sw3": "c"}, racks={"r1": ["x"], "r2": ["sw2", "b"], "r3": ["sw3", "c"]}, dark=())
+def test_hosts_that_all_left_a_rack_with_no_switch_on_record_take_no_vm_of_that_rack():
+    """`a` and `x` are now in r2, but their settings say r1. The two racks might as well share a switch."""
+    desk = fleet(SHARED, racks=without("sw1"), dark=())
     assert desk.provision("new", subnet="s1", host="x").outcome != "created"

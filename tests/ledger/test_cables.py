@@ -5,9 +5,9 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import proofs
+from rollcall.replica.ledger import entries, proofs
 from rollcall.replica.ledger.cables import UNLISTED
-from rollcall.replica.queries import queue
+from rollcall.replica.queries import queue, status
 from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.sim.truth import merged
@@ -112,7 +112,7 @@ def test_one_item_names_the_command_that_accounts_for_every_rack():
 
 
 def test_a_silent_switch_is_one_cause_and_blocks_only_the_racks_that_it_serves():
-    desk = fleet(WHOLE | {"sw3": "b c"}, racks=without("sw2"), dark=())
+    desk = fleet(WHOLE | {"sw3": "b b2 c"}, racks=RACKS | {"r2": ["b", "b2"]}, dark=())
     desk.cut("sw3")
     assert (awaiting(desk, "sw3"), awaiting(desk, UNLISTED)) == ("s2 s3", "")
     assert desk.read("vm", "old") == "unknown unconfirmed"
@@ -123,9 +123,9 @@ def test_a_silent_switch_is_one_cause_and_blocks_only_the_racks_that_it_serves()
 
 
 def test_the_switch_that_accounts_for_a_rack_must_answer_the_roll_call_too():
-    desk = fleet(WHOLE | {"sw3": "b c"}, racks=without("sw2"), dark=())
+    desk = fleet(WHOLE | {"sw3": "b b2 c"}, racks=RACKS | {"r2": ["b", "b2"]}, dark=())
     subnet, asked = desk.world.topology.subnet("s2"), desk.world.state.index
-    desk.roll_call("b")
+    desk.roll_call("b", "b2", "c")
     assert not desk.world.cover.reach(subnet).covered(asked) and "sw3" in desk.world.cover.members(subnet)
     assert desk.provision("new", subnet="s2").outcome == "created"
 
@@ -166,6 +166,7 @@ def test_a_dark_host_is_awaited_where_it_could_be(case):
 
 
 MOVED, SHARED, NAMELESS = WHOLE | {"sw1": "a", "sw2": "b x"}, {"sw2": "a b x", "sw3": "c"}, {"now_in": {"x": ""}}
+ALONE, CORE = RACKS | {"r1": ["x"]}, {"core": ["sw9"]}
 # The subnets that call it, and those that may put a VM on it.
 ANSWERING = {
     "at home": ("s1", "s1", WHOLE, {}),
@@ -174,7 +175,11 @@ ANSWERING = {
     "it names no rack, and a roster moves it": ("s2", "s2", {}, NAMELESS | {"roster": {"x": "r2"}}),
     "cabled elsewhere": ("s1 s2", "", MOVED, {}),
     "it names no rack, and is cabled elsewhere": ("s1 s2", "", MOVED, NAMELESS),
-    "cabled elsewhere than the roster says": ("s1 s2", "s1", MOVED, {"roster": {"x": "r1"}}),
+    "cabled elsewhere than the roster says": ("s1 s2", "", MOVED, {"roster": {"x": "r1"}}),
+    "it was its rack's only host": ("s1 s2", "", {"sw2": "b x", "sw3": "c"}, {"racks": ALONE}),
+    "a roster says that it still is": ("s1 s2", "s1", {"sw2": "b x"}, {"racks": ALONE, "roster": {"x": "r1"}}),
+    "all have left their rack's switch": ("s1 s2", "", SHARED, {}),
+    "its switch has no rack of hosts": ("s1", "s1", {"sw2": "b", "sw3": "c", "sw9": "x"}, {"racks": ALONE | CORE}),
     "cabled to two racks": ("s1 s2", "s1", WHOLE | {"sw2": "b x"}, {}),
     "two racks share its switch": ("s1 s2", "s1", SHARED, {"racks": without("sw1")}),
     "a roster picks one": ("s1", "s1", SHARED, {"racks": without("sw1"), "roster": {"x": "r1"}}),
@@ -378,3 +383,66 @@ def test_what_is_cached_never_changes_the_answer(seed):
         for name in (random.choice(hosts), "alias", UNLISTED):
             awaiting(desk, name)
             calling(desk, name)
+
+
+def test_a_dispute_about_a_rack_is_shown_until_it_is_mended():
+    desk, dispute = fleet(MOVED, dark=()), "it is on record in rack r1, but its cable to sw2 puts it in r2"
+    assert {view.host: view.detail for view in status.hosts(desk.world) if view.detail} == {"x": dispute}
+    (item,) = queue.queue(desk.world)
+    assert item.id == "rack-dispute" and f"x: {dispute}." in item.evidence
+    desk.decide(requests.Roster(hosts=[host_row("x", "r2")]))
+    assert "the roster puts it in r2" in queue.queue(desk.world)[0].evidence[0]
+    desk.report("x", rows(hosts=[host_row("x", "r2")]), rows(hosts=[host_row("x", "r1")]))
+    desk.roll_call()
+    assert not queue.queue(desk.world) and not any(view.detail for view in status.hosts(desk.world))
+
+
+@pytest.mark.parametrize("case", ANSWERING)
+def test_every_host_with_a_rival_rack_is_found(case):
+    _, hosting, cables, options = ANSWERING[case]
+    desk = fleet(cables, dark=(), **options)
+    assert ("x" in also_after_a_restart(desk, lambda: desk.world.cover.disputed())) == (not hosting)
+
+
+R1 = ("sw1", "a", "x")
+# The cables, who is dark besides `x`, other options, and whom a word on r1 takes in.
+WORD_ON_A_RACK = {
+    "all dark": (WHOLE, R1, {}, "a sw1 x"),
+    "cabled elsewhere": (MOVED, R1, {}, "a sw1"),
+    "left out by the rack's switch": (WHOLE | {"sw1": "a"}, ("a", "x"), {}, "a"),
+    "the racks share a switch": (SHARED, R1, {"racks": without("sw1")}, "a x"),
+}
+
+
+@pytest.mark.parametrize("act", [requests.Attest, requests.Retire])
+@pytest.mark.parametrize("case", WORD_ON_A_RACK)
+def test_a_word_on_a_rack_leaves_out_those_that_have_left_it(act, case):
+    cables, dark, options, expected = WORD_ON_A_RACK[case]
+    desk = fleet(cables, dark=dark, **options)
+    desk.decide(act(racks=["r1"]))
+    assert sorted(desk.world.state.attested | desk.world.state.map.retired) == expected.split()
+
+
+def test_a_host_that_has_left_its_rack_must_be_named_or_be_in_another_that_is():
+    desk = fleet(MOVED)
+    assert "seem to have left" in desk.decide(requests.Attest(racks=["r1"])).message
+    assert "rollcall attest --host x" in queue.queue(desk.world)[0].commands
+    for what in (requests.Attest(racks=["r1", "r2"]), requests.Attest(racks=["r1"], hosts=["x"])):
+        assert desk.decide(what).count == desk.decide(requests.Readmit(racks=["r1"])).count == 1
+
+
+def test_a_stored_word_on_a_rack_keeps_its_meaning():
+    desk = fleet(MOVED)
+    desk.commit(entries.Decide("operator", requests.Decision(id="old", what=requests.Attest(racks=["r1"]))))
+    assert list(desk.world.state.attested) == ["x"]
+
+
+def test_a_roster_places_a_host_until_its_cable_is_pulled():
+    desk, roster = fleet(WHOLE, roster={"x": "r1"}), requests.Roster(hosts=[host_row("x", "r1")])
+    for _ in range(2):
+        assert awaiting(desk) == "s1"
+        desk.report("sw1", removed=links("sw1", "x"))
+        assert awaiting(desk) == "s1 s2 s3"
+        desk.decide(roster)
+        assert awaiting(desk) == "s1"
+        desk.report("sw1", links("sw1", "x"))

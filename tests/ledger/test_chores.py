@@ -110,6 +110,19 @@ def test_a_long_roster_counts_only_once_it_is_all_in_and_a_bad_row_changes_nothi
         assert "toaster" in problem.message and not desk.world.state.roster and not desk.world.topology.hosts
 
 
+def test_a_release_waits_until_the_traces_have_been_followed(desk, monkeypatch):
+    """Or else its first slice would follow them all, in one step."""
+    left = [True] * 5
+    monkeypatch.setattr(tracker.Tracker, "step", lambda _: bool(left) and left.pop())
+    desk.commit(entries.Decide("operator", requests.Decision(id="slow", what=requests.Release()), deferred=True))
+    desk.restart()
+    for _ in range(5):
+        assert not desk.world.state.releases
+        desk.run(0.05)
+    desk.run(0.2)
+    assert desk.world.state.decided["slow"][0].count == len(SUBNETS)
+
+
 def test_status_does_not_follow_all_traces_in_one_step(desk, monkeypatch):
     left = [True] * (scopes.BRIEF_STEPS + 5)
     monkeypatch.setattr(tracker.Tracker, "step", lambda _: bool(left) and left.pop())

@@ -188,3 +188,17 @@ def test_a_serial_is_revoked_however_it_is_spelt(rebuilt, spelling):
 def test_what_is_no_serial_is_not_called_revoked(rebuilt, text):
     assert "not a serial" in rebuilt.desk.decide(requests.Revoke(serials=["ab", text])).message
     assert not rebuilt.desk.world.state.revoked
+
+
+@pytest.mark.parametrize("size", [1, 1500])
+@pytest.mark.parametrize("last", [[], ["right"]])
+def test_a_roster_that_is_only_observed_confirms_and_places_nothing(operator, size, last):
+    for prefix in ("wrong", "seen"):
+        names = {f"{prefix}{number}": "r1" for number in range(size)}
+        operator.run(roster=map(host_row, names), observe=True)
+        operator.desk.restart()
+        assert operator.racks() == names
+    operator.run(roster=[host_row(name) for name in last])
+    state = operator.desk.world.state
+    assert (state.roster, list(state.map.roster_hosts)) == (bool(last), last)
+    assert list(operator.racks()) == (last or list(names))

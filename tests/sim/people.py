@@ -182,7 +182,8 @@ class Operator(Caller):
                 self.sim.counts[f"{type(what).__name__.lower()}{'' if decided else ' refused'}"] += 1
                 then(decided)
 
-        self.write(id, entries.Decide("operator", requests.Decision(id=id, what=what), id.encode()), answered)
+        asked, deferred = requests.Decision(id=id, what=what), isinstance(what, requests.Release)
+        self.write(id, entries.Decide("operator", asked, id.encode(), wary=True, deferred=deferred), answered)
         return id
 
     def roster(self):

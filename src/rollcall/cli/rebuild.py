@@ -84,7 +84,10 @@ def _tell_read(backup: "Backup") -> None:
 
 def rebuild(
     backup: BackupOption = None,
-    roster: Annotated[Path | None, typer.Option(metavar="FILE", help="A hosts.csv that lists every host.")] = None,
+    roster: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="A hosts.csv that lists every host. With --observe it is not confirmed."),
+    ] = None,
     observe: Annotated[bool, typer.Option("--observe", help="Only look: fence nobody, and open nothing.")] = False,
     replace: Annotated[
         bool, typer.Option("--replace-backup", help="Drop the store's backup, for the one given or for none.")
@@ -109,6 +112,8 @@ def rebuild(
     print_status(status)
     if status.phase == "observing":
         say("Nothing was fenced, so nothing is proven gone: what was deleted since the backup reads unknown.")
+        if roster:
+            say("The roster is not confirmed. Check it against `rollcall hosts`, and give it to the real rebuild too.")
         say("Next: look at `rollcall diff` and `rollcall queue`, then rebuild without --observe.")
     else:
         say("Next: rollcall queue")

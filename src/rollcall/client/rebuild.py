@@ -201,7 +201,7 @@ def _begin(
         order = msgspec.structs.replace(unsigned, generation=generation, after=status.index)
         try:
             if roster:
-                both = msgspec.structs.replace(roster, order=order)
+                both = msgspec.structs.replace(roster, order=order, observed=not generation)
                 decided = client.decide(both, "rebuild --roster", after=status.index)
             else:
                 decided = client.rebuild(order)

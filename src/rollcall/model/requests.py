@@ -119,6 +119,7 @@ class Roster(Act, frozen=True, kw_only=True, omit_defaults=True):
 
     hosts: list[dict[str, str]] = []
     order: Rebuild | None = None  # To be carried out with it. If that is refused, so is this.
+    observed: bool = False  # Only expect these hosts, until another roster comes with an order. It confirms nothing.
 
 
 class Seal(Act, frozen=True, kw_only=True):

@@ -152,6 +152,8 @@ class Placement:
         job = Job(request, [], 0, state.generation)
         if proofs.foreign_backup(world) or isinstance(grant := proofs.check_request(world, job), list):
             return None
+        if request.host and proofs.check_host(world, grant.subnet, request.host, job, wary=True):
+            return None
         hosts = [request.host] if request.host else self._choose_host(world, grant.subnet, job, [])
         if not hosts or not isinstance(ip := self._address(world, grant, job, Draft(0)), str):
             return None
@@ -225,9 +227,9 @@ class Placement:
     def _host(self, world: World, subnet: Subnet, job: Job, draft: Draft, now: float, calls: Calls) -> str | Obstacle:
         """A host that has room, and has answered since the request came."""
         if fixed := job.request.host or (job.host if job.exported else ""):
-            obstacle = proofs.check_host(world, subnet, fixed, job)
+            obstacle = proofs.check_host(world, subnet, fixed, job, wary=True)
             return obstacle or proofs.answering(world, fixed, "hypervisor", job.asked) or fixed
-        draft.hosts = [host for host in draft.hosts if not proofs.check_host(world, subnet, host, job)]
+        draft.hosts = [host for host in draft.hosts if not proofs.check_host(world, subnet, host, job, wary=True)]
         if not draft.hosts or now > draft.chosen_at + PROBE_S:
             draft.chosen_at = now
             draft.hosts += self._choose_host(world, subnet, job, draft.hosts)
@@ -253,7 +255,7 @@ class Placement:
             while hosts:  # A shuffle that stops at the first to fit.
                 host, hosts[place] = hosts[place := self._random.randrange(len(hosts))], hosts[-1]
                 hosts.pop()
-                if host not in tried and not proofs.check_host(world, subnet, host, job):
+                if host not in tried and not proofs.check_host(world, subnet, host, job, wary=True):
                     return [host]
         return []
 

@@ -22,6 +22,7 @@ ROUND_GAP_S = 0.25  # Such calls come this far apart on average, and two at most
 STRAGGLER_S = 1.0  # Agents that have not reported hold one up until none of them has for this long.
 FEW_OWING = 0.01  # Of all hosts. Once it is only these, each further report holds it up no longer.
 REGULARS_GAPS = 3  # Between calls that follow only the end of some hosts' silence.
+PREPARE_S = 10.0  # A chore waits this long at most for what would make its first slice short.
 SLICES_AHEAD = 2  # Of a chore, so that the next is committed while one is applied.
 REMOVAL_GAP_S = 1.5  # The pace of roll calls that only confirm removals.
 CHORES_EVERY_S = 0.25
@@ -64,7 +65,7 @@ class Planner:
         self._paid_at = now - REMOVAL_GAP_S  # When the last call would have come, had each waited for the gap.
         self._wanted: _Wanted | None = None
         self._settled_at = self._waited_at = -inf
-        self._slices, self._slices_at = 0, now
+        self._slices, self._slices_at, self._prepared_at = 0, now, now
         self._doubts: dict[tuple[str, str, str], int] = {}
 
     def plan(self, world: World, now: float) -> list[entries.Planned]:
@@ -110,6 +111,10 @@ class Planner:
 
     def _next_slices(self, world: World, now: float) -> list[entries.Planned]:
         applied = world.state.slices
+        if not chores.prepare(world):
+            self._prepared_at = now
+        elif now < self._prepared_at + PREPARE_S:
+            return []
         if not chores.is_due(world):
             return []
         if self._slices < applied or now > self._slices_at + RETRY_S:

@@ -34,7 +34,8 @@ def apply(world: World, entry: log.Entry) -> None:
         state.at, content = decoded
         known = len(state.chores)
         _apply(world, content)
-        chores.begin(world, known)
+        if not (isinstance(written := prefetch.written(content), entries.Decide) and written.deferred):
+            chores.begin(world, known)
         world.claims.changed = True
         absences.remember(world, content)
         world.cover.keep_up()
@@ -102,11 +103,13 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.BackupPart():
             parts.add(world, entry)
         case entries.Begin():
+            state.map.wary |= entry.wary
             begin = partial(order.begin, world, entry.order)
             decisions.decide(world, entry.id, entry.who, "", begin, entry.secret)
         case entries.Decide(_, decision) if terms.is_forgotten(state, decision):
             world.effects.finished.append(decision.id)
         case entries.Decide(who, decision):
+            state.map.wary |= entry.wary
             act = partial(decisions.act, world, decision)
             if decision.id not in state.decided and decision.id not in state.decided_terms:
                 terms.keep(state, state.decided_terms, decision.id, terms.digest(decision), decisions.MAX_DECIDED)

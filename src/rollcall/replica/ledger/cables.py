@@ -118,19 +118,65 @@ class Cables:
         """With no roster, a rack's gaps block it anyway."""
         return self._roster and any(rack in self._gaps for rack in racks)
 
-    def rival_racks(self, name: str) -> dict[str, str]:
-        """Where a roster or else a cable puts a host, if not in its rack on record, each with the witness.
+    def rival_racks(self, name: str, *, wary: bool) -> dict[str, str]:
+        """Where a roster or a cable puts a host, if not in its rack on record, each with the witness.
 
-        A rack may use another's switch, so a cable says so only if the rack's own switch leads to others alone."""
-        host = self._topology.hosts[name]
-        if (row := self._topology.map.roster_hosts.get(name)) and row.rack:
-            return {row.rack: "the roster"} if row.rack != host.rack else {}
-        racks = {self._rack_of(switch): switch for switch in self._topology.cables(name)}
-        if not racks or host.rack in racks:
+        A rack may use another's switch, so a cable says so only if the rack's own switch leads to others alone, and
+        no roster places the host. Stored logs are applied by that rule. Whoever chooses a host is `wary` as well: of a
+        roster that such a cable contradicts, and of a host that may have left its rack empty."""
+        topology = self._topology
+        host, rostered = topology.hosts[name], (row := topology.map.roster_hosts.get(name)) and row.rack
+        if rostered and rostered != host.rack:
+            return {rostered: "the roster"}
+        racks = {self._rack_of(switch): switch for switch in topology.cables(name)}
+        if not racks or host.rack in racks or (rostered and not wary):
             return {}
-        if not any(users > 1 and self._rack_of(s) == host.rack for s, users in self._serving[host.rack].items()):
-            return {}
+        serving, own = self._serving[host.rack], self._own_switches(host.rack)
+        if not any(serving[switch] > 1 for switch in own):
+            if rostered or not wary or self._shares_switches(host, racks.values()):
+                return {}
+            racks = {rack: switch for rack, switch in racks.items() if self._serving[rack or ""].get(switch, 0) > 1}
         return {rack: f"its cable to {switch}" for rack, switch in racks.items() if rack}
+
+    def _shares_switches(self, host: Host, switches: Iterable[str]) -> bool:
+        """Whether its rack seems to use these, which are another's: it has none itself, and the host has company."""
+        topology = self._topology
+        if any(topology.hosts[switch].reported for switch in self._own_switches(host.rack)):
+            return False
+        if host.answers and any(self._serving[host.rack].get(switch, 0) > 1 for switch in switches):
+            return True
+        others = [each for each in topology.records(topology.racks[host.rack]) if each.kind == "hypervisor"]
+        return len(others) > 1 and all(map(topology.cables_of, others))
+
+    def absentees(self, rack: str) -> dict[str, list[str]]:
+        """The silent hosts that are on record in the rack but seem to have left, each with where to, if known."""
+        topology, lost = self._topology, set(self._lost.get(rack, ()))
+        silent = (host for host in topology.records(topology.racks.get(rack, ())) if rack and not host.answers)
+        found = {host.name: list(self.rival_racks(host.name, wary=True)) for host in silent}
+        return {name: racks for name, racks in found.items() if racks or name in lost}
+
+    def disputed(self) -> list[str]:
+        """The hypervisors that answer, and have rival racks."""
+        if "disputed" not in self._few:
+            hosts, found = self._topology.hosts, set[str]()
+            for rack, names in self._rostered.by_owner.items():
+                found |= names.keys() - self._topology.racks.get(rack, ())
+            for rack in self._serving.by_owner:
+                found |= self._cabled_away(rack)
+            heard = (hosts[name] for name in found if hosts[name].answers and hosts[name].kind == "hypervisor")
+            self._few["disputed"] = sorted(h.name for h in heard if h.rack and self.rival_racks(h.name, wary=True))
+        return self._few["disputed"]
+
+    def _cabled_away(self, rack: str) -> set[str]:
+        """Those of the rack that its own switches do not lead to. None, if they merely share another's."""
+        serving, own, members = self._serving[rack], self._own_switches(rack), self._topology.racks.get(rack, ())
+        found = set[str]()
+        for switch in (switch for switch, users in serving.items() if switch not in own and (own or users == 1)):
+            found |= self._heard_behind[switch].keys() & members
+        return {name for name in found if not any(name in self._heard_behind[switch] for switch in own)}
+
+    def _own_switches(self, rack: str) -> list[str]:
+        return [switch for switch in self._serving[rack] if self._rack_of(switch) == rack]
 
     def is_beside_hypervisors(self, name: str) -> bool:
         """Whether cables place a silent host that has no rack. What only a core switch names may serve any rack."""
@@ -179,9 +225,9 @@ class Cables:
         return self._roster_rack(name, host) == host.rack != "" and self._serving[host.rack].get(switch, 0) > own_word
 
     def _roster_rack(self, name: str, host: Host) -> str:
-        """A roster confirms the rack that a host has given itself, until one of its cables is pulled."""
+        """A roster gives a host's rack, or confirms the one that it has given itself, until it is unplugged."""
         if (row := self._topology.map.roster_hosts.get(name)) and row.rack:
-            return row.rack
+            return "" if self._topology.has_left_roster_rack(name) else row.rack
         return self._topology.own_rack(host) if self._roster and not self._topology.was_unplugged(name) else ""
 
     def resume(self) -> None:
@@ -232,7 +278,8 @@ class Cables:
             self._silent.pop(host, None)
             for switch in cables:
                 facts.append((self._heard_behind, switch, name))
-            if not (cables or rostered) and (not topology.own_rack(host) or topology.was_unplugged(name)):
+            placed = cables or (rostered and not topology.has_left_roster_rack(name))
+            if not placed and (not topology.own_rack(host) or topology.was_unplugged(name)):
                 facts.append((self._roaming, "", name))
             return tuple(facts)
         self._silent[host] = None

@@ -8,7 +8,7 @@ has an entry of its own instead: the first is applied with the entry that asks f
 from collections.abc import Callable
 from functools import partial
 
-from rollcall.replica.ledger import absences, decisions, history, sessions
+from rollcall.replica.ledger import absences, decisions, history, sessions, tracker
 from rollcall.replica.ledger.decisions import hosts, release, roster, subnets
 from rollcall.replica.ledger.decisions.common import Result
 from rollcall.replica.ledger.state import Chore
@@ -24,11 +24,22 @@ KINDS: dict[str, tuple[int, _Work, _End | None]] = {
     "retire": (8, hosts.retire_some, hosts.retired),
     "check-roster": (1, roster.check_some, roster.checked),
     "roster": (1, roster.take_some, roster.confirmed),
+    "observed-roster": (1, roster.observe_some, roster.confirmed),
 }
 
 
 def is_due(world: World) -> bool:
     return bool(world.state.chores or world.claims.notes.unswept) or absences.is_due(world)
+
+
+def prepare(world: World) -> bool:
+    """A little of what the next slice would otherwise work out in one step. Returns whether there is more.
+
+    A release needs every VM's traces, which take seconds after a large `retire`. So each replica follows them between
+    entries, and the leader waits for that before it proposes the first slice. It changes no answer.
+    """
+    first = next(iter(world.state.chores), None)
+    return bool(first and first.kind == "release" and not first.next) and tracker.of(world).step()
 
 
 def begin(world: World, known: int) -> None:

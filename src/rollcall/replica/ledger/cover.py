@@ -255,10 +255,23 @@ class Cover:
         self._refresh_cables()
         return "" if self._storm else self._cables.describe(host)
 
-    def rival_racks(self, host: str) -> dict[str, str]:
+    def rival_racks(self, host: str, *, wary: bool = True) -> dict[str, str]:
         """Where the host is said to be other than in its rack on record, each with who says so."""
         self._refresh_cables()
-        return {} if self._storm else self._cables.rival_racks(host)
+        return {} if self._storm else self._cables.rival_racks(host, wary=wary)
+
+    def absentees(self, rack: str) -> dict[str, list[str]]:
+        """See `Cables.absentees`. A decision may rest on it, so it is exact even in a storm."""
+        self._refresh_cables()
+        if self._storm:
+            self._cables.resume()
+            self._cables.refresh()
+        return self._cables.absentees(rack)
+
+    def disputed(self) -> list[str]:
+        """The hypervisors that answer, and whose rack is in dispute."""
+        self._refresh_cables()
+        return [] if self._storm else self._cables.disputed()
 
     def unlisted_racks(self) -> dict[str, str]:
         """Racks that only a roster or more cables can account for, each with the reason."""

@@ -21,6 +21,7 @@ class Begin(Message, frozen=True):
     who: str
     order: Rebuild
     secret: bytes = b""  # Random. The store keeps the first that comes with a new generation.
+    wary: bool = False  # Sets `Map.wary`. The store always says so, but earlier versions did not.
 
 
 class BackupPart(Message, frozen=True):
@@ -32,7 +33,9 @@ class BackupPart(Message, frozen=True):
 class Decide(Message, frozen=True):
     who: str
     decision: Decision
-    secret: bytes = b""  # As in `Begin`.
+    secret: bytes = b""  # As in `Begin`,
+    wary: bool = False  # and so is this.
+    deferred: bool = False  # Even the first slice of its chore waits for a `Continue`.
 
 
 class Ask(Message, frozen=True):

@@ -21,9 +21,21 @@ def holder(world: World, listed: list[Row]) -> str:
     return next((vm for vm in vms if not world.claims.current("vms", (vm,))), "")
 
 
-def addresses(world: World) -> list[Key]:
+def _held_rows(world: World) -> list[Row]:
     if (backup := world.backup.columns) not in _held_addresses:
         texts, places = backup.values("ips", len(COLUMNS["ips"]))
         marked = np.array(["held_for" in text for text in texts], np.bool_)[places]
         _held_addresses[backup] = backup.rows("ips", np.flatnonzero(marked))
-    return [row[:2] for row in _held_addresses[backup] if holder(world, [row])]
+    return _held_addresses[backup]
+
+
+def addresses(world: World) -> list[Key]:
+    return [row[:2] for row in _held_rows(world) if holder(world, [row])]
+
+
+def hold_again(world: World) -> None:
+    """Call once a backup is whole. What it holds is news even if an earlier one listed it, unless released by name."""
+    state = world.state
+    for row in _held_rows(world) if state.listed_since and state.map.wary else ():
+        if row[:2] not in state.released:
+            state.listed_since.pop(row[:3], None)

@@ -6,7 +6,7 @@ indexed the others, so that no entry waits for that.
 """
 
 from rollcall.model import requests
-from rollcall.replica.ledger import absences, entries
+from rollcall.replica.ledger import absences, entries, left_out
 from rollcall.replica.ledger.state import State
 from rollcall.replica.ledger.world import World
 
@@ -41,6 +41,11 @@ def would_finish(state: State, entry: entries.Entry) -> bool:
     return is_own or entry == last_part(state)
 
 
+def _finish(world: World) -> None:
+    world.backup.finish()
+    left_out.hold_again(world)
+
+
 def change_backup(world: World, order: requests.Rebuild) -> None:
     state = world.state
     if _continues(state, order):
@@ -55,7 +60,7 @@ def change_backup(world: World, order: requests.Rebuild) -> None:
     state.backup_parts = 1 if requests.is_being_read(order.backup) else order.parts
     state.backup_missing = set(range(state.backup_parts + bool(state.backup_read_as))) - world.backup.parts.keys()
     if not state.backup_missing:
-        world.backup.finish()
+        _finish(world)
     world.backup_changed()
 
 
@@ -69,6 +74,6 @@ def add(world: World, part: entries.BackupPart) -> None:
             world.backup.add(part.number, part.block)
         state.backup_missing.remove(part.number)
         if not state.backup_missing:
-            world.backup.finish()
+            _finish(world)
             world.backup_changed()
     world.effects.finished.append(entries.part_id(part.backup, part.number))

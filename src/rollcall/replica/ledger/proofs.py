@@ -173,8 +173,12 @@ def _has_not_vouched(world: World, host: str) -> bool:
     return host in world.topology.hosts and not any(each and each.log_index > world.state.cold for each in reports)
 
 
+def _answered_since(world: World, host: str, index: int) -> bool:
+    return any(source.round > index for source in world.topology.sources.get(host, ()))
+
+
 def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
-    """A seal may rest on the word that a host is off. Once it is on again, its first report must come first."""
+    """A seal may rest on the word that a host is off or gone. Once it is on again, its first report must come first."""
     state = world.state
     if state.sealed[subnet.name] < state.cold and not verdicts.trusted_registrar(world, subnet):
         silent = world.cover.reach(subnet).missing
@@ -185,9 +189,10 @@ def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
             )
             next_step = "Restore it, attest that it is off (`rollcall attest`), or add a range (`rollcall subnet add`)."
             return Obstacle("subnet-blocked", message, next_step, silent)
-    if state.once_attested and subnet.name not in state.map.added_subnets:
-        reach = world.cover.reach(subnet)
-        if back := tuple(host for host in reach.unheard if host in state.once_attested):
+    if (state.once_attested or state.map.excused) and subnet.name not in state.map.added_subnets:
+        reach, excused = world.cover.reach(subnet), state.map.excused
+        owing = (host for host in reach.missing if host in excused and not _answered_since(world, host, excused[host]))
+        if back := tuple(dict.fromkeys([*(host for host in reach.unheard if host in state.once_attested), *owing])):
             message = f"Subnet {subnet.name} was sealed while a host was off that is back, but has yet to report"
             passing = bool(world.cover.host(back[0]).fresh)
             return Obstacle("subnet-blocked", message, "See `rollcall queue`.", back, passing=passing)
@@ -357,16 +362,20 @@ def room(world: World, source: Source, vm: str = "") -> tuple[int, int]:
     )
 
 
-def _check_reach(world: World, subnet: Subnet, host: str, rack: str) -> Obstacle | None:
+def describe_dispute(rack: str, rivals: dict[str, str]) -> str:
+    others = ", and ".join(f"{witness} puts it in {other}" for other, witness in rivals.items())
+    return f"it is on record in rack {rack}, but {others}"
+
+
+def _check_reach(world: World, subnet: Subnet, host: str, rack: str, wary: bool) -> Obstacle | None:
     """The subnet must reach every rack that the host is said to be in."""
-    rivals = world.cover.rival_racks(host) if rack else {}
+    rivals = world.cover.rival_racks(host, wary=wary) if rack else {}
     reached = [each in subnet.racks for each in (rack, *rivals)]
     if all(reached):
         return None
     if not any(reached):
         return Obstacle("host-out-of-reach", f"Subnet {subnet.name} does not reach {host}", "Choose another host.")
-    others = ", and ".join(f"{witness} puts it in {other}" for other, witness in rivals.items())
-    message = f"Subnet {subnet.name} may not reach {host}: it is on record in rack {rack}, but {others}"
+    message = f"Subnet {subnet.name} may not reach {host}: {describe_dispute(rack, rivals)}"
     next_step = (
         "Choose another host, or give its present rack both in `rollcall roster confirm FILE` and in its agent's "
         "`rack` setting, if it has one."
@@ -374,14 +383,15 @@ def _check_reach(world: World, subnet: Subnet, host: str, rack: str) -> Obstacle
     return Obstacle("host-out-of-reach", message, next_step)
 
 
-def check_host(world: World, subnet: Subnet, host: str, job: Job) -> Obstacle | None:
+def check_host(world: World, subnet: Subnet, host: str, job: Job, *, wary: bool = False) -> Obstacle | None:
+    """`wary` is for whoever chooses the host. See `Cables.rival_racks`."""
     request, known = job.request, world.topology.hosts.get(host)
     if not known or known.kind not in ("hypervisor", ""):
         return Obstacle("host-invalid", f"{host} is not a known hypervisor", "See `rollcall hosts`.")
     source = commandable(world, host, "hypervisor")
     if isinstance(source, Obstacle):
         return source
-    if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack)):
+    if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack, wary)):
         return obstacle
     vcpus, ram = room(world, source, request.vm)
     if vcpus < request.vcpus or ram < request.ram_mb:

@@ -21,10 +21,8 @@ def _runs_dnsmasq(world: World, name: str) -> bool:
 
 def _may_have_some(world: World, name: str) -> bool:
     """A name that only a witness gives is passed over: each host of a dark rack has one, as a tunnel's peer."""
-    known = world.state.map
-    listed = filter(None, (known.backup_hosts.get(name), known.roster_hosts.get(name)))
     return any(
         not world.topology.hosts[name].kind
         or ("switch" in row.attributes and "switch" in unpack_attributes(row.attributes).get("roles", "").split())
-        for row in listed
+        for row in world.state.map.listed(name)
     )

@@ -288,7 +288,7 @@ class LastCall(msgspec.Struct):
 class Chore(msgspec.Struct):
     """See `chores`."""
 
-    kind: Literal["grant", "seal", "release", "retire", "check-roster", "roster"]
+    kind: Literal["grant", "seal", "release", "retire", "check-roster", "roster", "observed-roster"]
     items: list[str]  # Subnets, hosts, the ids of sources, or pieces of a roster.
     next: int = 0
     done: list[str] = []  # Those on which it took effect.
@@ -298,6 +298,7 @@ class Chore(msgspec.Struct):
     racks: list[str] = []  # To be retired with the last slice.
     order: Rebuild | None = None  # It came with a roster, and is carried out with the last slice.
     secret: bytes = b""  # Of the decision's entry.
+    observed: bool = False  # The roster is only to be looked at.
 
 
 class Map(msgspec.Struct):
@@ -323,6 +324,17 @@ class Map(msgspec.Struct):
     volume_hosts: dict[str, None] = {}  # Those that have ever reported a volume,
     backup_volume_hosts: dict[str, None] = {}  # and those on which the backup puts one.
     former_gateways: dict[str, set[str]] = {}  # By subnet: all that its ended rows named.
+    observed_hosts: dict[str, HostRow] = {}  # Of a roster that was given only to observe.
+    # By host of a roster: the switches that had stopped leading to it by then, and have not led to it since.
+    pulled_before_roster: dict[str, list[str]] = {}
+    excused: dict[str, int] = {}  # By host: when it was last attested, readmitted or retired. A seal may rest on that.
+    # Whether the two above are kept, a word on a rack leaves out who has left it, and a backup's holds outlast an older
+    # release. The first decision that says so turns it on, so that the log before it keeps its meaning.
+    wary: bool = False
+
+    def listed(self, host: str) -> list[HostRow]:
+        """Its rows in the lists that the operator gave, the best first."""
+        return [each[host] for each in (self.roster_hosts, self.backup_hosts, self.observed_hosts) if host in each]
 
 
 class State(msgspec.Struct):

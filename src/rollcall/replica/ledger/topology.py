@@ -97,7 +97,7 @@ class Topology:
             self._count_guest(vm, 1)
         self._spaced_racks.update(filter(_is_spaced, self.map.retired_racks))
         named = [*self.map.backup_hosts, *self.map.roster_hosts, *self.map.named_hosts, *self.map.backup_holders]
-        for name in dict.fromkeys([*self.sources, *named]):
+        for name in dict.fromkeys([*self.sources, *named, *self.map.observed_hosts]):
             self._locate(self.record(name))
         self.rehoused.clear()
         for rows in self.map.reported_subnets.values():
@@ -325,6 +325,8 @@ class Topology:
             return row, "operator"
         if row := known.backup_hosts.get(name):
             return row, "backup"
+        if row := known.observed_hosts.get(name):
+            return row, "operator"
         if name in known.backup_holders:
             return HostRow(name), "backup"
         if host.sources or (name in known.named_hosts and not any(self._meant(name))):
@@ -332,8 +334,8 @@ class Topology:
         return None, "witness"
 
     def _rack_on_record(self, name: str) -> str:
-        rows = self.map.roster_hosts.get(name), self.map.backup_hosts.get(name)
-        return next((row.rack for row in rows if row and row.rack), "")
+        rows = self.map.listed(name)
+        return next((row.rack for row in rows if row.rack), "")
 
     def own_rack(self, host: Host) -> str:
         """The one that its agent has named, if any."""
@@ -343,8 +345,8 @@ class Topology:
     def _meant(self, name: str) -> Iterator[str]:
         """The hosts that this is another name of. They must be known by more than a witness's word."""
         known = self.map
-        lists = self.sources, known.roster_hosts, known.backup_hosts, known.backup_holders, known.retired
-        return (host for host in self._names.hosts[name] if any(host in each for each in lists))
+        lists = self.sources, known.roster_hosts, known.backup_hosts, known.observed_hosts, known.backup_holders
+        return (host for host in self._names.hosts[name] if any(host in each for each in (*lists, known.retired)))
 
     def hosts_named(self, name: str) -> list[str]:
         """The expected hosts that a witness may mean by this name. None, once they are retired."""
@@ -365,6 +367,9 @@ class Topology:
             if switch.name not in (switches := self.map.named_hosts[peer]):
                 switches.append(switch.name)
             self.plugged.count(switch.name, host.name, change)
+            for name in (peer, *self._names.hosts[peer]) if change >= 0 and self.map.pulled_before_roster else ():
+                if switch.name in (pulled := self.map.pulled_before_roster.get(name, [])):
+                    pulled.remove(switch.name)
             self._plug(host, switches)
             self.rewired[switch] = None
             self._rewire(host)
@@ -404,10 +409,19 @@ class Topology:
             return host.plugged
         return tuple(sorted({switch for switch, name in self._all_cables(host.name) if name in self.plugged[switch]}))
 
-    def was_unplugged(self, host: str) -> bool:
+    def pulled_from(self, host: str) -> list[str]:
+        """The switches that led to the host, and no longer do."""
         if not self.map.named_hosts.get(host) and host not in self._names.of_host.by_owner:
-            return False
-        return any(name not in self.plugged[switch] for switch, name in self._all_cables(host))
+            return []
+        return [switch for switch, name in self._all_cables(host) if name not in self.plugged[switch]]
+
+    def was_unplugged(self, host: str) -> bool:
+        return bool(self.pulled_from(host))
+
+    def has_left_roster_rack(self, name: str) -> bool:
+        """Whether it has lost its last cable since a roster gave its rack."""
+        earlier = self.map.pulled_before_roster.get(name)
+        return earlier is not None and not self.cables(name) and not set(self.pulled_from(name)) <= set(earlier)
 
     def _doubt_vm(self, row: Row, change: int) -> None:
         """A row of vms that is unsure of something has come (1) or ended (-1)."""

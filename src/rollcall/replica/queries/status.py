@@ -67,6 +67,8 @@ def host_view(world: World, name: str) -> HostView:
         view.detail = f"never heard from; known from the {known.source}"
     if not world.topology.answers(name) and (doubt := world.cover.misplacement(name)):
         view.detail = f"{view.detail or view.status}; {doubt}"
+    elif known.kind == "hypervisor" and known.rack and (rivals := world.cover.rival_racks(name)):
+        view.detail = "; ".join(filter(None, (view.detail, proofs.describe_dispute(known.rack, rivals))))
     return view
 
 
@@ -77,7 +79,7 @@ def hosts(world: World) -> list[HostView]:
 def hosts_in_slices(world: World) -> Iterator[list[HostView]]:
     """As they stand now, however late the slices are taken. Most come from a copy of the roll's columns."""
     state, roll = world.state, world.cover.roll()
-    special, fenced = {*state.attested, *world.reserved.hosts}, bool(state.signed)
+    special, fenced = {*state.attested, *world.reserved.hosts, *world.cover.disputed()}, bool(state.signed)
     others = special.union(compress(roll.names, map(not_, roll.plain)), state.map.retired)
     described = [host_view(world, name) for name in others if name in world.topology.hosts or name in state.map.retired]
     columns = zip(roll.names[:], roll.racks[:], roll.each_status(), roll.plain[:], strict=True)
@@ -101,7 +103,7 @@ def in_order(views: list[HostView]) -> list[HostView]:
 
 def hosts_are_quick(world: World) -> bool:
     """Whether `hosts` is short enough for one step."""
-    return world.cover.roll().plain.count(None) <= MOST_DESCRIBED
+    return world.cover.roll().plain.count(None) + len(world.cover.disputed()) <= MOST_DESCRIBED
 
 
 def scope_counts(world: World) -> dict[str, int]:

@@ -24,7 +24,7 @@ from rollcall.replica.control.credit import Credit
 from rollcall.replica.control.inbox import Inbox
 from rollcall.replica.control.node import Node
 from rollcall.replica.control.planner import is_settled
-from rollcall.replica.ledger import entries, prefetch, snapshot
+from rollcall.replica.ledger import chores, entries, prefetch, snapshot
 from rollcall.replica.ledger.compaction import Compaction
 from rollcall.replica.ledger.world import JUDGED_KEYS, World
 from rollcall.replica.log import revoked
@@ -179,7 +179,8 @@ class Driver:
                 return (
                     world.state.round > world.state.round_wanted and world.state.reports_count and world.judge_ahead()
                 )
-            done = world.judge(JUDGED_KEYS)
+            if (done := world.judge(JUDGED_KEYS)) and chores.prepare(world):
+                return True
         if done and (spent := time.monotonic() - began) > LONG_SLICE_S:
             self._judge_at = began + JUDGING_REST * spent
         return not done

@@ -225,7 +225,9 @@ class StoreService:
     async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> views.Decided:
         """Copies that went to several replicas are one order. Without `after`, nothing tells them from a new one."""
         id = hashlib.sha256(msgspec.json.encode(order)).hexdigest() if order.after else secrets.token_hex(16)
-        return await self._decide(id, entries.Begin(id, who, order, secrets.token_bytes(SECRET_BYTES)), serial)
+        return await self._decide(
+            id, entries.Begin(id, who, order, secrets.token_bytes(SECRET_BYTES), wary=True), serial
+        )
 
     async def part_wanted(self, backup: str, number: int) -> bool:
         """A no passes for "saved", so it is never said from this replica's memory alone."""
@@ -252,7 +254,9 @@ class StoreService:
             await self._judge_all(WRITE_S)  # Or else applying it would, in one step.
         if not decision.after and lateness.can_undo(decision):
             decision = await self._dated(decision, since + PROMPT_S)
-        return await self._decide(decision.id, entries.Decide(who, decision, secrets.token_bytes(SECRET_BYTES)), serial)
+        deferred = isinstance(decision.what, requests.Release)  # See `chores.prepare`.
+        entry = entries.Decide(who, decision, secrets.token_bytes(SECRET_BYTES), wary=True, deferred=deferred)
+        return await self._decide(decision.id, entry, serial)
 
     async def _dated(self, decision: requests.Decision, made_at: float) -> requests.Decision:
         """It does not say what its sender had seen. If it may be older than a word on its subject, it is shed: a sender

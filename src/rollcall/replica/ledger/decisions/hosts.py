@@ -18,7 +18,23 @@ def _chosen(world: World, what: requests.OnHosts) -> list[str]:
     if unknown or not (what.hosts or what.racks):
         message = f"Not known: {name_some(unknown)}." if unknown else "Name a host or a rack."
         raise Refused(message, code="no-such-host", next_step="See `rollcall hosts`.")
-    return meant(world, what)
+    hosts = meant(world, what)
+    if not world.state.map.wary or isinstance(what, requests.Readmit):
+        return hosts
+    away = _away(world, what.racks).intersection(hosts).difference(what.hosts)
+    hosts = [host for host in hosts if host not in away]
+    if away and all(map(topology.answers, hosts)):
+        message = f"The only silent hosts there seem to have left, and may run elsewhere: {name_some(sorted(away))}."
+        raise Refused(message, code="seem-moved", next_step="See `rollcall hosts`, and name each with --host.")
+    return hosts
+
+
+def _away(world: World, racks: list[str]) -> set[str]:
+    """The operator's word on these racks says nothing of a host that seems to stand in none of them."""
+    topology, named = world.topology, set(racks)
+    absentees = (each for rack in racks for each in world.cover.absentees(rack).items())
+    unplugged = (host for host in topology.racks.get("", ()) if not (topology.cables(host) or topology.answers(host)))
+    return {host for host, others in absentees if not (others and named.issuperset(others))}.union(unplugged)
 
 
 def meant(world: World, what: requests.OnHosts) -> list[str]:
@@ -39,6 +55,11 @@ def _write_off(world: World) -> None:
     world.state.written_off = world.state.round_wanted = world.state.index
 
 
+def _excuse(world: World, host: str) -> None:
+    if world.state.map.wary:
+        world.state.map.excused[host] = world.state.index
+
+
 def attest(world: World, what: requests.Attest) -> Result:
     hosts = [host for host in _chosen(world, what) if all(map(is_silent, world.topology.sources.get(host, ())))]
     if not hosts:
@@ -46,6 +67,7 @@ def attest(world: World, what: requests.Attest) -> Result:
     for host in hosts:
         world.state.attested[host] = True
         world.state.once_attested.add(host)
+        _excuse(world, host)
         world.topology.touch(host)
     _write_off(world)
     return f"Attested as off and isolated: {name_some(hosts)}", len(hosts)
@@ -56,7 +78,8 @@ def readmit(world: World, what: requests.Readmit) -> Result:
     if not hosts:
         raise Refused("None of those hosts is attested.", code="not-attested")
     for host in hosts:
-        del world.state.attested[host]
+        if world.state.attested.pop(host):  # It has not been heard from.
+            _excuse(world, host)
         world.topology.touch(host)
     return f"Readmitted {name_some(hosts)}", len(hosts)
 
@@ -89,6 +112,7 @@ def retire_some(world: World, hosts: list[str]) -> list[str]:
             _retire_source(world, source)
         if host not in topology.sources:
             state.map.retired[host] = state.index
+            _excuse(world, host)
             state.attested.pop(host, None)
             displaced.give_up(world, host)
         topology.locate(host)

@@ -22,12 +22,15 @@ def confirm_roster(world: World, what: requests.Roster) -> Result | Chore:
     if what.order:
         order.check(world, what.order)
     _refuse_two_places(what.hosts)
-    chore = Chore("check-roster", [], order=what.order)
+    chore = Chore("check-roster", [], order=what.order, observed=what.observed)
     if len(what.hosts) > HOSTS_PER_PIECE:
         pieces = (what.hosts[first : first + HOSTS_PER_PIECE] for first in range(0, len(what.hosts), HOSTS_PER_PIECE))
         chore.items = [msgspec.json.encode(piece).decode() for piece in pieces]
         return chore
-    _take(world, _rows(what.hosts))
+    if what.observed:
+        chore.done = _observe(world, _rows(what.hosts))
+    else:
+        _take(world, _rows(what.hosts))
     return confirmed(world, chore)
 
 
@@ -52,7 +55,29 @@ def _take(world: World, rows: list[HostRow]) -> None:
         if state.map.retired.pop(row.host, None):
             state.changed_index = state.index
         state.map.roster_hosts[row.host] = row
+        if state.map.wary:
+            state.map.pulled_before_roster[row.host] = world.topology.pulled_from(row.host)
         world.topology.locate(row.host)
+
+
+def _observe(world: World, rows: list[HostRow]) -> list[str]:
+    """They count as a backup's rows do: the hosts are expected, but neither their places nor the list are proven."""
+    for row in rows:
+        world.state.map.observed_hosts[row.host] = row
+        world.topology.locate(row.host)
+    return [row.host for row in rows]
+
+
+def observe_some(world: World, pieces: list[str]) -> list[str]:
+    return [name for piece in pieces for name in _observe(world, _rows(_decode(piece)))]
+
+
+def _forget_observed(world: World, but: list[str]) -> None:
+    known, kept = world.state.map, set(but)
+    for name in [name for name in known.observed_hosts if name not in kept]:
+        del known.observed_hosts[name]
+        if not ((row := known.roster_hosts.get(name)) and row.rack):
+            world.topology.locate(name)
 
 
 def check_some(world: World, pieces: list[str]) -> list[str]:
@@ -73,7 +98,9 @@ def checked(world: World, chore: Chore) -> Chore:
         _rows(_decode(bad))
     if chore.order:
         order.check(world, chore.order)
-    return Chore("roster", chore.items, order=chore.order)
+    return Chore(
+        "observed-roster" if chore.observed else "roster", chore.items, order=chore.order, observed=chore.observed
+    )
 
 
 def take_some(world: World, pieces: list[str]) -> list[str]:
@@ -90,8 +117,11 @@ def confirmed(world: World, chore: Chore | None = None) -> Result:
     hosts, ordered = world.topology.hosts, chore.order if chore else None
     if ordered:
         order.check(world, ordered)
+    if chore and ordered:
+        _forget_observed(world, but=chore.done)
     for name in [host.name for host in hosts.values() if host.known_from == "backup" and not ordered]:
         world.topology.witness(name)  # It is on the confirmed list now, even if the backup is replaced.
-    world.state.roster, count = True, len(hosts)
-    summary = f"Confirmed the list of {count} hosts"
+    count, observed = len(hosts), bool(chore and chore.observed)
+    world.state.roster |= not observed
+    summary = f"Expecting {count} hosts, unconfirmed" if observed else f"Confirmed the list of {count} hosts"
     return f"{summary}. {order.begin(world, ordered)[0]}" if ordered else summary, count

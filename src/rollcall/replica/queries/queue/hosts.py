@@ -3,11 +3,12 @@
 import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from functools import cache
 
 import numpy as np
 
 from rollcall.model.views import HostView, QueueItem, ScopeView
-from rollcall.replica.ledger import foreign, verdicts
+from rollcall.replica.ledger import foreign, proofs, verdicts
 from rollcall.replica.ledger.cables import UNLISTED
 from rollcall.replica.ledger.cover import unknown_rack
 from rollcall.replica.ledger.world import World
@@ -22,6 +23,10 @@ _FOREIGN = ["`--replace-backup` drops it. Add `--backup PATH` to load the right 
 _ROSTER = [
     "Confirm only after comparing the list with what stands in the racks: the backup lacks hosts added since.",
     "Start the agent of any that is missing, or name it in a hosts.csv: `rollcall roster confirm FILE`.",
+]
+_DISPUTE = [
+    "Each takes VMs only in subnets that reach both racks.",
+    "This clears once its present rack is in `rollcall roster confirm FILE`, and in its agent's `rack` setting.",
 ]
 _SILENT_SWITCH = "Without the switch, only `rollcall roster confirm` can prove that its rack holds no unknown host."
 _HOST_ADVICE = {
@@ -125,8 +130,11 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
 def host_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
     groups: dict[tuple[str, str], list[HostView]] = {}
     strange = world.state.map.backup_hosts if foreign.once_reported(world) else {}  # The backup's item covers those.
+    absentees = cache(world.cover.absentees)
     for view in status.hosts(world):
         if (cause := _host_cause(world, view)) and (view.host not in strange or view.host in world.topology.sources):
+            if cause[0] == "silent" and (others := absentees(view.rack).get(view.host)) is not None:
+                cause = "silent", others[0] if len(others) == 1 else ""
             groups.setdefault(cause, []).append(view)
     waiting = _Waiting(scopes)
     items, advices = [], {}
@@ -144,6 +152,7 @@ def host_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem
         item = make_item("unknown-rack", rack, title, [], [command("retire", "--rack", rack)])
         waiting.hold(item, [unknown_rack(rack)])
         items.append(item)
+    items += _dispute_items(world)
     if world.state.map.unsure_vms:
         items.append(_unsure_vms_item(world, scopes))
     if silent := [item for item in items if item.cause in ("silent", "blind")]:
@@ -151,6 +160,19 @@ def host_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem
     for item in items:
         item.evidence += advices.get(item.id, [])
         yield item
+
+
+def _dispute_items(world: World) -> list[QueueItem]:
+    """Hosts that answer, and on whose rack the operator has not had the last word."""
+    topology, said = world.topology, {}
+    for name in world.cover.disputed():
+        rack, row = topology.hosts[name].rack, world.state.map.roster_hosts.get(name)
+        if not (row and row.rack == rack):
+            said[name] = f"{name}: {proofs.describe_dispute(rack, world.cover.rival_racks(name))}."
+    if not said or not any(subnet.racks for subnet in map(topology.subnet, topology.subnet_names()) if subnet):
+        return []
+    title, evidence = f"Hosts whose rack is in dispute: {some(list(said))}", [*list(said.values())[:8], *_DISPUTE]
+    return [make_item("rack-dispute", "", title, evidence, [command("explain", "host", next(iter(said)))])]
 
 
 def _is_lone_switch(world: World, views: list[HostView]) -> bool:
@@ -163,7 +185,8 @@ def _is_lone_switch(world: World, views: list[HostView]) -> bool:
 def _host_item(world: World, cause: str, name: str, views: list[HostView]) -> QueueItem:
     names = [view.host for view in views]
     in_rack = bool(name) and cause not in ("clone", "displaced")
-    whole_rack = in_rack and set(world.topology.racks.get(name, ())) == set(names)
+    away = world.cover.absentees(name) if in_rack and cause == "silent" else {}
+    whole_rack = in_rack and world.topology.racks.get(name, {}).keys() - away == set(names)
     which = ["--rack", name] if whole_rack else [word for host in names for word in ("--host", host)]
     who = f"Rack {name} ({len(names)} hosts)" if whole_rack else names[0] if len(names) == 1 else f"{len(names)} hosts"
     who += f" in rack {name}" if in_rack and not whole_rack else ""
