@@ -31,6 +31,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [reads-in-the-storm](reads-in-the-storm.md) | Why did 2,000 reads a second queue behind a rebuild, and what did pipelining break? **Replaced** by [api-processes](api-processes.md) and [pacing](pacing.md) |
 | [diff](diff.md) | Where does `diff` spend its time? |
 | [commands-on-awkward-estates](commands-on-awkward-estates.md) | Which estates made commands take minutes? |
+| [stalls](stalls.md) | Can a command still hold up other clients, or cost a lease? |
 | [memory-under-churn](memory-under-churn.md) | Why did memory rise in an hour of churn? |
 | [changing-rules](changing-rules.md) | How can a release change a rule that old log entries were judged by? **Replaced** by [migration](migration.md) |
 | [migration](migration.md) | How does an old release's data open under new rules? |
