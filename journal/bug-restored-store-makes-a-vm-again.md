@@ -13,4 +13,9 @@ VM however often you run it". Request ids may be lost, but here the store has th
 **Cause.** The id looks random, so `_prove_vm_id` asks nobody. `check_vm_id` and `made.has_trace` look for the port among ports, and not among
 bindings. `_namer` passes over a binding to the job's own port, as one left by an earlier try, although this job has made none.
 
+**Fix.** An id whose port is already bound before the job's first try needs a roll call of every hypervisor, like one that the caller thought of.
+The repeat then ends as `uncertain`. A create in a subnet with a registrar always binds first, and one without waits for every host in its reach.
+
+**Cost.** One look-up for each request. A new request for the id of a refused one that left a binding is refused while a hypervisor is silent.
+
 **Test.** `tests/outsider/test_restored_store_makes_a_vm_again.py`.

@@ -3,8 +3,6 @@
 import json
 import shutil
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, rebuilt, roll_call, setting_up
@@ -36,7 +34,6 @@ def settle(cloud, hosts):
     roll_call(cloud)
 
 
-@pytest.mark.xfail(not CONTROL, reason="the binding passes for an earlier try's", strict=True, raises=AssertionError)
 def test_a_repeated_request_makes_no_second_vm_while_the_registrar_binds_the_first(tmp_path):
     """In the control, the first VM's host answers."""
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
@@ -53,4 +50,4 @@ def test_a_repeated_request_makes_no_second_vm_while_the_registrar_binds_the_fir
             settle(cloud, 3 if CONTROL else 2)
             second = json.loads(cloud.cli(*COMMAND, codes=(0, 3, 6)))
         made = [host for host in "ab" if cloud.tables(host).get("vms")]
-        assert made == [first["host"]], (first, second)
+        assert made == [first["host"]] and second["outcome"] != "refused", (first, second)
