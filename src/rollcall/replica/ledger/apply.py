@@ -122,6 +122,8 @@ def _apply(world: World, entry: entries.Entry) -> None:
             if entry.generation == state.generation:
                 doubted = state.untrusted_registrars if entry.trust == "registrar" else state.untrusted_reaches
                 doubted[entry.subnet] = entry.evidence
+        case entries.BeginReceipts():
+            sessions.begin_receipts(world, entry.secret)
         case entries.Overdue():
             sessions.mark_overdue(world, entry.sources)
         case entries.Forget():

@@ -14,6 +14,7 @@ from rollcall.model.views import Problem
 from rollcall.replica.ledger.state import Choice
 
 FORMAT = b"\x02"
+SECRET_BYTES = 16
 
 
 class Begin(Message, frozen=True):
@@ -109,13 +110,19 @@ class Continue(Message, frozen=True):
     """Apply one more slice of the work in hand, if there is any."""
 
 
+class BeginReceipts(Message, frozen=True):
+    """For a generation that began under a release, and so without a secret."""
+
+    secret: bytes
+
+
 class Migrated(Message, frozen=True):
     """Does nothing. Being of this format, it ends the part of the log that a released version wrote."""
 
 
 Planned = Reserve | Refuse | Confirm | Waited | CallRound | Warm | Withdraw | Overdue | Forget | Continue
 Written = Begin | BackupPart | Decide | Ask
-Entry = Written | ByClient | Renew | Probe | Batch | Turned | Migrated | Planned
+Entry = Written | ByClient | Renew | Probe | Batch | Turned | BeginReceipts | Migrated | Planned
 
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(tuple[float, Entry])

@@ -275,12 +275,25 @@ def end_session(world: World, source: Source, message: Blinded | Declined) -> No
     elif message.session == source.session:
         source.lapse = Lapse("declined", f"{message.code[:40]} (it remembers {message.generation})")
         _hear_of(state, message.generation)
-        if not message.unproven and _knows_better(state, source, message):
+        if (not message.unproven or _may_lack_a_receipt(world, source.host)) and _knows_better(state, source, message):
             state.rolled_back = source.host
     else:
         return
     source.session = source.sequence = source.baseline = 0
     world.changed(source)
+
+
+def begin_receipts(world: World, secret: bytes) -> None:
+    state = world.state
+    if state.signed and not state.secret:
+        state.secret, state.receipts_from = secret, state.index
+        call(world, None)
+
+
+def _may_lack_a_receipt(world: World, host: str) -> bool:
+    """It has not answered since the secret began. The store may be a copy from before that, with another secret."""
+    since = world.state.receipts_from
+    return since > 0 and all(source.round < since for source in world.topology.sources.get(host, ()))
 
 
 def _knows_better(state: State, source: Source, declined: Declined) -> bool:

@@ -383,7 +383,8 @@ class State(msgspec.Struct):
     own_exports: dict[Key, int] = {}  # By volume and client: when the provision that made it was asked for.
     revoked: set[str] = set()
     revocations: list[Signed] = []  # Those that the operator signed.
-    secret: bytes = b""  # See `gateway.core.receipts`. Empty until a generation begins under 0.4.0 or later.
+    secret: bytes = b""  # See `gateway.core.receipts`. Empty until there is a generation.
+    receipts_from: int = 0  # If the secret is newer than the generation: its index.
 
     jobs: dict[str, Job] = {}
     choices: dict[str, Choice] = {}  # By VM, for jobs that have had no try yet.

@@ -282,6 +282,8 @@ class Driver:
         if self._migration.index:
             node.propose(entries.Migrated(), time.time(), urgent=True)
             return
+        if node.status.role == "leader" and node.world.state.signed and not node.world.state.secret:
+            node.propose(entries.BeginReceipts(secrets.token_bytes(entries.SECRET_BYTES)), time.time(), urgent=True)
         if node.applied_bytes > self._bytes_seen + (2 << 20):
             self._bulk_at = self._busy_at = now
         elif now < self._bulk_at + SETTLING_S and is_gathering(node.world):

@@ -33,7 +33,6 @@ MAX_WRITES = 256  # Waiting at one replica. More would only lengthen the wait, s
 MAX_JOBS = 20_000
 MAX_SCOPES_LISTED_HERE = 1000  # About 30 ms.
 TURNED_EVERY_S = 0.2
-SECRET_BYTES = 16
 PROMPT_S = 2.0  # A decision counts as made this long after its connection was last heard, since stores lag a little.
 COMPARED_AT_ONCE = 2000
 
@@ -226,7 +225,7 @@ class StoreService:
         """Copies that went to several replicas are one order. Without `after`, nothing tells them from a new one."""
         id = hashlib.sha256(msgspec.json.encode(order)).hexdigest() if order.after else secrets.token_hex(16)
         return await self._decide(
-            id, entries.Begin(id, who, order, secrets.token_bytes(SECRET_BYTES), wary=True), serial
+            id, entries.Begin(id, who, order, secrets.token_bytes(entries.SECRET_BYTES), wary=True), serial
         )
 
     async def part_wanted(self, backup: str, number: int) -> bool:
@@ -255,7 +254,7 @@ class StoreService:
         if not decision.after and lateness.can_undo(decision):
             decision = await self._dated(decision, since + PROMPT_S)
         deferred = isinstance(decision.what, requests.Release)  # See `chores.prepare`.
-        entry = entries.Decide(who, decision, secrets.token_bytes(SECRET_BYTES), wary=True, deferred=deferred)
+        entry = entries.Decide(who, decision, secrets.token_bytes(entries.SECRET_BYTES), wary=True, deferred=deferred)
         return await self._decide(decision.id, entry, serial)
 
     async def _dated(self, decision: requests.Decision, made_at: float) -> requests.Decision:
