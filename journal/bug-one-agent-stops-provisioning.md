@@ -16,9 +16,11 @@ refused every provision until `rollcall epoch advance`. The agent could then do 
 
 The receipt names the generation, or a position from a really lost history would stop the store again after every `epoch advance`.
 
-The secret begins with a generation, and a store without one believes every claim, as before. An agent's memory from 0.3.0 has no receipt, and a copy
-from before the upgrade could not check one. Doubting either would miss a real restore. So a store that 0.3.0 rebuilt is protected from its next
-`epoch advance`.
+The secret begins with a generation. For a generation of 0.3.0, the upgraded store's leader begins one (`BeginReceipts`). But an agent's memory
+from 0.3.0 has no receipt, and a restored copy from before the upgrade draws another secret. Doubting either would miss a real restore. So a host is
+believed without proof until it has answered a roll call since the secret began, or the epoch advances. Until then its claim is exactly that of an
+honest agent beside such a copy, so no rule can do better. This costs one entry and one roll call. The test is
+`tests/outsider/test_upgraded_store_asks_for_proof.py`, with a false claim and two real restores (set `ROLLCALL_ALL_ESTATES=1`).
 
 **Not chosen.**
 
