@@ -11,7 +11,9 @@ The test uses two fresh `tmpfs` mounts. Snapshots of one disk keep their inode n
 **Cause.** `agent/place.py` names the credentials' folder by its inode alone, and `Place.is_same_machine` takes equal folders as proof, although `home`, which has
 the device, differs. Inode numbers repeat between file systems.
 
-**For a fix.** A container's restart keeps its mounted credentials but may get another `home`, and must still need no command. So the folder needs its own device.
-Stored places have none. The number of a device can be used again once it is unmounted.
+**Fix.** The folder is named by device, inode and the file system's id, since a device's number is used again once it is unmounted. `home` keeps its form,
+because stores hold it, and gains the file system's id in a field of its own. A container that keeps its mounted credentials is still the same machine.
+
+**Cost.** Two calls of `statvfs` at start.
 
 **Test.** `tests/outsider/test_copy_on_another_disk.py`. It passes if one more file shifts the copy's inode numbers.

@@ -12,4 +12,9 @@ that forgets a machine which has got a name of its own.
 **Cause.** `stand_ins._is_renamed` takes any one host that reports the same keys for the renamed machine. It compares places, and asks for a newer source, only if
 the silent one had nothing. Here b's agent is older, in another place, and was connected at the same time as the silent one.
 
+**Fix.** The heir must always be a newer source in the silent one's very place.
+
+**Cost.** A second machine that is installed anew under its own name, and shows no hardware id, needs one `retire`. The test of the queue's advice
+had moved the volume to another machine, which is this bug. It now enrols the second machine itself.
+
 **Test.** `tests/outsider/test_twin_retires_second_machine.py`. It passes if the silent machine has a name of its own.

@@ -128,8 +128,8 @@ def test_a_restart_of_the_second_machine_waits_for_its_own_last_process():
 
 
 @pytest.mark.parametrize("named_first", [False, True])
-@pytest.mark.parametrize(("guests", "place"), [([], SECOND), (["db", "mail"], "third/9/")])
-def test_a_second_machine_that_turns_up_under_its_own_name_needs_no_operator(guests, place, named_first):
+@pytest.mark.parametrize(("guests", "place"), [([], SECOND), (["db", "mail"], SECOND), (["db"], "third/9/")])
+def test_only_a_second_machine_that_turns_up_under_its_own_name_needs_no_operator(guests, place, named_first):
     desk = first_machine("hv1", WEB)
     succeed(desk, "hv1", SECOND, merged(*(vm(name, "hv1") for name in guests)))
     desk.cut("hv1")
@@ -137,7 +137,8 @@ def test_a_second_machine_that_turns_up_under_its_own_name_needs_no_operator(gue
         assert desk.read("scope", "cloud") != "complete"
         start(desk, host, FIRST if host == "hv1" else place)
         report(desk, host, merged(*(vm(name, host) for name in guests if host == "hv2")))
-    assert (desk.read("vm", "web"), desk.read("scope", "cloud")) == ("live", "complete")
+    found = desk.read("vm", "web"), desk.read("scope", "cloud")
+    assert found == ("live", "complete") if place == SECOND else "complete" not in found
 
 
 @pytest.mark.parametrize("place", [SECOND, "third/9/"])

@@ -35,7 +35,6 @@ def start_container(cloud, name, tables, other_file=""):
     return (cloud.folder / f"{name}.inode").read_text()
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-copy-on-another-disk.md")
 def test_a_cloned_container_does_not_prove_the_first_ones_vm_gone(tmp_path):
     if subprocess.run([*UNSHARE, "mount", "-t", "tmpfs", "tmpfs", tmp_path], check=False).returncode:
         pytest.skip("needs a mount namespace")

@@ -49,7 +49,7 @@ def test_a_registrar_whose_certificate_was_replaced_as_the_manual_says_needs_no_
 
 def test_the_doubt_clears_once_the_second_machine_has_its_own_name_and_the_first_is_back(tmp_path):
     """That is the queue's advice. Here the second machine has a volume of its own."""
-    machines = {"hv": ("hypervisor", {}), "st": ("storage", {"volumes": [VOLUME]}), "st2": ("storage", {})}
+    machines = {"hv": ("hypervisor", {}), "st": ("storage", {"volumes": [VOLUME]})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
             stop(cloud, "st")
@@ -61,8 +61,13 @@ def test_the_doubt_clears_once_the_second_machine_has_its_own_name_and_the_first
                 start_copy(cloud)
                 roll_call(cloud)
                 cloud.kill("copy")
-            with cloud.editing("st2") as tables:
-                tables["volumes"] = [cells | {"host": "st2"} for cells in own]
+            (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "st2"))
+            (tmp_path / "agents/copy/credentials").rename(tmp_path / "borrowed")
+            config.write_text(config.read_text().replace('"st"', '"st2"'))
+            cloud.cli("enroll", "join", "--token-file", "token", "--out", "agents/copy")
+            (tmp_path / "copy.json").write_text(json.dumps({"volumes": [cells | {"host": "st2"} for cells in own]}))
+            cloud.hosts.append(row("hosts", "st2", "storage", "r1", "", ""))
+            cloud.start_agent("copy")
             restart(cloud, "st")
             answer = provision(cloud, volume="v")
         assert (answer["outcome"], state(cloud, "scope", "cloud")) == ("created", "complete")

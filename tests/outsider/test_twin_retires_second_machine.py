@@ -18,7 +18,6 @@ def has_reported(cloud, vm, host):
     return f"agent:{host}" in str(cloud.get(0, "explain", kind="vm", id=vm)[1])
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-twin-retires-second-machine.md")
 @pytest.mark.parametrize("power", ["running", "stopped"])
 def test_a_twin_on_another_host_does_not_write_off_a_silent_machine(tmp_path, power):
     """`db` runs on the silent machine throughout. Host `b` gets a twin of it, which is then deleted."""

@@ -1,6 +1,7 @@
 """Finding out where this agent runs."""
 
 import hashlib
+import os
 from functools import cache
 from pathlib import Path
 
@@ -11,8 +12,20 @@ _BURNT_IN = "0"  # A card's `addr_assign_type`.
 
 def find(credentials: Path) -> Place:
     kernel = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    home = credentials.absolute().parent.stat()  # With its device, since containers of one image share inodes.
-    return Place(kernel, str(credentials.stat().st_ino), hardware(Path("/sys/class")), f"{home.st_dev}:{home.st_ino}")
+    home = credentials.absolute().parent
+    folder = f"{_inode(credentials)}:{_disk(credentials)}"
+    return Place(kernel, folder, hardware(Path("/sys/class")), _inode(home), _disk(home))
+
+
+def _inode(path: Path) -> str:
+    """With its device, since containers of one image share inodes."""
+    found = path.stat()
+    return f"{found.st_dev}:{found.st_ino}"
+
+
+def _disk(path: Path) -> str:
+    """A device's number is used again once it is unmounted."""
+    return f"{os.statvfs(path).f_fsid:x}"
 
 
 @cache

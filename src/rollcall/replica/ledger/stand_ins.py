@@ -26,17 +26,16 @@ def retire_renamed(world: World, reporter: Source) -> None:
 
 
 def _is_renamed(world: World, source: Source, reporter: Source) -> bool:
-    """One other host reports all that it had. If it had nothing, that host is new and in its very place."""
-    is_own_host, holders = reporter.host == source.host, _other_holders(world, source)
-    if (heirs := next(holders, None)) is None:
-        place, others = Place.parse(source.place), world.state.sources.values() if is_own_host else [reporter]
-        later = (other for other in others if other.id > source.id and world.topology.agent(other.host) is other)
-        return any(place.is_same_machine(Place.parse(other.place)) for other in later)
-    if not (is_own_host or reporter.host in heirs):
-        return False
-    while heirs and (more := next(holders, None)) is not None:
-        heirs &= more
-    return bool(heirs)
+    """A newer host, in its very place, reports all that it had. Anywhere else those may be twins."""
+    place, others = Place.parse(source.place), world.state.sources.values()
+    return any(
+        other.id > source.id
+        and other.last_report
+        and world.topology.agent(other.host) is other
+        and place.is_same_machine(Place.parse(other.place))
+        and all(other.host in holders for holders in _other_holders(world, source))
+        for other in (others if reporter.host == source.host else [reporter])
+    )
 
 
 def _other_holders(world: World, source: Source) -> Iterator[set[str]]:
