@@ -167,6 +167,9 @@ def test_a_volume_may_have_moved_to_a_silent_hypervisor_that_serves_others():
     desk.join("hv2")
     desk.cut("hv1")
     desk.roll_call()
+    assert desk.read("volume", "vol") == "unknown unconfirmed"  # It may be the first that hv1 serves.
+    desk.join("hv1")
+    desk.roll_call()
     assert desk.read("volume", "vol") == "absent"
 
 

@@ -1,12 +1,17 @@
 """A restored store does not say that nothing happened where the history that it has lost may have done it."""
 
+from random import Random
+
 import pytest
 
 from rollcall.model import requests
+from rollcall.replica.control.placement import Placement
+from rollcall.replica.ledger import entries
+from rollcall.replica.ledger.proofs import port_id
 from rollcall.replica.queries.queue import queue
 from tests.ledger import test_grounds as plans
-from tests.ledger.desk import vm
-from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, said, sent
+from tests.ledger.desk import Desk, host_row, new_id, rows, vm
+from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, parts, said, sent
 from tests.sim.truth import merged
 
 TOO_LARGE = {"ram_mb": 10**9}
@@ -122,3 +127,24 @@ def test_a_plan_that_was_open_in_the_copy_does_not_say_that_its_steps_were_not_s
     else:
         assert "not sent" not in problem.message
         assert problem.evidence == ["Steps that may have been carried out: 1-2."]
+
+
+@pytest.mark.parametrize("terms", [{}, {"host": "b"}, TOO_LARGE])
+@pytest.mark.parametrize("has_choice", [False, True])
+def test_a_vm_whose_port_is_bound_already_is_not_made_while_a_hypervisor_is_silent(terms, has_choice):
+    """The store has never heard from `a`, and knows of no cold start."""
+    machines = parts("sw")
+    desk = Desk(rows(hosts=map(host_row, machines)))
+    desk.join("b", machines["b"])
+    desk.join("st")
+    desk.join("sw", machines["sw"], rows(ips=[{"subnet": "s", "ip": IP, "port": port_id(new_id("web")), "host": "sw"}]))
+    desk.settle()
+    request = requests.Provision(
+        **{"request": "r", "vm": new_id("web"), "subnet": "s", "vcpus": 1, "ram_mb": 1} | terms
+    )
+    desk.commit(entries.Ask(request, "", Placement(Random(1)).choose(desk.world, request) if has_choice else None))
+    desk.run(12)
+    assert said(desk, request) == "uncertain history-lost"
+    assert desk.provision("other").outcome == "created"
+    desk.join("a", machines["a"])
+    assert desk.provision("web").ip == IP

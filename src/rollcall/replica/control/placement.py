@@ -6,6 +6,7 @@ from itertools import chain
 from random import Random
 
 from rollcall.model.requests import Provision
+from rollcall.replica.control import inherited
 from rollcall.replica.ledger import entries, made, proofs, ranges
 from rollcall.replica.ledger.cables import STORM
 from rollcall.replica.ledger.proofs import Obstacle
@@ -150,6 +151,8 @@ class Placement:
         if not state.has_settled or state.awaits_vouching or len(state.choices) >= MOST_CHOICES:
             return None
         job = Job(request, [], 0, state.generation)
+        if inherited.possible_holders(world, job) is not None:
+            return None
         if proofs.foreign_backup(world) or isinstance(grant := proofs.check_request(world, job), list):
             return None
         if request.host and proofs.check_host(world, grant.subnet, request.host, job, wary=True):

@@ -10,7 +10,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from rollcall.replica.control import regulars
+from rollcall.replica.control import inherited, regulars
 from rollcall.replica.control.laggards import Laggards
 from rollcall.replica.control.placement import PATIENCE_S, RETRY_S, Calls, Placement
 from rollcall.replica.ledger import chores, entries, history, jobs, made
@@ -97,6 +97,13 @@ class Planner:
     def _allowing_for_a_loss(self, world: World, entry: entries.Planned, now: float) -> entries.Planned | None:
         """A request that looks new may have made its VM in a history that is lost, so it is not refused."""
         state = world.state
+        if isinstance(entry, entries.Reserve | entries.Refuse) and state.reports_count:
+            holders = inherited.possible_holders(world, state.jobs[entry.vm])
+            if holders and now >= self._generation_at + PATIENCE_S:
+                problem = jobs.history_lost(entry.vm, inherited.evidence(holders))
+                return entries.Refuse(entry.vm, entry.asked, entry.tries, problem)
+            if holders is not None:
+                return None
         if not isinstance(entry, entries.Refuse):
             return entry
         unheard = [] if state.rolled_back else made.unheard_since_a_loss(world, state.jobs[entry.vm])

@@ -332,10 +332,10 @@ class Cover:
         return self._finished(found, unsure + self._fleet_gaps())
 
     def _serving_volumes(self, besides: tuple[str, ...]) -> list[str]:
-        """Hosts of other kinds that have storage of their own."""
-        known = self._state.map
-        hosts = self._topology.records(known.volume_hosts | known.backup_volume_hosts)
-        return [host.name for host in hosts if host.kind not in besides]
+        """Hosts of other kinds that have storage of their own. Where one of a kind has, any may."""
+        known, topology = self._state.map, self._topology
+        kinds = {host.kind for host in topology.records(known.volume_hosts | known.backup_volume_hosts)} - set(besides)
+        return [name for name, host in topology.hosts.items() if host.kind in kinds] if kinds else []
 
     def reach(self, subnet: Subnet | None) -> Windows:
         """Whoever could hold one of the subnet's addresses. Subnets of one reach and registrar share the answer."""
