@@ -7,7 +7,7 @@
 | A silent storage or network node that only volumes.csv or ports.csv names: its things read `absent`, and an address in use there was given out | Only the hosts of VMs became expected | The host of every row does |
 | A silent registrar that only a subnet's row names: `cloud` was `complete`, and `retire` refused the name | Only its own subnet waited for it | It is expected, whether the backup or an agent names it |
 | A volume on a silent hypervisor read `absent` | Volumes waited for storage nodes | A thing also waits for the host that the backup puts it on, of whatever kind |
-| A volume that had moved to a silent hypervisor's own storage read `absent` | The backup put it elsewhere | Volumes also wait for every host that has ever reported one, or has one in the backup |
+| A volume that had moved to a silent hypervisor's own storage read `absent` | The backup put it elsewhere | Volumes also wait for every hypervisor, once any has reported one or has one in the backup |
 | A roster named a retired host, succeeded, and changed nothing | Retirement outranked every list | A roster's row ends it |
 | An agent with no `rack` setting left its rack, which was `complete` while it was silent | Its empty rack outranked the backup's | The roster's or backup's rack fills in. It does not count as the host's own word, so it places no silent host |
 | A rack was `complete` while an address that it shares with a silent host read `unknown` | Only conflicts and moves counted against a rack | So does a shared address with a silent holder |
@@ -20,5 +20,8 @@ Refusing a roster that names a retired host was the other choice. It would leave
 **Cost.** A name in the backup that no agent answers to holds up every subnet that has no registrar, until it is retired. The queue names it.
 Confirming an old hosts.csv again brings back the retired hosts in it. The backup's intake lists three more columns' distinct values.
 
-While a hypervisor with storage of its own is silent, deleted volumes read `unknown`. Waiting for every hypervisor would do that whenever any is down.
-So one that nothing has ever shown to serve a volume is taken to have no storage.
+Where any hypervisor has storage of its own, deleted volumes read `unknown` while any hypervisor is silent. The test that required `absent` there
+required this wrong answer, and now requires `unknown`.
+
+**Still open.** A volume that is the first in its cloud to move to a hypervisor, if that is silent. Its reports are those of a deleted volume beside a dark
+rack, which promise 6 and the drill's checker require to read `absent`. The test is in `tests/ledger/test_beyond_evidence.py`.

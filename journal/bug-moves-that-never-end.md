@@ -13,3 +13,15 @@ the third, and `moving` once it is deleted there.
 0.1.0 did, and it freed the addresses of running VMs.
 
 **Test.** `test_a_vm_that_passed_through_a_retired_host_and_was_deleted_is_absent` in `tests/ledger/test_moves.py`, expected to fail.
+
+## After an aborted migration
+
+**How it shows.** A VM migrates once with no id. Another migration of it is aborted, so its copy on that destination vanishes with no cause, as libvirt's
+does. When the VM is deleted, it reads `moving`. No fault is needed.
+
+**Cause.** `flights.rival_flights` takes the vanished copy for a twin that may have been the counted arrival, although it was never more than `migrating-in`.
+
+**Not fixed yet.** Mark a stay that was seen to begin and ended so, and leave it out of the rivals: whatever passed through it came from another stay, which
+counts. The mark must hang on `Opened.by_machine`, or a `release` that an older log refused would be accepted on replay.
+
+**Test.** `test_an_aborted_migration_does_not_keep_a_deleted_vm_moving` in `tests/ledger/test_moves.py`, expected to fail.

@@ -9,5 +9,4 @@ None has a test or a known cause. All were noted by models, in the project's own
 | A cold machine's first drill backed up under 2,000 reads a second, three times. Twice it failed its verdict | Last at 0907fe3 |
 | A store's memory rose 36 to 58 MiB in an hour | The hour of churn |
 | Four provisions that the evidence allowed were refused | 0.3.0 at ten times Larkspur |
-| A VM stayed `moving` after an aborted migration and a deletion in a dark rack | One load run |
 | A process whose stderr is a file on a hung disk waits for it | Read in the code |

@@ -19,3 +19,10 @@ The repeat then ends as `uncertain`. A create in a subnet with a registrar alway
 **Cost.** One look-up for each request. A new request for the id of a refused one that left a binding is refused while a hypervisor is silent.
 
 **Test.** `tests/outsider/test_restored_store_makes_a_vm_again.py`.
+`tests/ledger/test_lost_history.py` has a store that never heard from the host.
+
+**Fix.** A binding to the job's own port that came in a registrar's baseline was not seen to be made by this store (`control/inherited.py`). Such a job is
+granted only once every hypervisor has answered. While one is silent it ends as `uncertain`, with `history-lost`. Only what the leader proposes has
+changed, so an older log keeps its answers.
+
+**Cost.** The same befalls a VM id whose earlier request made only the binding, if the store first saw that in a baseline and a hypervisor is silent.

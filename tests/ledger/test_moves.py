@@ -313,3 +313,8 @@ def test_a_vm_that_passed_through_a_retired_host_and_was_deleted_is_absent():
     racks = after("a>b#m1 slow:b +b#m1 b>c#m2 +c#m2")
     retire(racks, "b")
     assert racks.play("c! call").readings() == GONE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-moves-that-never-end.md")
+def test_an_aborted_migration_does_not_keep_a_deleted_vm_moving():
+    assert after("a> +b b=migrating-out +c=migrating-in c? b=running b! call").readings() == GONE
