@@ -15,8 +15,8 @@ from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip
 from rollcall.model.errors import BadInput
 
 _POOLS = "allocation_pools"
-_GATEWAY = re.compile(r".*gateway.*|(default|ipv?[46]?)?(gw|routers?)(ips?|addr(ess)?)?v?\d*")
-_POOL = re.compile(r"((alloc(ation)?|ip|address)?pools?(ranges?)?|alloc(ation)?ranges?)v?\d*")
+_GATEWAY = re.compile(r".*gateway.*|(default|ipv?[46]?)?(gw|routers?)(ips?)?(addr(ess)?)?v?\d*")
+_POOL = re.compile(r"((alloc(ation)?|ip(v[46])?|address)?pools?(ranges?)?|alloc(ation)?ranges?)v?\d*")
 _POOL_END = re.compile(r".*(pool|alloc).*(start|end|first|last|from|to)(ip)?\d*")
 
 
