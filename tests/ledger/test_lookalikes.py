@@ -2,11 +2,12 @@
 
 import pytest
 
+from rollcall.agent.core.passages import Doorway
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.queries import census
 from tests.ledger.desk import Desk, host_row, rows, vm
-from tests.ledger.racks import MOVING, Racks, on
+from tests.ledger.racks import GONE, LIVE, MOVING, Racks, on
 from tests.ledger.test_parts_in_flight import IP, cloud
 from tests.sim.truth import merged
 
@@ -47,6 +48,43 @@ def test_a_deleted_twin_does_not_speak_for_a_vm_that_may_be_on_a_silent_host():
     desk.join("hv3")
     desk.roll_call()
     assert desk.read("ip", IP, "s") == "reserved"
+
+
+LEAVES = "a=migrating-out call a? call"
+
+
+@pytest.mark.parametrize("then", ["", "trim", "kill:a start:a call", "+b call b=migrating-out call b? call"])
+def test_a_vm_that_vanishes_while_migrating_out_is_moving(then):
+    assert Racks({"a": on("a")}).play(f"{LEAVES} {then}").readings() == MOVING
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        f"{LEAVES} +b call b? call",
+        f"{LEAVES} +b call b! call",
+        f"{LEAVES} +a call a? call",
+        f"{LEAVES} kill:b +b start:b call b? call",
+        f"{LEAVES} +b b=migrating-out call b? +c call c? call",
+        "a=migrating-out +b=migrating-in b=running slow:a a? call b? call tell:a call",
+        "a=migrating-out +b=migrating-in call a? b! call",
+        "a=migrating-out call a! call",
+    ],
+)
+def test_and_needs_no_cause_for_its_later_deletion(story):
+    assert Racks({"a": on("a")}).play(story).readings() == GONE
+
+
+def test_nor_any_to_be_live_or_abandoned():
+    assert Racks({"a": on("a")}).play(f"{LEAVES} +b call").readings() == LIVE
+    racks = Racks({"a": on("a")}).play(LEAVES)
+    racks.desk.decide(requests.Abandon(vm="v"))
+    assert racks.play("call").readings() == GONE
+
+
+def test_a_log_whose_agents_did_not_say_so_keeps_its_meaning(monkeypatch):
+    monkeypatch.setattr(Doorway, "_marked", lambda _, passage: passage)
+    assert Racks({"a": on("a")}).play(LEAVES).readings() == GONE
 
 
 @undecidable("a VM that leaves with no cause and no trace gives the reports of one that is deleted unseen")

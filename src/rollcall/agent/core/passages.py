@@ -1,5 +1,7 @@
 """Tells, step by step, how VMs and ports of their own come and go. A difference of rows would hide a round trip."""
 
+from msgspec.structs import replace
+
 from rollcall.model.machine import Change
 from rollcall.model.protocol.agent import Passage
 from rollcall.model.tables import Tables, unpack_attributes
@@ -19,11 +21,14 @@ class Doorway:
         self._here: dict[Traveller, str] = {}  # With their power.
         self._known = False  # A scan has shown the machine.
         self._aliases: list[str] = []
+        self._overlaps = False  # A migration's destination has the VM before this host loses it.
 
     def prepare(self, whole: Tables | None) -> None:
         """Before a scan's changes."""
         for row in (whole or {}).get("hosts", ()):
-            self._aliases = unpack_attributes(row[-1]).get("aliases", "").split()
+            about = unpack_attributes(row[-1])
+            self._aliases = about.get("aliases", "").split()
+            self._overlaps = "overlap" in about.get("migrations", "").split()
 
     def follow(self, change: Change, version: int) -> list[Passage]:
         removed, added = travellers(change.removed), travellers(change.added)
@@ -46,7 +51,7 @@ class Doorway:
                         version,
                     )
                 )
-        return passages
+        return list(map(self._marked, passages))
 
     def find(self, whole: Tables, version: int) -> list[Passage]:
         """What a whole scan shows beyond its changes. Nobody saw what the first one finds come."""
@@ -55,7 +60,11 @@ class Doorway:
         before, now = self._here, travellers(whole)
         known, self._here, self._known = self._known, now, True
         return [
-            Passage(*thing, before.get(thing), now.get(thing), aliases=self._aliases, version=version)
+            self._marked(Passage(*thing, before.get(thing), now.get(thing), aliases=self._aliases, version=version))
             for thing in (before | now if known and before != now else ())
             if before.get(thing) != now.get(thing)
         ]
+
+    def _marked(self, passage: Passage) -> Passage:
+        is_midway = (passage.before, passage.after, passage.why) == ("migrating-out", None, "") and not self._overlaps
+        return replace(passage, midway=True) if is_midway else passage

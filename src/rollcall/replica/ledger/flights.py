@@ -14,7 +14,8 @@ from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.state import State, Stay
 
 _MOST_TRIES = 2000  # Past this the best order so far stands, which leaves too many flights open but never too few.
-NO_CAUSE = ("", "detached")
+MIDWAY = "midway"  # In place of a cause, for a stay that had none, but ended while it was migrating out.
+NO_CAUSE = ("", "detached", MIDWAY)
 MOVES = ("migrated", *NO_CAUSE)  # The ends after which something may live on.
 _UNTOLD = 1 << 62  # When a stay on a retired host ended.
 
@@ -39,7 +40,17 @@ def is_open(state: State, table: str, name: str, rows: list[Claim]) -> bool:
             stays = [stay for stay in stays if stay is not last]
             stays.append(replace(last, left=ending.log_index, after=ending.after, why="migrated"))
     holders = [claim.source.host for claim in rows if not claim.ending]
-    return bool(stays and (open_flights(stays, holders) or (not holders and rival_flights(stays))))
+    return bool(stays and (open_flights(stays, holders) or (not holders and (rival_flights(stays) or midway(stays)))))
+
+
+def midway(stays: list[Stay]) -> list[Stay]:
+    """For something that no host has: the stays that ended midway, unless another may have ended later. That one needs
+    no cause, since a machine that gives none for a migration gives none for a deletion either."""
+    if not (found := [stay for stay in stays if stay.why == MIDWAY]):
+        return []
+    others = (stay for stay in stays if stay.why == "deleted" or (stay.landed and stay.why not in (MIDWAY, "migrated")))
+    last_call = max(stay.after for stay in found)
+    return [] if any((stay.left or _UNTOLD) > last_call for stay in others) else found
 
 
 def unexplained(state: State, vm: str, holders: Collection[str]) -> list[Stay]:

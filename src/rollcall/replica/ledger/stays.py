@@ -135,7 +135,8 @@ def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, 
     stay.landed |= bool(powers) or passage.why == "migrated"
     stay.ran |= bool(powers - {"stopped"}) or before == "migrating-in"
     if after is None:
-        stay.left, stay.after, stay.why = saved.origin.log_index, saved.origin.after, passage.why
+        stay.left, stay.after = saved.origin.log_index, saved.origin.after
+        stay.why = flights.MIDWAY if passage.midway else passage.why
         stay.left_by, stay.destination = passage.migration, passage.destination
     elif arriving:
         stay.came_by = passage.migration or stay.came_by
@@ -152,7 +153,7 @@ def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, 
     itineraries[passage.id] = itinerary
     if passage.table == "vms":
         world.travelled.append(passage.id)
-    if any(stay.why == "migrated" for stay in stays):
+    if any(stay.why in ("migrated", flights.MIDWAY) for stay in stays):
         world.claims.touch(passage.table, (passage.id,))
 
 
@@ -239,7 +240,8 @@ def _unfinished(stays: list[Stay]) -> list[Stay]:
     order, last = _order(stays), stays[-1]
     served = {place for place, _ in order.arrivals if stays[place].left}
     kept = {*order.flying, *(flight for place, flight in order.arrivals if place not in served)}
-    unexplained = [stay for stay in flights.open_flights(stays, [s.host for s in stays], flights.MOVES) if not stay.why]
+    unended = flights.open_flights(stays, [stay.host for stay in stays], flights.MOVES)
+    unexplained = [stay for stay in unended if stay.why in ("", flights.MIDWAY)]
     return [
         replace(stay, seen=stay.seen and place not in served)
         for place, stay in enumerate(stays)
