@@ -12,3 +12,7 @@ has gone again, and `stays.take_untold` skips a VM that has a passage. So the st
 [an earlier bug](bug-arrival-then-deletion.md).
 
 **Test.** `tests/outsider/test_arrival_while_down.py`. It passes if the agent runs throughout.
+
+**Not fixed,** and no fix has been built. The agent cannot tell what the store last saved. The store could count the stay as seen if the host's saved
+rows lack the VM. But they also lack it when a restarted agent repeats an old departure, and that false arrival would end another flight: a wrong `absent`.
+The passage would have to say that this very process found the VM in its first scan, and the store would have to know that none of that process's reports was saved.

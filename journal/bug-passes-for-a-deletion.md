@@ -18,6 +18,14 @@ whatever was deleted afterwards.
 **Cost.** The address of a VM that migrates and is deleted while a host in its reach is silent stays `unknown` until that host answers, even if the
 migration had an id. While a witness has never answered, the search for traces also judges each gone VM that it might know of.
 
+**A VM that vanishes with no cause while `migrating-out`** read `absent`. Its last state is a trace of a move, so it now reads `moving`. An ordinary flight was
+weighed and rejected: a source that gives no cause for a migration gives none for the later deletion, so that flight would never end. This doubt ends
+with any stay that may have ended later, whatever its cause (`flights.midway`). The agent marks the passage, so an older log keeps its meaning. It marks none
+under libvirt, whose destination has the VM first, and none for a VM that left while no agent ran.
+
+**Cost.** `abandon`, if such a source's VM is deleted in the middle of a migration, or no agent ever sees it on its destination. The presets give every
+migration a cause, so they need none.
+
 ## Not fixable from reports
 
 In each row the two worlds give the store the same reports for as long as the flight lasts, and nothing bounds how long that is. So any rule gives both one answer.
@@ -27,8 +35,8 @@ In each row the two worlds give the store the same reports for as long as the fl
 | It left with no cause and has no binding or export | It was deleted before the rebuild, or while its agent was down, or its source gives no causes | An `abandon` for each: 6,000 in the Larkspur preset |
 | It migrates with no id, while a second VM with its id starts and is deleted | It migrated with no id, and was deleted | An `abandon` for every deleted VM that has ever moved, since libvirt gives no ids |
 
-One narrower rule was weighed: a VM last seen `migrating-out` that vanishes with no cause opens a flight. But a source with no causes gives none for the later
-deletion either, so that flight would never end.
+The design's fourth rule lets a VM with no cause and no trace be `absent`, and its sixth promise then demands it with no human. Doubting only those that vanish while
+an agent watches would spare the 6,000, but not a source that gives no causes: each of its deletions would need `abandon`.
 
 The damage is bounded by the rule that an address stays `reserved` until an operator releases it. A source that gives causes and migration ids prevents both.
 
