@@ -21,7 +21,9 @@ does. When the VM is deleted, it reads `moving`. No fault is needed.
 
 **Cause.** `flights.rival_flights` takes the vanished copy for a twin that may have been the counted arrival, although it was never more than `migrating-in`.
 
-**Not fixed yet.** Mark a stay that was seen to begin and ended so, and leave it out of the rivals: whatever passed through it came from another stay, which
-counts. The mark must hang on `Opened.by_machine`, or a `release` that an older log refused would be accepted on replay.
+**Fix.** A stay that was seen to begin and ended so is marked `flights.ABORTED`, and left out of the rivals: whatever passed through it came from another stay, which
+counts. The mark hangs on `Opened.by_machine`, or a `release` that an older log refused would be accepted on replay.
 
-**Test.** `test_an_aborted_migration_does_not_keep_a_deleted_vm_moving` in `tests/ledger/test_moves.py`, expected to fail.
+**Test.** `test_an_aborted_migration_does_not_keep_a_deleted_vm_moving` in `tests/ledger/test_moves.py`.
+
+**Cost.** None.

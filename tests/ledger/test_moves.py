@@ -8,10 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from rollcall.model import requests
+from rollcall.model.protocol import gateway
 from rollcall.replica.ledger import stays, verdicts
 from rollcall.replica.queries import queue
 from rollcall.replica.queries.scopes import Scopes
-from tests.ledger.desk import host_row, merged, rows, vm
+from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.ledger.racks import GONE, LIVE, MOVING, Racks, on
 
 
@@ -315,6 +316,36 @@ def test_a_vm_that_passed_through_a_retired_host_and_was_deleted_is_absent():
     assert racks.play("c! call").readings() == GONE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-moves-that-never-end.md")
-def test_an_aborted_migration_does_not_keep_a_deleted_vm_moving():
-    assert after("a> +b b=migrating-out +c=migrating-in c? b=running b! call").readings() == GONE
+def by_todays_rules(story, holders="a"):
+    def send(desk, item, send=Desk.send):
+        send(desk, replace(item, by_machine=True) if isinstance(item, gateway.Opened) else item)
+
+    with patch.object(Desk, "send", send):
+        return after(story, holders)
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        "a> +b b=migrating-out +c=migrating-in c? b=running b!",
+        "+b=migrating-in b? +b=migrating-in a> b=running b!",
+        "slow:b slow:c a>b +b +c=migrating-in c? b! call tell:c tell:b",
+    ],
+)
+def test_an_aborted_migration_does_not_keep_a_deleted_vm_moving(story):
+    assert by_todays_rules(f"{story} call trim").readings() == GONE
+    assert after(f"{story} call trim").readings() == MOVING  # An older log keeps its meaning.
+
+
+@pytest.mark.parametrize(
+    ("holders", "story"),
+    [
+        ("ad", "+c=migrating-in d? c? +b a> b!"),
+        ("ad", "+c=migrating-in d> c? +b a> b!"),
+        ("a", "+c=migrating-in c=running c? call +b a> b!"),
+        ("a", "+b=migrating-in a> b?"),
+        ("ad", "d? " + "+c=migrating-in c? " * 40 + "+b a> b!"),
+    ],
+)
+def test_nor_does_it_hide_a_twin_or_end_a_flight(holders, story):
+    assert by_todays_rules(f"{story} call", holders).readings() == MOVING

@@ -33,7 +33,8 @@ class Opened(Message, frozen=True):
     connection: int
     hello: Hello
     serial: str  # Of the agent's certificate, for revocation.
-    by_machine: bool = False  # It inherits no other machine's rows. Unset only in logs from before that rule.
+    # It inherits no other machine's rows. Unset only in logs from before that rule, and before `flights.ABORTED`.
+    by_machine: bool = False
 
 
 class Closed(Message, frozen=True):

@@ -15,7 +15,8 @@ from rollcall.replica.ledger.state import State, Stay
 
 _MOST_TRIES = 2000  # Past this the best order so far stands, which leaves too many flights open but never too few.
 MIDWAY = "midway"  # In place of a cause, for a stay that had none, but ended while it was migrating out.
-NO_CAUSE = ("", "detached", MIDWAY)
+ABORTED = "aborted"  # Likewise, for one that was seen to begin, and was never more than `migrating-in`.
+NO_CAUSE = ("", "detached", MIDWAY, ABORTED)
 MOVES = ("migrated", *NO_CAUSE)  # The ends after which something may live on.
 _UNTOLD = 1 << 62  # When a stay on a retired host ended.
 
@@ -66,7 +67,9 @@ def is_counted(stay: Stay) -> bool:
 
 def rival_flights(stays: list[Stay]) -> list[Stay]:
     """For something that no host has. A stay that ended with no cause, or on a retired host, may have ended in a
-    migration too, and the arrival that the count has used may be its own. These are left over if all of them did."""
+    migration too, and the arrival that the count has used may be its own. These are left over if all of them did.
+    An aborted one is no rival: whatever passed through it came from another stay, which is."""
+    stays = [stay for stay in stays if stay.why != ABORTED]
     if not any(map(is_counted, stays)) or all(stay.why in ("migrated", "deleted") for stay in stays):
         return []
     worst = [s if s.why == "deleted" else replace(s, left=s.left or _UNTOLD, why="migrated") for s in stays]

@@ -125,6 +125,7 @@ def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, 
     stays = itinerary.stays
     stay = next((stay for stay in stays if stay.host == source.host and not stay.left), None)
     arriving = before in (None, "migrating-in")
+    is_aborted = bool(stay and mark and before == "migrating-in" and not (stay.landed or passage.why or passage.midway))
     if stay:
         stays.remove(stay)
     elif after is not None and not arriving:
@@ -138,6 +139,8 @@ def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, 
         stay.left, stay.after = saved.origin.log_index, saved.origin.after
         stay.why = flights.MIDWAY if passage.midway else passage.why
         stay.left_by, stay.destination = passage.migration, passage.destination
+        if is_aborted and world.state.gateways[source.gateway].connections[source.connection].by_machine:
+            stay.why = flights.ABORTED
     elif arriving:
         stay.came_by = passage.migration or stay.came_by
     if not any(_is_same_flight(stay, other) for other in stays):
@@ -241,9 +244,10 @@ def _unfinished(stays: list[Stay]) -> list[Stay]:
     served = {place for place, _ in order.arrivals if stays[place].left}
     kept = {*order.flying, *(flight for place, flight in order.arrivals if place not in served)}
     unended = flights.open_flights(stays, [stay.host for stay in stays], flights.MOVES)
-    unexplained = [stay for stay in unended if stay.why in ("", flights.MIDWAY)]
+    unexplained = [stay for stay in unended if stay.why in ("", flights.MIDWAY)][-1:]
+    unexplained += [stay for stay in unended if stay.why == flights.ABORTED][-1:]
     return [
         replace(stay, seen=stay.seen and place not in served)
         for place, stay in enumerate(stays)
-        if place in kept or not stay.left or stay in unexplained[-1:] or (stay is last and stay.why != "migrated")
+        if place in kept or not stay.left or stay in unexplained or (stay is last and stay.why != "migrated")
     ]
