@@ -1,6 +1,6 @@
 # The repair ends DHCP on a newer network that also has a SLAAC subnet
 
-**Found by** an independent tester (a model), part: connectors. Open.
+**Found by** an independent tester (a model), part: connectors.
 
 **How it shows.** After the dump, a tenant makes an ordinary dual-stack network: IPv4 with DHCP, and IPv6 with SLAAC. After step 9,
 neutron's agent stops that network's dnsmasq and cannot start another. It logs `AddressPairAndPortSecurityRequired` at each try.
@@ -11,6 +11,8 @@ Every guest there loses its IPv4 address when the lease ends. Nothing is locked,
 **Cause.** dnsmasq has no range for a SLAAC subnet, so the repair does not add it. The DHCP port's IPv6 address is then in no known subnet, and
 `Assignments._give_claimed` writes an allowed address pair for it. `Ports._of_dhcp_server` has given the port no port security, and neutron
 refuses every update of such a port, including the one by which its agent takes over a reserved port.
+
+**Fix.** No pair is written for a DHCP port, or for any port that its host does not filter. Neither needs one. It costs nothing.
 
 Seen once, and in no test: a subnet that was deleted and made again with a larger range "has no place in the dump". A running VM outside
 the old range is then left with no address in neutron and no entry in DHCP, and is not locked.

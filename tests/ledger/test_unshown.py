@@ -3,6 +3,8 @@
 import io
 import json
 
+import pytest
+
 from rollcall.export.archive import Archive
 from rollcall.replica.store import archive
 from tests.ledger.desk import Desk, host_row, rows, vm
@@ -36,6 +38,14 @@ def test_the_other_side_of_a_conflict():
 def test_dhcps_word_behind_a_hypervisors():
     found = unshown(sw=witness("sw", "10.0.0.5"), a=witness("a", "10.0.0.5", seen="flows"))
     assert [row["mac"] for row in found["ips"]] == ["sw"]
+
+
+@pytest.mark.parametrize(("leased", "told"), [("5", ""), ("6", "6"), ("56", "56")])
+def test_the_leases_of_a_port_that_only_metadata_numbers(leased, told):
+    port = {"port": "p", "host": "a", "vm": "one", "mac": "02:00:00:00:00:01", "owned_by": "metadata"}
+    claim = rows(vms=[{"vm": "one", "host": "a"}], ports=[port], ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "p"}])
+    dhcp = merged(*(witness("sw", f"10.0.0.{last}", mac=port["mac"]) for last in leased), witness("sw", "10.0.0.7"))
+    assert "".join(row["ip"][-1] for row in unshown(a=claim, sw=dhcp)["leases"]) == told
 
 
 def test_an_export_to_no_vm():

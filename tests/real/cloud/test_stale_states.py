@@ -85,7 +85,6 @@ def test_a_vm_that_was_unshelved_and_stopped_keeps_its_disk(cloud, repaired):
     assert cloud.hypervisors["hv1"].path(f"/var/lib/nova/instances/{repaired.vms['shelf']}/disk").exists()
 
 
-@known_bug("The DHCP port gets an address pair but no port security, so neutron refuses every update of it")
 def test_dhcp_goes_on_serving_a_newer_network_that_has_slaac_too(repaired):
     assert is_served(repaired, "dual")
 

@@ -164,7 +164,6 @@ def outcome(cloud, operator):
         return Outcome(before, tenant.seen(), {each for each in names if any(n in warnings for n in names[each])})
 
 
-@known_bug("nova's stale metadata counts for more than DHCP's entry for the port's MAC")
 @pytest.mark.parametrize("label", NEW_ADDRESSES)
 def test_dhcp_goes_on_giving_a_port_without_port_security_its_address(outcome, label):
     outcome.check(label)

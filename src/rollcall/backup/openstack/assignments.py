@@ -3,7 +3,9 @@
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.addresses import Addresses
 from rollcall.backup.openstack.evidence import Address, Fact
+from rollcall.backup.openstack.networks import Subnet
 from rollcall.backup.openstack.work import Doubt, Topic, Work
+from rollcall.model.ids import subnet_id
 from rollcall.model.tables import ANY_SUBNET, gathered
 
 
@@ -30,11 +32,14 @@ class Assignments:
     def repair(self, row: schema.Port, fact: Fact, *, is_new: bool) -> bool:
         """Returns whether the port's own addresses have changed."""
         before = self._own(row)
+        leases = self._follow_dhcp(row, fact)
         claimed = [each for each in self.work.evidence.addresses_by_port.get(fact["port"], ()) if each.claimed]
         for address in claimed:
-            if address.ip not in before:
+            if address.ip not in before and not self._is_replaced(row, address.ip, leases):
                 self._give_claimed(row, fact, address)
         for ip, mac, where in _unclaimed(fact):
+            if self._is_replaced(row, ip, leases):
+                continue
             # The firewall shows an added address just like a shared one. DHCP can tell them apart.
             is_own = (is_new and not fact["network"]) or self.is_leased(row, ip)
             if is_own and self.addresses.give(row, ip, take=False):
@@ -54,8 +59,38 @@ class Assignments:
             if (row.id, unpaired) not in self._paired:
                 self._lacks_pair(row, fact, unpaired)
         if fact["vm"]:
-            self._drop_stale(row, fact, before, {each.ip for each in claimed} | {ip for ip, _, _ in _unclaimed(fact)})
+            seen = leases | {each.ip for each in claimed} | {ip for ip, _, _ in _unclaimed(fact)}
+            self._drop_stale(row, fact, before, seen)
         return self._own(row) != before
+
+    def _follow_dhcp(self, row: schema.Port, fact: Fact) -> set[str]:
+        """nova does not rewrite its metadata when a port is renumbered. Returns the leases that the port now has."""
+        found = self.work.evidence.leases_by_mac.get(fact["mac"], ()) if fact["owned_by"] == "metadata" else ()
+        leases = set()
+        for ip in (each["ip"] for each in found if each["subnet"] == subnet_id(row.network_id, each["ip"])):
+            if self.addresses.give(row, ip, take=self.work.evidence.is_in_use(fact)):
+                leases.add(ip)
+            else:
+                self._doubt(row, fact, f"lacks {ip}, which {self._rival(row, ip)}")
+        for subnet, ip in list(self.addresses.of_port[row.id]):
+            if self._is_replaced(row, ip, leases):
+                self._drop(row, subnet, ip)
+        return leases
+
+    def _is_replaced(self, row: schema.Port, ip: str, leases: set[str]) -> bool:
+        """Whether DHCP gives the port another address of that family, and would list this one if the port had it."""
+        others = [each for each in leases if (":" in each) == (":" in ip)]
+        subnet = self.addresses.networks.subnet_of(row.network_id, ip) if others else None
+        if ip in leases or subnet is None or subnet.is_stateless:
+            return False
+        space = self.work.evidence.subnets.get(subnet.space, Fact())
+        is_dhcps_list = space["source"].startswith("agent") and "neutron_subnets" not in space["from_backup"]
+        served = space["neutron_subnets"].split() if is_dhcps_list else []
+        return f"{subnet.id}={subnet.range}" in served or any(each in subnet for each in others)
+
+    def _drop(self, row: schema.Port, subnet: Subnet, ip: str) -> None:
+        self.work.note(Topic.CORRECTED, f"port {row.id} has {ip} no more")
+        self.addresses.free(row.id, subnet, ip)
 
     def _own(self, row: schema.Port) -> set[str]:
         return {ip for _, ip in self.addresses.of_port[row.id]}
@@ -101,8 +136,7 @@ class Assignments:
             is_replaced = any((":" in new) == (":" in ip) for new in gained)
             is_released = (subnet.space, ip) in self.work.evidence.released
             if is_shown and (is_replaced or is_released) and not self.is_leased(row, ip):
-                self.work.note(Topic.CORRECTED, f"port {row.id} has {ip} no more")
-                self.addresses.free(row.id, subnet, ip)
+                self._drop(row, subnet, ip)
             elif is_shown or is_replaced:
                 self._doubt(row, fact, f"seems to have {ip} no more", Doubt.LEFTOVER)
 
@@ -131,7 +165,9 @@ class Assignments:
             }:  # Its own MAC is only one of those that may be meant.
                 self._lacks_pair(row, fact, ip)
             pair = {"port_id": row.id, "mac_address": mac or own, "ip_address": ip}
-            self.sql.insert("allowedaddresspairs", pair, unless=pair)
+            # neutron refuses every update of a port that has a pair and no port security.
+            if fact["owner"] != "dhcp" and fact["firewall"] != "off":
+                self.sql.insert("allowedaddresspairs", pair, unless=pair)
             self.work.note(Topic.LOST, f"Port {row.id} may use {ip}, but is not known to own it.")
 
 

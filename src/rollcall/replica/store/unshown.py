@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from rollcall.model.tables import Key, gathered, row_fields
+from rollcall.model.tables import COLUMNS, Key, gathered, row_fields
 from rollcall.replica.ledger import verdicts
 from rollcall.replica.ledger.column import view
 from rollcall.replica.ledger.reported import BINDING, CURRENT, WITNESS
@@ -12,7 +12,12 @@ Rows = list[dict[str, str]]
 
 
 def unshown(world: World) -> dict[str, Rows]:
-    return {"ips": _other_words(world), "exports": _exports_to_no_vm(world), "pairs": _pairs(world)}
+    return {
+        "ips": _other_words(world),
+        "exports": _exports_to_no_vm(world),
+        "pairs": _pairs(world),
+        "leases": _leases(world),
+    }
 
 
 def _other_words(world: World) -> Rows:
@@ -34,13 +39,35 @@ def _other_words(world: World) -> Rows:
     return rows
 
 
+def _current(world: World, table: str, word: str) -> Rows:
+    """The rows that have this word in their attributes. Of addresses, only witnesses' and registrars'."""
+    claims = world.claims
+    wanted = view(claims.status[table]) == CURRENT
+    said = np.flatnonzero(wanted & np.isin(view(claims.role), (BINDING, WITNESS)) if table == "ips" else wanted)
+    texts, places = claims.columns.values(table, len(COLUMNS[table]), said)
+    rows = claims.columns.rows(table, said[np.array([word in text for text in texts], bool)[places]])
+    return [row_fields(table, row) for row in rows]
+
+
+def _leases(world: World) -> Rows:
+    """All that DHCP now gives to a port whose addresses only nova's metadata tells, if that lacks any of them."""
+    listed = (each for each in _current(world, "ports", "metadata") if each.get("owned_by") == "metadata")
+    ports = {each.get("mac"): each["port"] for each in listed}
+    leases = _current(world, "ips", "mac") if ports else []
+    leases = [each for each in leases if each.get("mac", "?") in ports and "seen" not in each]
+
+    def is_listed(lease: dict[str, str]) -> bool:
+        claims = world.claims.current("ips", (lease["subnet"], lease["ip"]))
+        return any(claim.role == "claim" and claim.row[2] == ports[lease["mac"]] for claim in claims)
+
+    macs = {lease["mac"] for lease in leases if not is_listed(lease)}
+    found = {(lease["mac"], lease["subnet"], lease["ip"]) for lease in leases if lease["mac"] in macs}
+    return [{"mac": mac, "subnet": subnet, "ip": ip} for mac, subnet, ip in sorted(found)]
+
+
 def _pairs(world: World) -> Rows:
     """The allowed address pairs that a witness or registrar gives each port."""
-    claims = world.claims
-    said = np.flatnonzero(np.isin(view(claims.role), (BINDING, WITNESS)) & (view(claims.status["ips"]) == CURRENT))
-    texts, places = claims.columns.values("ips", 5, said)
-    rows = claims.columns.rows("ips", said[np.array(["pairs" in text for text in texts], bool)[places]])
-    ports = (row_fields("ips", row) for row in rows)
+    ports = _current(world, "ips", "pairs")
     found = {(each["port"], " ".join(gathered(each, "pairs"))) for each in ports if "pairs" in each}
     return [{"port": port, "pairs": pairs} for port, pairs in sorted(found)]
 
