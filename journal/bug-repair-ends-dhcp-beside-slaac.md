@@ -18,3 +18,7 @@ Seen once, and in no test: a subnet that was deleted and made again with a large
 the old range is then left with no address in neutron and no entry in DHCP, and is not locked.
 
 **Test.** `test_dhcp_goes_on_serving_a_newer_network_that_has_slaac_too` in tests/real/cloud/test_stale_states.py.
+tests/openstack/test_renumbered.py checks the SQL.
+
+With the fix, the real test failed in the first of two runs, on a busy machine, and the cause is not known. neutron's agent timed out after
+300 s in starting dnsmasq for both networks, also the one that the dump has. That run's full logs were not kept.
