@@ -31,7 +31,7 @@ def by_a_lost_request(world: World, job: Job) -> bool:
 
 
 def unheard_since_a_loss(world: World, job: Job) -> list[str]:
-    """Hypervisors on which a lost history may have made this VM: they last reported before a cold start and an advance.
+    """Hypervisors on which a lost history may have made this VM: a cold start, then an advance, followed their report.
 
     An operator who has restored the store may advance the epoch before any agent objects.
     """
@@ -39,7 +39,7 @@ def unheard_since_a_loss(world: World, job: Job) -> list[str]:
     return [
         source.host
         for source in state.sources.values()
-        if (last := source.last_report) and last.log_index < state.cold and 0 < last.generation < state.generation
+        if (last := source.last_report) and last.log_index < state.cold_before_advance and last.generation
         if not source.retired and job.request.host in ("", source.host)
         if (row := kinds.get(source.id)) and row[1] == "hypervisor"
     ]

@@ -351,6 +351,7 @@ class State(msgspec.Struct):
     rolled_back: str = ""  # The host that noticed.
     unvouched: set[int] = set()  # Sources that were reachable before a cold start, and for which provisions still wait.
     cold: int = 0  # The index of the last cold start.
+    cold_before_advance: int = 0  # The last one that an advance followed, as it does a restore.
     has_settled: bool = False  # Every agent that could answer has done so, once in this generation.
     backup: str = ""
     trusted_backup: str = ""  # One that the operator vouches for, however foreign it seems.
