@@ -38,6 +38,9 @@ In each row the two worlds give the store the same reports for as long as the fl
 The design's fourth rule lets a VM with no cause and no trace be `absent`, and its sixth promise then demands it with no human. Doubting only those that vanish while
 an agent watches would spare the 6,000, but not a source that gives no causes: each of its deletions would need `abandon`.
 
+`corners` seed 34001258 fails on a form of the first row, and its check was left strict. A VM left a host that was destroyed before it could say so, and then left a
+second one whose events were lost. The first was retired. Its binding stood, but so does that of every VM which died with its host, and `retire` writes those off.
+
 The damage is bounded by the rule that an address stays `reserved` until an operator releases it. A source that gives causes and migration ids prevents both.
 
 **Tests.** `tests/ledger/test_lookalikes.py`. The two open cases are expected to fail.
