@@ -18,6 +18,15 @@ CHILD_TABLES = (
     *("instance_extra", "instance_info_caches", "block_device_mapping", "virtual_interfaces"),
     "instance_metadata",
 )
+# What nova builds if a VM's system metadata does not say.
+USUAL_HARDWARE = {
+    "image_hw_disk_bus": "virtio",
+    "image_hw_cdrom_bus": "ide",
+    "image_hw_machine_type": "pc",
+    "image_hw_firmware_type": "bios",
+    "image_hw_scsi_model": "lsilogic",
+    "image_hw_vif_model": "virtio",
+}
 # The names of the files in which nova keeps a VM's local disks.
 _BESIDE_THE_ROOT = re.compile(r"disk\.(?:config|swap|local|eph\d+)$")
 _MAPPED_EPHEMERAL = re.compile(r"disk\.eph(\d+)$")  # nova opens disk.local only if no mapping names such a disk.
@@ -61,23 +70,45 @@ def insert_instance(
     sql: Writer, server: Server, flavor: Flavor, number: int | None, state: Columns, ports: list[Fact]
 ) -> None:
     vm, uuid = server.fact, server.fact["vm"]
-    found, root = disks(vm), root_disk(vm) or Disk(device="vda")
     row: dict[str, object] = {**NEW, "id": number, "uuid": uuid, **state, **size_columns(flavor)}
-    row |= {"created_at": _created(vm), "launched_at": _created(vm), "launched_on": server.host, "launch_index": 0}
+    row |= {"created_at": _created(vm), "launch_index": 0, **launch_columns(server)}
     row |= {"project_id": server.project, "user_id": server.user, "availability_zone": server.zone}
     row |= {"display_name": label(vm["name"]), "hostname": _hostname(vm), "reservation_id": f"r-{uuid[:8]}"}
     row |= {"image_ref": vm["image"], "kernel_id": "", "ramdisk_id": ""}
-    row |= {"root_device_name": f"/dev/{root.device}"}
-    row |= {"config_drive": "True" if any(disk.source.endswith("disk.config") for disk in found) else ""}
     row |= dict.fromkeys(("locked", "progress", "auto_disk_config", "shutdown_terminate", "disable_terminate"), 0)
     sql.insert("instances", row | {"cleaned": 0, "hidden": 0})
     child = {**NEW, "instance_uuid": uuid}
     sql.insert("instance_extra", {**child, **flavor_column(flavor), "pci_requests": [], "keypairs": no_key_pairs()})
     sql.insert("instance_info_caches", {**child, "network_info": []})
-    for key, value in _system_metadata(vm, root, ports).items():
+    for key, value in _system_metadata(vm, ports).items():
         sql.insert("instance_system_metadata", {**child, "key": key, "value": label(value)})
-    for device in _local_devices(vm, root, found, flavor):
-        sql.insert("block_device_mapping", {**child, "uuid": derived_id(uuid, str(device["device_name"])), **device})
+    insert_local_devices(sql, vm, flavor)
+
+
+def launch_columns(server: Server) -> Columns:
+    """What nova fills in as it builds a VM. It refuses most requests for one that has no `launched_at`."""
+    vm = server.fact
+    drive = "True" if any(disk.source.endswith("disk.config") for disk in disks(vm)) else ""
+    launch = {"launched_at": _created(vm), "launched_on": server.host}
+    return launch | {"root_device_name": f"/dev/{_root(vm).device}", "config_drive": drive}
+
+
+def insert_local_devices(sql: Writer, vm: Fact, flavor: Flavor) -> None:
+    for device in _local_devices(vm, _root(vm), disks(vm), flavor):
+        key = {"instance_uuid": vm["vm"], "uuid": derived_id(vm["vm"], str(device["device_name"]))}
+        sql.insert("block_device_mapping", {**NEW, **key, **device})
+
+
+def changed_hardware(vm: Fact, ports: list[Fact], recorded: dict[str, str]) -> dict[str, str]:
+    """Where a hard reboot would build another machine than the domain, as after a rebuild from another image."""
+    seen, recorded = _hardware(vm, ports), USUAL_HARDWARE | recorded
+    if not vm["image"]:  # A volume's bus is in its own mapping.
+        seen = {key: value for key, value in seen.items() if not key.endswith("_bus")}
+    if vm["machine_type"]:
+        seen.setdefault("image_hw_firmware_type", "bios")
+    if ("q35" in vm["machine_type"]) == ("q35" in recorded["image_hw_machine_type"]):
+        seen.pop("image_hw_machine_type", None)  # The domain has a version where the record has its alias.
+    return {key: value for key, value in seen.items() if value != recorded.get(key, value)}
 
 
 def restore_instance(sql: Writer, instance: schema.Instance) -> None:
@@ -109,13 +140,23 @@ def _hostname(vm: Fact) -> str:
     return re.sub(r"[^a-z0-9]+", "-", vm["name"].lower())[:63].strip("-") or f"server-{vm['vm']}"
 
 
-def _system_metadata(vm: Fact, root: Disk, ports: list[Fact]) -> dict[str, str]:
+def _root(vm: Fact) -> Disk:
+    return root_disk(vm) or Disk(device="vda")
+
+
+def _system_metadata(vm: Fact, ports: list[Fact]) -> dict[str, str]:
+    entries = {"image_base_image_ref": vm["image"], **_hardware(vm, ports)}
+    entries |= {"owner_user_name": vm["user_name"], "owner_project_name": vm["project_name"]}
+    return {key: value for key, value in entries.items() if value}
+
+
+def _hardware(vm: Fact, ports: list[Fact]) -> dict[str, str]:
     """nova rebuilds the domain from these at a hard reboot."""
-    entries = {"image_base_image_ref": vm["image"], f"image_hw_{root.kind}_bus": root.bus}
+    root = _root(vm)
+    entries = {f"image_hw_{root.kind}_bus": root.bus}
     entries |= {"image_hw_machine_type": vm["machine_type"], "image_hw_firmware_type": vm["firmware"]}
     models = {port["model"] for port in ports} - {""}
     entries |= {"image_hw_scsi_model": vm["scsi_model"], "image_hw_vif_model": models.pop() if len(models) == 1 else ""}
-    entries |= {"owner_user_name": vm["user_name"], "owner_project_name": vm["project_name"]}
     return {key: value for key, value in entries.items() if value}
 
 

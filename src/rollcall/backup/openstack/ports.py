@@ -143,7 +143,8 @@ class Ports:
         if fact.is_subport:  # It belongs to its trunk, and nova does not know of it.
             self.bindings.bind(row, fact, server.host)
             return
-        is_plugged_anew = server.is_new or has_new_mac or row.device_id != vm or port not in self.rows
+        is_plugged_anew = has_new_mac or row.device_id != vm or port not in self.rows
+        is_plugged_anew |= server.is_new or server.is_half_built
         if row.device_id != vm:
             self.sql.update("ports", {"id": port}, {"device_id": vm, "device_owner": owner})
             self._unplug(row)

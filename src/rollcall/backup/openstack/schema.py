@@ -77,6 +77,7 @@ class Instance(SoftDeleted, frozen=True):
     image_ref: str = ""
     availability_zone: str = ""
     locked_by: str = ""
+    launched_at: str = ""
     updated_at: str = ""
 
 

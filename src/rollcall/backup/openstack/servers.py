@@ -1,26 +1,23 @@
 """Decides what becomes of each of nova's VMs: added, corrected, locked, deleted or left alone."""
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 
 from rollcall.backup.openstack import instances, schema, understood
 from rollcall.backup.openstack.databases import Database, is_deleted
 from rollcall.backup.openstack.evidence import Fact
 from rollcall.backup.openstack.flavors import Flavors
 from rollcall.backup.openstack.hosts import Hypervisor, Hypervisors
-from rollcall.backup.openstack.instances import GONE
+from rollcall.backup.openstack.instances import GONE, NEW
 from rollcall.backup.openstack.locks import HARMLESS_TASKS, Locks
 from rollcall.backup.openstack.placement import Placement
-from rollcall.backup.openstack.sql import NOW, Columns
+from rollcall.backup.openstack.sql import NOW, Columns, label
 from rollcall.backup.openstack.work import Doubt, Server, Topic, Work
 from rollcall.model.errors import BadInput
 
-# power: (power_state, the vm_states that agree with it, the first being the usual one)
-STATES: dict[str, tuple[str, tuple[str, ...]]] = {
-    "running": ("1", ("active",)),
-    "paused": ("3", ("paused",)),
-    "stopped": ("4", ("stopped", "suspended", "shelved")),
-}
+# power: (power_state, vm_state)
+STATES = {"running": ("1", "active"), "paused": ("3", "paused"), "stopped": ("4", "stopped")}
+ERASED_IN_TIME = ("shelved", "soft-delete")  # nova erases such a VM's disks when its time is up.
 # In any other state a VM may exist without a domain, so having none does not show that it was deleted.
 STATES_WITH_A_DOMAIN = ("active", "paused", "stopped", "suspended", "rescued", "resized", "soft-delete")
 FINISHED_MIGRATIONS = ("completed", "confirmed", "reverted", "error", "failed", "cancelled")
@@ -42,6 +39,15 @@ class Servers:
         self.mapped = {row.instance_uuid for row in mappings if row.cell_id and row.queued_for_delete != "1"}
         zones = Counter((row.host, row.availability_zone) for _, row in self.rows.values() if row.availability_zone)
         self.zones = {host: zone for (host, zone), _ in reversed(zones.most_common())}
+        self.hardware: dict[str, dict[str, str]] = defaultdict(dict)
+        self.own_devices: dict[str, list[int]] = defaultdict(list)  # The mappings that name no volume.
+        for cell in self.cell_ids:
+            for note in cell.current(schema.SystemMetadata):
+                if instances.USUAL_HARDWARE.get(note.key, note.value) != note.value:
+                    self.hardware[note.instance_uuid][note.key] = note.value
+            for device in cell.rows(schema.BlockDevice):
+                if not device.volume_id:
+                    self.own_devices[device.instance_uuid].append(int(device.id))
 
     def repair(self) -> None:
         for uuid in sorted(self.rows.keys() | self.work.evidence.vms.keys()):
@@ -67,7 +73,8 @@ class Servers:
             return
         project, user = (row.project_id, row.user_id) if row else (fact["project"], fact["user"])
         zone = self.zones.get(hypervisor.host) or (row.availability_zone if row else "") or "nova"
-        server = Server(fact, hypervisor.host, cell, project, user, zone, is_new=row is None or is_deleted(row))
+        is_new, is_half_built = row is None or is_deleted(row), row is not None and not row.launched_at
+        server = Server(fact, hypervisor.host, cell, project, user, zone, is_new, is_half_built)
         self.work.servers[uuid] = server
         if row is None:
             self._add(server, hypervisor)
@@ -83,7 +90,7 @@ class Servers:
         if fact.disputed:
             return fact["reason"]
         if row and fact["power"] == "stopped" and self.work.evidence.has_blind_spot:
-            is_as_dumped = row.host == hypervisor.host and self.locks.state_of(row) in STATES["stopped"][1]
+            is_as_dumped = row.host == hypervisor.host and self.locks.state_of(row) == _power(fact)["vm_state"]
             return "" if is_as_dumped else MAY_RUN_ELSEWHERE
         return ""
 
@@ -119,6 +126,10 @@ class Servers:
         if understood.takes_more_than_its_flavor(fact):
             self.work.crowded[server.host] = f"VM {fact['vm']} has {fact['features']}"
 
+    def _check_root(self, fact: Fact) -> None:
+        if instances.disks(fact) and not instances.root_disk(fact):
+            self.work.doubt(fact["vm"], Doubt.INEXACT, "not restored: which of its disks is the root")
+
     def _add(self, server: Server, hypervisor: Hypervisor) -> None:
         fact, flavor = server.fact, self.flavors.of(server.fact)
         self.work.change(Topic.ADDED, _describe(fact))
@@ -132,12 +143,11 @@ class Servers:
             self.work.note(
                 Topic.LOST, f"{_describe(fact)} keeps the sizes of flavor {flavor.name}, but no extra specs."
             )
-        state = {"host": hypervisor.host, "node": hypervisor.node, **_power(fact, "")}
+        state = {"host": hypervisor.host, "node": hypervisor.node, **_power(fact)}
         ports = self.work.evidence.ports_by_vm.get(fact["vm"], [])
         instances.insert_instance(self.work.writer(server.cell), server, flavor, number, state, ports)
         self._check_features(server)
-        if instances.disks(fact) and not instances.root_disk(fact):
-            self.work.doubt(fact["vm"], Doubt.INEXACT, "not restored: which of its disks is the root")
+        self._check_root(fact)
         instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell])
         self.placement.put(server, hypervisor.provider, flavor.resources(from_volume=not fact["image"]), resized=True)
 
@@ -145,13 +155,18 @@ class Servers:
         fact, flavor, sql = server.fact, self.flavors.of(server.fact), self.work.writer(server.cell)
         wanted = {"host": hypervisor.host, "node": hypervisor.node, "task_state": ""}
         if _is_certain(fact):
-            wanted |= _power(fact, self.locks.state_of(row))
+            wanted |= _power(fact)
+            if self.locks.state_of(row) in ERASED_IN_TIME:
+                why = f"the dump has it as {self.locks.state_of(row)}, in which state nova would erase its disk"
+                self.work.note(Topic.LOST, f"{_describe(fact)} is {wanted['vm_state']}: {why}.")
         changes: dict[str, object] = {
             name: value or None for name, value in wanted.items() if getattr(row, name) != value
         }
         resized = self.flavors.has_changed(row, fact)
         if resized:
             changes |= instances.size_columns(flavor)
+        if server.is_half_built:
+            changes |= {"availability_zone": server.zone, **instances.launch_columns(server)}
         if "host" in changes and row.host:
             changes["availability_zone"] = server.zone
             self.work.note(
@@ -159,23 +174,36 @@ class Servers:
                 f"{_describe(fact)} was on {row.host}. If nova did not see that move end, the VM's old folder is still "
                 "there: move it aside before migrating the VM back.",
             )
-        if fact["image"] and fact["image"] != row.image_ref:
+        is_rescued = fact["rescued"] == "true"  # Its domain is then built for the rescue image.
+        if has_other_image := fact["image"] not in ("", row.image_ref):
             self.work.note(
                 Topic.LOST,
                 f"{_describe(fact)} keeps image {row.image_ref}. Its domain names {fact['image']}: either it was "
                 "rebuilt from that, or that was the snapshot from which it was unshelved.",
             )
-        if resized or "host" in changes or (fact["rescued"] == "true" and self.locks.state_of(row) != "rescued"):
+        ports = self.work.evidence.ports_by_vm.get(row.uuid, [])
+        hardware = {} if is_rescued else instances.changed_hardware(fact, ports, self.hardware.get(row.uuid, {}))
+        is_rebuilt = self.locks.state_of(row) != "rescued" if is_rescued else has_other_image or bool(hardware)
+        if resized or "host" in changes or is_rebuilt or server.is_half_built:
             self._check_features(server)
         is_placed = self.placement.is_on(row.uuid, hypervisor.provider)
         needs_mapping = server.is_new or row.uuid not in self.mapped
-        if not changes and is_placed and not needs_mapping:
+        if not changes and not hardware and is_placed and not needs_mapping:
             return
-        what = ["not deleted"] * server.is_new + [*changes] + ["placement"] * (not is_placed)
+        what = ["not deleted"] * server.is_new + [*changes, *hardware] + ["placement"] * (not is_placed)
         self.work.change(Topic.CORRECTED, f"{_describe(fact)}: {', '.join(what) or 'cell'}")
         if server.is_new:
             self._restore(server.cell, row)
         sql.update("instances", {"uuid": row.uuid}, {**changes, "updated_at": NOW})
+        for key, value in hardware.items():
+            entry = {"instance_uuid": row.uuid, "key": key, "deleted": 0}
+            sql.delete("instance_system_metadata", entry)
+            sql.insert("instance_system_metadata", {**NEW, **entry, "value": label(value)})
+        if server.is_half_built:  # Its mappings may lack their devices' names, and the volumes that nova made for it.
+            for device in self.own_devices.get(row.uuid, ()):
+                sql.update("block_device_mapping", {"id": device, "deleted": 0}, GONE)
+            instances.insert_local_devices(sql, fact, flavor)
+            self._check_root(fact)
         if resized or row.task_state or row.vm_state == "resized":
             sql.update("instance_extra", {"instance_uuid": row.uuid}, {"migration_context": None})
         if resized:
@@ -212,6 +240,9 @@ class Servers:
                 self._delete(cell, row)
             else:
                 self.work.doubt(row.uuid, Doubt.UNKNOWN, "it seems gone")
+            return
+        if row.host and vm_state in ERASED_IN_TIME and not is_in_sight:
+            self.work.doubt(row.uuid, Doubt.UNKNOWN, f"it may be {vm_state} no more, and nova would erase its disk")
             return
         if row.host and is_in_sight:  # If it runs on a host that nobody listed, a hard reboot would start a twin.
             self.work.doubt(row.uuid, Doubt.UNKNOWN, "it has no domain, but may not have been deleted")
@@ -259,13 +290,14 @@ def _is_certain(fact: Fact) -> bool:
     return fact.live and fact["power"] in STATES
 
 
-def _power(fact: Fact, vm_state: str) -> dict[str, str]:
-    power_state, agreeing = STATES.get(fact["power"], STATES["running"])
+def _power(fact: Fact) -> dict[str, str]:
+    """The dump has no say: a domain that was shelved looks just like one that was unshelved and stopped since."""
+    power_state, vm_state = STATES.get(fact["power"], STATES["running"])
     if fact["saved"] == "true":  # To start a stopped VM, nova discards its saved memory.
-        agreeing = ("suspended",)
+        vm_state = "suspended"
     elif fact["rescued"] == "true" and fact["power"] == "running":
-        agreeing = ("rescued",)
-    return {"power_state": power_state, "vm_state": vm_state if vm_state in agreeing else agreeing[0]}
+        vm_state = "rescued"
+    return {"power_state": power_state, "vm_state": vm_state}
 
 
 def _describe(fact: Fact) -> str:

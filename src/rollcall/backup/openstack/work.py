@@ -56,6 +56,7 @@ class Server:
     user: str
     zone: str
     is_new: bool  # The dump has no current row for it.
+    is_half_built: bool = False  # The dump has it from before its first launch.
 
 
 @dataclass(slots=True)
