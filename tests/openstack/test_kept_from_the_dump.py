@@ -15,11 +15,11 @@ def lost(report):
     return "\n".join(section(report, "Not recovered"))
 
 
-@pytest.mark.parametrize("state", ["shelved", "soft-delete", "suspended"])
-def test_a_stopped_domain_is_stopped_whatever_the_dump_says(complete, repair, state):
+@pytest.mark.parametrize("state", ["shelved", "soft-delete"])
+def test_a_stopped_domain_is_in_no_state_in_which_nova_erases_it(complete, repair, state):
     vm = complete.vm("dozer")
     script, report = repair(complete, in_state(complete, "dozer", state))
-    assert statements(script, vm, "`vm_state` = 'stopped'") and (vm in lost(report)) == (state != "suspended")
+    assert statements(script, vm, "`vm_state` = 'stopped'") and vm in lost(report)
 
 
 @pytest.mark.parametrize("state", ["shelved", "soft-delete"])

@@ -80,7 +80,6 @@ def own_addresses(cloud, network):
     return cloud.network.run("ip", "-n", f"qdhcp-{network}", "address")
 
 
-@known_bug("`shelved` is taken to agree with any stopped domain")
 def test_a_vm_that_was_unshelved_and_stopped_keeps_its_disk(cloud, repaired):
     assert cloud.hypervisors["hv1"].path(f"/var/lib/nova/instances/{repaired.vms['shelf']}/disk").exists()
 
@@ -89,7 +88,6 @@ def test_dhcp_goes_on_serving_a_newer_network_that_has_slaac_too(repaired):
     assert is_served(repaired, "dual")
 
 
-@known_bug("Its `launched_at` stays empty")
 def test_a_vm_that_was_being_built_at_the_dump_can_be_rebooted(repaired):
     try:
         repaired.request("builder", "reboot", {"type": "HARD"})

@@ -90,7 +90,7 @@ class Servers:
         if fact.disputed:
             return fact["reason"]
         if row and fact["power"] == "stopped" and self.work.evidence.has_blind_spot:
-            is_as_dumped = row.host == hypervisor.host and self.locks.state_of(row) == _power(fact)["vm_state"]
+            is_as_dumped = row.host == hypervisor.host and self.locks.state_of(row) in ("stopped", "suspended")
             return "" if is_as_dumped else MAY_RUN_ELSEWHERE
         return ""
 
@@ -143,7 +143,7 @@ class Servers:
             self.work.note(
                 Topic.LOST, f"{_describe(fact)} keeps the sizes of flavor {flavor.name}, but no extra specs."
             )
-        state = {"host": hypervisor.host, "node": hypervisor.node, **_power(fact)}
+        state = {"host": hypervisor.host, "node": hypervisor.node, **_power(fact, "")}
         ports = self.work.evidence.ports_by_vm.get(fact["vm"], [])
         instances.insert_instance(self.work.writer(server.cell), server, flavor, number, state, ports)
         self._check_features(server)
@@ -155,10 +155,12 @@ class Servers:
         fact, flavor, sql = server.fact, self.flavors.of(server.fact), self.work.writer(server.cell)
         wanted = {"host": hypervisor.host, "node": hypervisor.node, "task_state": ""}
         if _is_certain(fact):
-            wanted |= _power(fact)
-            if self.locks.state_of(row) in ERASED_IN_TIME:
-                why = f"the dump has it as {self.locks.state_of(row)}, in which state nova would erase its disk"
+            wanted |= _power(fact, dumped := self.locks.state_of(row))
+            if dumped in ERASED_IN_TIME:
+                why = f"the dump has it as {dumped}, in which state nova would erase its disk"
                 self.work.note(Topic.LOST, f"{_describe(fact)} is {wanted['vm_state']}: {why}.")
+            elif wanted["vm_state"] == "suspended" and fact["saved"] != "true":
+                self.work.note(Topic.LOST, f"{_describe(fact)} stays suspended, but shows no saved memory.")
         changes: dict[str, object] = {
             name: value or None for name, value in wanted.items() if getattr(row, name) != value
         }
@@ -290,10 +292,11 @@ def _is_certain(fact: Fact) -> bool:
     return fact.live and fact["power"] in STATES
 
 
-def _power(fact: Fact) -> dict[str, str]:
-    """The dump has no say: a domain that was shelved looks just like one that was unshelved and stopped since."""
+def _power(fact: Fact, dumped: str) -> dict[str, str]:
+    """None is left shelved: such a domain looks just like one that was unshelved and stopped since."""
     power_state, vm_state = STATES.get(fact["power"], STATES["running"])
-    if fact["saved"] == "true":  # To start a stopped VM, nova discards its saved memory.
+    # To start a stopped VM, nova discards its saved memory, which an agent of 0.3.0 does not report.
+    if fact["saved"] == "true" or (fact["power"], dumped) == ("stopped", "suspended"):
         vm_state = "suspended"
     elif fact["rescued"] == "true" and fact["power"] == "running":
         vm_state = "rescued"
