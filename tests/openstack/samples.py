@@ -34,8 +34,13 @@ class Export:
 
     def __init__(self, name, folder):
         self.folder = shutil.copytree(DATA / name, folder)
-        # The samples are older than this attribute. Every port in them has its project's default group.
-        members = ["+".join(["@self", *ips]) for ips in (["198.51.100.14"], ["2001:db8:1::9d"])]
+        self.list_members()
+
+    def list_members(self, without=""):
+        """The samples are older than `firewall`. Every port in them has its project's default group."""
+        guests = {row["port"] for row in self.rows("ports", owner="")} - {without}
+        ips = [row["ip"] for row in self.rows("ips") if row["port"] in guests and row["source"].startswith("agent")]
+        members = ["+".join(["@self", *(ip for ip in ips if sign in ip)]) for sign in ".:"]
         rules = "egress,4,,,, egress,6,,,, ingress,4,,,,{} ingress,6,,,,{}".format(*members)
         self.change("ports", {"owner": ""}, firewall=rules)
 

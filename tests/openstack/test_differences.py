@@ -188,6 +188,7 @@ def test_a_replaced_address_leaves_its_port_and_stays_taken(complete, repair, ba
     complete.change("ports", {"port": old["port"]}, owned_by=basis)
     complete.change("ips", {"ip": old["ip"]}, state="reserved", source="backup")
     complete.add("ips", **old | {"ip": "198.51.100.29"})
+    complete.list_members()
     script, report = repair(complete)
     assert bool(statements(script, "DELETE FROM `neutron`.`ipallocations`", f"'{old['ip']}'")) == is_dropped
     assert (f"{old['ip']} in" in "".join(section(report, "Addresses withheld"))) == is_dropped

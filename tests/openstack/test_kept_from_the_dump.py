@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.openstack.samples import locked, section
-from tests.openstack.test_differences import leave_out_hv2
-from tests.openstack.test_understood import OTHER, edited, port_of, statements
+from tests.openstack.samples import dump_text, locked, section
+from tests.openstack.test_differences import ipv4, leave_out_hv2
+from tests.openstack.test_understood import OTHER, edited, groups_of, port_of, statements
 
 
 def in_state(export, name, state):
@@ -51,3 +51,136 @@ def test_a_rebuilt_vm_keeps_its_hardware(complete, repair):
 def test_a_vm_that_was_rebuilt_with_hardware_that_is_not_restored_is_locked(complete, repair):
     complete.change("vms", {"name": "steady"}, image=OTHER, features="devices/tpm")
     assert complete.vm("steady") in locked(repair(complete)[1])
+
+
+DEFAULT = "d0c5b465-f64c-4de2-a8e8-64ea00c9e96f"
+BLUE = {"cidr": "198.51.100.0/27"}
+
+
+def held(report):
+    return "\n".join(section(report, "Keep neutron"))
+
+
+def add_rule(export, name, rule):
+    port = export.one("ports", vm=export.vm(name))
+    export.change("ports", {"port": port["port"]}, firewall=f"{port['firewall']} {rule}")
+    return port["port"]
+
+
+def rules_written(script, port):
+    found = (statements(script, "INTO `neutron`.`securitygrouprules`", group) for group in groups_of(script, port))
+    return "\n".join(line for lines in found for line in lines)
+
+
+def with_rows(**rows):
+    text = dump_text()
+    for table, row in rows.items():
+        text = text.replace(f"INSERT INTO `{table}` VALUES\n", f"INSERT INTO `{table}` VALUES\n{row},\n")
+    return text
+
+
+def tcp_rule(group, first, last):
+    return f"('p','r{first}','{group}',NULL,'ingress','IPv4','tcp',{first},{last},NULL,901,NULL)"
+
+
+def test_a_cloud_whose_firewalls_are_as_in_the_dump_gets_no_rule_and_no_warning(complete, repair):
+    for vm in complete.rows("vms", state="live"):
+        add_rule(complete, vm["name"], "ingress,4,6,80,90,")
+    rules = f"{tcp_rule(DEFAULT, 80, 84)},\n{tcp_rule(DEFAULT, 85, 90)}"
+    script, report = repair(complete, with_rows(securitygrouprules=rules))
+    assert "`securitygrouprules`" not in script and "security group" not in lost(report) and not held(report)
+    assert groups_of(script, port_of(complete, "pioneer")) == [DEFAULT]
+
+
+@pytest.mark.parametrize("name", ["holder", "pioneer"])
+def test_a_rule_for_a_newer_group_admits_its_members_and_no_others(complete, repair, name):
+    ip = ipv4(complete, "steady")["ip"]
+    port = port_of(complete, name)
+    complete.change("ports", {"port": port}, firewall=f"egress,4,,,, ingress,4,6,22,22,@{ip}")
+    script, report = repair(complete, edited(rf"\('{port_of(complete, 'holder')}','{DEFAULT}'\)", "('other','other')"))
+    assert f"'{ip}/32', 'ingress', 'IPv4', '6', '22', '22'" in rules_written(script, port)
+    assert DEFAULT not in rules_written(script, port) and not held(report)
+
+
+def test_a_port_leaves_a_group_whose_rule_its_host_does_not_enforce(complete, repair):
+    port = add_rule(complete, "steady", "ingress,4,6,80,80,")
+    rules = f"{tcp_rule('desk', 80, 80)},\n{tcp_rule('desk', 3389, 3389)}"
+    text = with_rows(
+        securitygroups="('p','desk','desk',900,1)",
+        securitygroupportbindings=f"('{port}','desk')",
+        securitygrouprules=rules,
+    )
+    script, report = repair(complete, text)
+    assert statements(script, "DELETE", port, "'desk'") and "3389" in lost(report) and not held(report)
+    assert "'80', '80'" in rules_written(script, port) and "3389" not in script
+
+
+def test_a_deleted_rule_of_a_group_that_rules_name_holds_its_ports(complete, repair):
+    _, report = repair(complete, with_rows(securitygrouprules=tcp_rule(DEFAULT, 3389, 3389)))
+    assert complete.vm("steady") in locked(report) and port_of(complete, "steady") in held(report)
+
+
+@pytest.mark.parametrize(("name", "firewall"), [("steady", "ingress,4,6,80,80,"), ("dozer", "")])
+def test_a_port_that_has_left_a_group_is_admitted_no_more(complete, repair, name, firewall):
+    port, usual = port_of(complete, name), locked(repair(complete)[1])
+    complete.list_members(without=port)
+    complete.change("ports", {"port": port}, firewall=firewall)
+    script, report = repair(complete)
+    assert statements(script, "DELETE", port, DEFAULT) and not held(report)
+    assert locked(report) - usual == (set() if firewall else {complete.vm(name)} - usual)
+    assert groups_of(script, port_of(complete, "pioneer")) == [DEFAULT]
+
+
+def test_port_security_that_was_switched_on_stays_on(complete, repair):
+    port = port_of(complete, "steady")
+    script, _ = repair(complete, edited(rf"\('{port}',1\)", f"('{port}',0)"))
+    assert statements(script, port, "`port_security_enabled` = 1")
+
+
+def test_a_port_whose_security_was_switched_off_is_held(complete, repair):
+    port = port_of(complete, "steady")
+    complete.change("ports", {"port": port}, firewall="off")
+    _, report = repair(complete, edited(rf"\('{port}','{DEFAULT}'\)", "('other','other')"))
+    assert complete.vm("steady") in locked(report) and port in held(report)
+
+
+@pytest.mark.parametrize(("groups", "is_held"), [("none", False), (OTHER, True)])
+def test_under_ovn_a_port_gets_the_groups_that_it_has(complete, repair, groups, is_held):
+    port = port_of(complete, "steady")
+    complete.change("ports", {"port": port}, firewall="", security_groups=groups)
+    script, report = repair(complete)
+    assert (complete.vm("steady") in locked(report)) == is_held != bool(statements(script, "DELETE", port, DEFAULT))
+
+
+@pytest.mark.parametrize("name", ["steady", "pioneer"])
+def test_a_port_that_is_cut_off_stays_so(complete, repair, name):
+    port = port_of(complete, name)
+    complete.change("ports", {"port": port}, cut_off="true")
+    script, report = repair(complete)
+    assert statements(script, port, "`admin_state_up` = 0") and port in lost(report)
+
+
+def test_a_newer_gateway_is_kept_and_is_in_no_pool(complete, repair):
+    assert not statements(repair(complete)[0], "UPDATE `neutron`.`subnets`")
+    complete.change("subnets", BLUE, gateways="198.51.100.29", mtu="1400")
+    script, _ = repair(complete)
+    assert statements(script, "`gateway_ip` = '198.51.100.29'") and statements(script, "`mtu` = 1400")
+    for pool in ("'198.51.100.2', '198.51.100.28'", "'198.51.100.30', '198.51.100.30'"):
+        assert len(statements(script, "allocationpools`", pool)) == 2
+
+
+def test_a_gateway_that_dhcp_names_no_more_is_listed(complete, repair):
+    complete.change("subnets", BLUE, from_backup="gateways")
+    assert "198.51.100.1," in held(repair(complete)[1])
+
+
+def test_dhcp_that_was_switched_on_stays_on(complete, repair):
+    text = edited("'198.51.100.1',1,", "'198.51.100.1',0,").replace("'blue','ACTIVE',1", "'blue','ACTIVE',0")
+    script, _ = repair(complete, text)
+    assert statements(script, "`enable_dhcp` = 1") and statements(script, "`networks`", "`admin_state_up` = 1")
+
+
+def test_vms_in_a_subnet_that_was_made_anew_with_another_size_are_locked(complete, repair):
+    complete.change("subnets", BLUE, cidrs="198.51.100.0/24")
+    _, report = repair(complete)
+    assert complete.vm("steady") in locked(report) and "198.51.100.0/24" in held(report)

@@ -166,6 +166,7 @@ def test_novas_metadata_alone_takes_no_address_from_another_port(complete, repai
     complete.change("ports", {"vm": complete.vm("steady")}, owned_by=basis)
     complete.remove("ips", ip="198.51.100.12")
     complete.change("ips", {"ip": "198.51.100.14"}, ip="198.51.100.12")
+    complete.list_members()
     script, report = repair(complete)
     assert bool(statements(script, "198.51.100.12")) == bool(statements(script, "`floatingips`")) == passes
     assert (complete.vm("steady") in locked(report)) != passes
@@ -199,7 +200,7 @@ def test_a_port_does_not_join_a_group_that_opens_more_than_it_had(complete, repa
     port = port_of(complete, "pioneer")
     complete.change("ports", {"port": port}, firewall="ingress,4,6,22,22,@self+198.51.100.14")
     script, _ = repair(complete)
-    (rule,) = statements(script, "INTO `neutron`.`securitygrouprules`")
+    (rule,) = statements(script, "INTO `neutron`.`securitygrouprules`", "'22'")
     assert groups_of(script, port) == [rule.split("'")[5]]
 
 

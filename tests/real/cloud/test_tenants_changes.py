@@ -169,31 +169,25 @@ def test_dhcp_goes_on_giving_a_port_without_port_security_its_address(outcome, l
     outcome.check(label)
 
 
-@known_bug("A port of the dump gets no rule that names a group")
 def test_a_newer_rule_that_names_a_group_still_admits_its_members(outcome):
-    outcome.check("db")
+    assert outcome.after["db"] == outcome.before["db"]
 
 
-@known_bug("A port that has no group in the dump gets no rule")
 def test_a_port_that_got_its_first_group_since_is_still_reached(outcome):
-    outcome.check("groupless")
+    assert outcome.after["groupless"] == outcome.before["groupless"]
 
 
-@known_bug("A newer group is taken for any group of the dump that has its members, and others")
 def test_a_recovered_rule_admits_nobody_new(outcome):
-    outcome.check("vault")
+    assert outcome.after["vault"] == outcome.before["vault"]
 
 
-@known_bug("The dump's rules are never compared with the host's")
 def test_a_rule_that_was_removed_does_not_return_unannounced(outcome):
-    outcome.check("desk")
+    assert outcome.after["desk"] == outcome.before["desk"]
 
 
-@known_bug("A port that is cut off keeps the dump's `admin_state_up`")
 def test_a_port_that_was_disabled_is_not_reconnected_unannounced(outcome):
-    outcome.check("abuser")
+    assert outcome.after["abuser"] == outcome.before["abuser"]
 
 
-@known_bug("A subnet of the dump is never compared with DHCP's")
 def test_dhcp_goes_on_naming_the_newer_gateway(outcome):
-    outcome.check("routed")
+    assert outcome.after["routed"] == outcome.before["routed"]

@@ -29,6 +29,9 @@ class Locks:
         self._before = {row.instance_uuid: Before(*row.value.partition(" ")[::2]) for row in ours if row.key == MARK}
         self._inexact = {row.instance_uuid: row.value for row in ours if row.key == INEXACT}
 
+    def has_locked(self, uuid: str) -> bool:
+        return uuid in self._before
+
     def state_of(self, row: schema.Instance) -> str:
         """The state that the VM would have but for our lock."""
         return self._before[row.uuid].vm_state if row.uuid in self._before and row.vm_state == "error" else row.vm_state

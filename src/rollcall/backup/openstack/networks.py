@@ -1,5 +1,6 @@
 """neutron's networks and subnets: the dump's, and those that the machines show to be newer."""
 
+import dataclasses
 import ipaddress
 from collections import defaultdict
 from dataclasses import dataclass
@@ -85,6 +86,11 @@ class Networks:
             cidr = ipaddress.ip_network(row.cidr, strict=False)
             subnet = Subnet(row.id, row.network_id, cidr, row.gateway_ip, ipam, is_stateless)
             self.subnets[subnet.space].append(subnet)
+        self._without_dhcp = {row.id for row in database.rows(schema.Subnet) if row.enable_dhcp == "0"}
+        self._next_hops = {(row.subnet_id, row.nexthop) for row in database.rows(schema.SubnetRoute)}
+        self._pools: dict[str, list[schema.Pool]] = defaultdict(list)
+        for pool in database.rows(schema.Pool):
+            self._pools[pool.subnet_id].append(pool)
 
     def subnet_of(self, network: str, ip: str) -> Subnet | None:
         return next((subnet for subnet in self.subnets.get(subnet_id(network, ip), ()) if ip in subnet), None)
@@ -103,7 +109,8 @@ class Networks:
                 self._give_owner(network, self._owner(plugged))
         for space in self.work.evidence.subnets.values():
             if space.reported:
-                self._add_subnets(space)
+                self._add_subnets(space, ports.get(space["network"], []))
+                self._correct_network(space, ports.get(space["network"], []))
 
     def _check_segments(self, network: Network, ports: list[Fact]) -> None:
         """neutron's agents wire every port anew from the database when they start."""
@@ -201,17 +208,78 @@ class Networks:
         elif segment.network_type == "flat":
             self.sql.insert("ml2_flat_allocations", physical, unless=physical)
 
-    def _add_subnets(self, space: Fact) -> None:
+    def _add_subnets(self, space: Fact, ports: list[Fact]) -> None:
         ids = {cidr: uuid for uuid, _, cidr in (pair.partition("=") for pair in space["neutron_subnets"].split())}
         for cidr in space["cidrs"].split():
             range_ = ipaddress.ip_network(cidr, strict=False)
             overlapping = [each for each in self.subnets.get(space["subnet"], ()) if each.range.overlaps(range_)]
             if space["network"] not in self.by_id or any(each.range != range_ for each in overlapping):
                 self.work.note(Topic.LOST, f"Range {cidr} of network {space['network']} has no place in the dump.")
-            elif not overlapping:
+                self._hold_ports_in(range_, ports if overlapping else [])
+            elif overlapping:
+                if space.live and f"={cidr} " in _seen(space, "neutron_subnets") + " ":  # DHCP serves it.
+                    self._correct_subnet(overlapping[0], space)
+            else:
                 gateway = next((ip for ip in space["gateways"].split() if ipaddress.ip_address(ip) in range_), "")
                 uuid = ids.get(cidr) or derived_id("subnet", space["network"], cidr)
                 self._add_subnet(Subnet(uuid, space["network"], range_, gateway, derived_id("ipam", uuid)))
+
+    def _hold_ports_in(self, range_: Range, ports: list[Fact]) -> None:
+        """The subnet was made anew with another size. DHCP would give its guests the old one's mask, or nothing."""
+        for port in ports:
+            held = self.work.evidence.addresses_by_port.get(port["port"], ())
+            if port["vm"] in self.work.servers and any(ipaddress.ip_address(each.ip) in range_ for each in held):
+                why = f"port {port['port']} is in range {range_}, which network {port['network']} does not have"
+                self.work.doubt(port["vm"], Doubt.UNKNOWN, why)
+        if ports:
+            why = f"they would stop serving range {range_}"
+            self.work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {ports[0]['network']}: {why}")
+
+    def _correct_network(self, space: Fact, ports: list[Fact]) -> None:
+        """neutron's DHCP agent serves no network that is down, and tells guests the MTU."""
+        network = self.by_id.get(space["network"])
+        if not (network and space.live and _seen(space, "neutron_subnets")):
+            return
+        wanted = {"mtu": _seen(space, "mtu") or network.row.mtu}
+        if any(port["owner"] == "dhcp" for port in ports):
+            wanted["admin_state_up"] = "1"
+        if changes := {name: int(value) for name, value in wanted.items() if getattr(network.row, name) != value}:
+            self.work.change(Topic.CORRECTED, f"network {network.row.id}: {', '.join(changes)}")
+            self.sql.update("networks", {"id": network.row.id}, changes)
+            self.by_id[network.row.id] = Network(replace(network.row, **wanted), network.segments)
+
+    def _correct_subnet(self, subnet: Subnet, space: Fact) -> None:
+        about = f"subnet {subnet.id} ({subnet.range})"
+        if subnet.id in self._without_dhcp:
+            self.work.change(Topic.CORRECTED, f"{about} has DHCP")
+            self.sql.update("subnets", {"id": subnet.id}, {"enable_dhcp": 1})
+        named = [ip for ip in _seen(space, "gateways").split() if ip in subnet]
+        # For want of a gateway, DHCP names the next hop of a default route. It names none for IPv6.
+        is_a_route = not subnet.gateway and all((subnet.id, ip) in self._next_hops for ip in named)
+        if subnet.range.version == 6 or subnet.gateway in named or is_a_route:
+            return
+        if len(named) == 1:
+            self._change_gateway(subnet, named[0])
+        elif subnet.gateway in subnet if subnet.gateway else named:
+            why = f"{about} keeps gateway {subnet.gateway or 'none'}, but they name {' and '.join(named) or 'none'}"
+            self.work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {subnet.network}: {why}")
+
+    def _change_gateway(self, subnet: Subnet, gateway: str) -> None:
+        """A gateway is in no pool, or a VM could be given it."""
+        was = f"not {subnet.gateway or 'none'} as in the dump. Its pools and routers may have changed too"
+        self.work.change(Topic.LOST, f"Subnet {subnet.id} ({subnet.range}) has gateway {gateway}, {was}.")
+        self.sql.update("subnets", {"id": subnet.id}, {"gateway_ip": gateway})
+        siblings = self.subnets[subnet.space]
+        siblings[siblings.index(subnet)] = dataclasses.replace(subnet, gateway=gateway)
+        taken = ipaddress.IPv4Address(gateway)
+        for pool in self._pools.get(subnet.id, ()):
+            first, last = ipaddress.IPv4Address(pool.first_ip), ipaddress.IPv4Address(pool.last_ip)
+            if first <= taken <= last:
+                self.sql.delete("ipallocationpools", {"subnet_id": subnet.id, "first_ip": pool.first_ip})
+                self.sql.delete("ipamallocationpools", {"ipam_subnet_id": subnet.ipam, "first_ip": pool.first_ip})
+                for low, high in ((first, taken - 1), (taken + 1, last)):
+                    if low <= high:
+                        self._add_pool(subnet, str(low), str(high))
 
     def _add_subnet(self, subnet: Subnet) -> None:
         self.subnets[subnet.space].append(subnet)
@@ -226,9 +294,18 @@ class Networks:
         insert_resource(self.sql, "subnets", {**row, **shape}, self.revision)
         self.sql.insert("ipamsubnets", {"id": subnet.ipam, "neutron_subnet_id": subnet.id})
         for first, last in _pools(subnet):
-            pool = {"id": derived_id("pool", subnet.id, first), "first_ip": first, "last_ip": last}
-            self.sql.insert("ipallocationpools", {**pool, "subnet_id": subnet.id})
+            self._add_pool(subnet, first, last)
+
+    def _add_pool(self, subnet: Subnet, first: str, last: str) -> None:
+        pool = {"id": derived_id("pool", subnet.id, first), "first_ip": first, "last_ip": last}
+        self.sql.insert("ipallocationpools", {**pool, "subnet_id": subnet.id})
+        if subnet.ipam:
             self.sql.insert("ipamallocationpools", {**pool, "ipam_subnet_id": subnet.ipam})
+
+
+def _seen(space: Fact, column: str) -> str:
+    """An export fills in from the backup what an agent leaves empty."""
+    return "" if column in space["from_backup"].split() else space[column]
 
 
 def _name(network: str) -> str:

@@ -65,6 +65,7 @@ class Ports:
                 self.assignments.repair(self.rows[port], fact, is_new=False)
             elif fact["owner"] == "dhcp":
                 self._of_dhcp_server(port, fact)
+        self.security.compare()
         self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
 
     def is_still_of(self, port: str, vm: str) -> bool:
@@ -153,20 +154,30 @@ class Ports:
             nova = self.work.writer(server.cell)
             nova.update("virtual_interfaces", key, GONE)
             nova.insert("virtual_interfaces", {**NEW, **key, "uuid": port, "instance_uuid": vm})
-        if (
-            row.admin_state_up == "0"
-            and self.work.evidence.is_in_use(fact)
-            and fact["network_type"]
-            and fact["cut_off"] != "true"
-        ):
-            self.sql.update("ports", {"id": port}, {"admin_state_up": 1})  # Or neutron would cut it off.
+        if self.work.evidence.is_in_use(fact):
+            self._keep_link(row, fact, server)
         binding = self.bindings.bind(row, fact, server.host)
-        self.security.widen(port, fact, server.project)
+        if port in self.rows:
+            self.security.keep(port, fact, server)
         if self.assignments.repair(row, fact, is_new=port not in self.rows) or is_plugged_anew:
             self.changed_vms.add(vm)
         if port in self.rows and self.work.script.statements > statements:
             self.work.note(Topic.CORRECTED, about)
         self.plugged[vm].append(Plugged(fact, row, binding))
+
+    def _keep_link(self, row: schema.Port, fact: Fact, server: Server) -> None:
+        """neutron's agent wires a port, or cuts it off, by `admin_state_up`."""
+        is_cut_off, is_disabled = fact["cut_off"] == "true", row.admin_state_up == "0"
+        if is_disabled and not is_cut_off and fact["network_type"]:
+            self.sql.update("ports", {"id": row.id}, {"admin_state_up": 1})
+        elif is_cut_off and not is_disabled:
+            # One with no network was never wired: nova plugs every port in cut off.
+            if fact.live and fact["network_type"] and not server.was_locked:
+                self.sql.update("ports", {"id": row.id}, {"admin_state_up": 0, "status": "DOWN"})
+                outcome = "so it is disabled. If nobody meant that, run `openstack port set --enable`"
+            else:
+                outcome = "and will be connected. If it was disabled, run `openstack port set --disable`"
+            self.work.note(Topic.LOST, f"Port {row.id} of VM {fact['vm']} is cut off on {server.host}, {outcome}.")
 
     def _change_mac(self, row: schema.Port, mac: str) -> schema.Port:
         """neutron's firewall and DHCP go by it."""
@@ -273,7 +284,7 @@ class Ports:
     def _secure(self, port: str, fact: Fact, server: Server) -> None:
         if fact["features"]:
             self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored on port {port}: {fact['features']}")
-        if self.security.secure(port, fact, server.project):
+        if self.security.secure(port, fact, server):
             return
         # Too closed can be seen and mended; too open goes unnoticed. The host keeps its rules while the agent rests.
         lost = f"port {port} of VM {fact['vm']} has its project's default security group, as its own cannot be read"

@@ -229,6 +229,13 @@ class Subnet(Record, frozen=True):
     cidr: str
     gateway_ip: str = ""
     ipv6_address_mode: str = ""
+    enable_dhcp: str = ""
+
+
+class SubnetRoute(Record, frozen=True):
+    table = "subnetroutes"
+    subnet_id: str
+    nexthop: str
 
 
 class Pool(Record, frozen=True):
@@ -315,6 +322,18 @@ class SecurityRule(Record, frozen=True):
     remote_ip_prefix: str
     remote_group_id: str
     remote_address_group_id: str = ""
+
+
+class GroupAddress(Record, frozen=True):
+    table = "address_associations"
+    address_group_id: str
+    address: str
+
+
+class PortSecurity(Record, frozen=True):
+    table = "portsecuritybindings"
+    port_id: str
+    port_security_enabled: str
 
 
 class GroupBinding(Record, frozen=True):

@@ -74,7 +74,9 @@ class Servers:
         project, user = (row.project_id, row.user_id) if row else (fact["project"], fact["user"])
         zone = self.zones.get(hypervisor.host) or (row.availability_zone if row else "") or "nova"
         is_new, is_half_built = row is None or is_deleted(row), row is not None and not row.launched_at
-        server = Server(fact, hypervisor.host, cell, project, user, zone, is_new, is_half_built)
+        server = Server(
+            fact, hypervisor.host, cell, project, user, zone, is_new, is_half_built, self.locks.has_locked(uuid)
+        )
         self.work.servers[uuid] = server
         if row is None:
             self._add(server, hypervisor)

@@ -57,6 +57,7 @@ class Server:
     zone: str
     is_new: bool  # The dump has no current row for it.
     is_half_built: bool = False  # The dump has it from before its first launch.
+    was_locked: bool = False  # By an earlier repair. Its host may have been isolated since, and be behind the dump.
 
 
 @dataclass(slots=True)
