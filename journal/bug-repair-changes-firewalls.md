@@ -1,6 +1,6 @@
 # The repair changes what running guests' firewalls admit, and does not say so
 
-**Found by** an independent tester (a model), part: connectors. Open.
+**Found by** an independent tester (a model), part: connectors. Fixed.
 
 **How it shows.** Tenants edit security groups after the dump. The agents read the rules in force from the switch. After step 9 of the
 checklist the rules differ. No VM is locked, and the report has no word of it.
@@ -15,4 +15,27 @@ checklist the rules differ. No VM is locked, and the report has no word of it.
 **Promise.** 1 and 3. docs/openstack.md says "Firewall rules that the dump lacks go into a security group called `recovered-…`", that a
 recovered port gets the rules that its host enforces, and that only what no machine knows stays as in the dump.
 
-**Test.** Four tests in tests/real/cloud/test_tenants_changes.py. A warning in the report would satisfy each.
+**Fix.** Once every port has its groups and addresses, `Security.compare` works out what neutron will pass for each, and compares that
+with what its host passes, both ways. Ports of the dump and newer ones take the same path.
+
+| Difference | The repair |
+| --- | --- |
+| The host passes more | Adds rules to a `recovered-…` group. One names a group of the dump only if that has no member whom the host leaves out. Any other member gets a rule for its address |
+| Hosts enforce rules for a group, and none admits one of its members | That port leaves the group. It is locked if its own rules cannot be read |
+| A group has a rule that the host does not enforce | The port leaves the group and keeps the other rules. If any rule names that group, it stays: the VM is locked, and the host's agent stays stopped |
+| Port security is on, or off | Switches it on; or locks the VM, and the host's agent stays stopped |
+| OVN names other groups | Writes them. If one is newer than the dump, locks the VM |
+| An allowed address pair has gone | Locks the VM |
+
+A stopped VM, or a host that an earlier repair locked VMs on, may be behind the dump. There a rule that the host lacks is only listed.
+
+**Tried.** Holding every port whose host passes less: one VM taken out of `default` then held its whole project. Deleting the rule was
+rejected, since ports that nobody sees may rely on it.
+
+**Cost.** A rule deleted since the dump from a group that rules name, such as `default`, now needs `--isolated @unrestored` and an operator.
+
+**Limits.** A host lists a group's 16 lowest addresses, so a change among the others does not show. No agent reads the rules under OVN or the
+hybrid firewall, so there they stay as in the dump.
+
+**Test.** Four tests in tests/real/cloud/test_tenants_changes.py.
+Further cases are in tests/openstack/test_kept_from_the_dump.py.

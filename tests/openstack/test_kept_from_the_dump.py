@@ -184,3 +184,12 @@ def test_vms_in_a_subnet_that_was_made_anew_with_another_size_are_locked(complet
     complete.change("subnets", BLUE, cidrs="198.51.100.0/24")
     _, report = repair(complete)
     assert complete.vm("steady") in locked(report) and "198.51.100.0/24" in held(report)
+
+
+@pytest.mark.parametrize("is_enforced", [True, False])
+def test_a_pair_that_has_gone_locks_its_vm(complete, repair, is_enforced):
+    port = complete.one("ports", vm=complete.vm("steady"))
+    complete.change("ports", {"port": port["port"]}, allowed_ranges=f"10.0.0.0/8,{port['mac']}" * is_enforced)
+    row = f"INSERT INTO `allowedaddresspairs` VALUES\n('{port['port']}','{port['mac']}','10.0.0.0/8');\n"
+    text = edited(r"/\*!40000 ALTER TABLE `allowedaddresspairs` DISABLE KEYS \*/;\n", rf"\g<0>{row}")
+    assert (port["vm"] in locked(repair(complete, text)[1])) != is_enforced

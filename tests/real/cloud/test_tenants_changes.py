@@ -1,7 +1,7 @@
 """What tenants change between the dump and the loss. `ROLLCALL_CONTROL=1` takes the dump after the changes instead.
 
-Each test asks only that a running guest is as it was, or that the report names its VM or port under a heading that
-calls for the operator.
+Each test asks that a running guest is as it was. `Outcome.check` also accepts that the report names its VM or port
+under a heading that calls for the operator.
 """
 
 import re

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from functools import cache, lru_cache
 from heapq import nsmallest
-from itertools import filterfalse, product
+from itertools import chain, filterfalse, product
 from typing import NamedTuple
 
 from rollcall.backup.openstack import schema
@@ -13,6 +13,7 @@ from rollcall.backup.openstack.addresses import Addresses
 from rollcall.backup.openstack.evidence import Fact
 from rollcall.backup.openstack.networks import Networks, Range, insert_resource
 from rollcall.backup.openstack.work import Doubt, Server, Topic, Work, derived_id
+from rollcall.model.tables import gathered
 
 PROTOCOLS = {"icmp": "1", "tcp": "6", "udp": "17", "ipv6-icmp": "58", "icmpv6": "58", "sctp": "132"}
 PROTOCOLS |= {"igmp": "2", "ipip": "4", "gre": "47", "esp": "50", "ah": "51", "ospf": "89", "vrrp": "112", "0": ""}
@@ -103,7 +104,7 @@ class Security:
             self._groups[port := row.port_id].add(group := row.security_group_id)
             self._ports[group].add(port)
             if work.evidence.ports.get(port, Fact()).reported:
-                seen = {each.ip for each in work.evidence.addresses_by_port.get(port, ()) if each.claimed}
+                seen = self._claimed(port)
                 self._shown[port] = {ip for _, ip in addresses.of_port.get(port, ()) if ip in seen}
                 for ip in self._shown[port]:
                     self._at[self._projects.get(group, ""), ip].add(group)
@@ -203,12 +204,24 @@ class Security:
                 else:
                     self._leave(port, {group})
                     self.work.note(Topic.LOST, f"{about} keeps its rules, but leaves a group: {why}.")
+            if view.is_current and port in self._further:
+                self._check_pairs(port, fact)
             rules, is_whole = lacking(view, frozenset(own))
             if rules:
                 self._join(port, {self._recovered(server.project, rules)})
             if not is_whole:
                 why = "has a rule for an unknown group, of whose members only the first are restored"
                 self._hold(port, fact, server, why, Doubt.INEXACT)
+
+    def _check_pairs(self, port: str, fact: Fact) -> None:
+        entries = chain(gathered(fact, "unclaimed"), gathered(fact, "allowed_ranges"))
+        seen = Members(chain((each.partition(",")[0] for each in entries), self._claimed(port)))
+        for pair in map(_network, self._further[port]):
+            if not (seen.has(pair) or pair.is_link_local or pair.is_multicast or pair.is_loopback):
+                self.work.doubt(fact["vm"], Doubt.LEFTOVER, f"port {port} seems to have its pair for {pair} no more")
+
+    def _claimed(self, port: str) -> set[str]:
+        return {each.ip for each in self.work.evidence.addresses_by_port.get(port, ()) if each.claimed}
 
     def _hold(self, port: str, fact: Fact, server: Server, why: str, doubt: Doubt = Doubt.LEFTOVER) -> None:
         """The host keeps its rules while its agent rests."""
