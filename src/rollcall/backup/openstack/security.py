@@ -85,8 +85,8 @@ class Security:
         self._default = {row.project_id: row.security_group_id for row in database.rows(schema.DefaultSecurityGroup)}
         self._projects = {row.id: row.project_id for row in database.rows(schema.SecurityGroup)}
         self._rules: dict[str, set[Rule]] = defaultdict(set)
-        for rule in database.rows(schema.SecurityRule):
-            self._rules[rule.security_group_id].add(_from_dump(rule))
+        for record in database.rows(schema.SecurityRule):
+            self._rules[record.security_group_id].add(_from_dump(record))
         self._unsecured = {
             row.port_id for row in database.rows(schema.PortSecurity) if row.port_security_enabled == "0"
         }
@@ -214,11 +214,17 @@ class Security:
                 self._hold(port, fact, server, why, Doubt.INEXACT)
 
     def _check_pairs(self, port: str, fact: Fact) -> None:
-        entries = chain(gathered(fact, "unclaimed"), gathered(fact, "allowed_ranges"))
-        seen = Members(chain((each.partition(",")[0] for each in entries), self._claimed(port)))
+        seen = Members(self._usable(port))
         for pair in map(_network, self._further[port]):
             if not (seen.has(pair) or pair.is_link_local or pair.is_multicast or pair.is_loopback):
                 self.work.doubt(fact["vm"], Doubt.LEFTOVER, f"port {port} seems to have its pair for {pair} no more")
+
+    def _usable(self, port: str) -> set[str]:
+        """What its host lets the port send from. The repair gives it each, as an address or as a pair."""
+        fact = self.work.evidence.ports.get(port, Fact())
+        entries = chain(gathered(fact, "unclaimed"), gathered(fact, "allowed_ranges"))
+        shown = {each.partition(",")[0] for each in entries if not each.endswith(",metadata")}
+        return shown | self._claimed(port) if fact.reported and fact["firewall"] else set()
 
     def _claimed(self, port: str) -> set[str]:
         return {each.ip for each in self.work.evidence.addresses_by_port.get(port, ()) if each.claimed}
@@ -292,7 +298,7 @@ class Security:
             ports = self._ports.get(group, set())
             texts = [ip for port in ports for _, ip in self.addresses.of_port.get(port, ())]
             texts += [text for each in (group, *ports) for text in self._further.get(each, ())]
-            self._members_of[group] = Members(texts)
+            self._members_of[group] = Members(chain(texts, *map(self._usable, ports)))
         return self._members_of[group]
 
     def _group_of(self, rule: Rule, view: View, own: frozenset[str]) -> str:
