@@ -27,6 +27,7 @@ with what its host passes, both ways. Ports of the dump and newer ones take the 
 | OVN names other groups | Writes them. If one is newer than the dump, locks the VM |
 | An allowed address pair has gone | Locks the VM |
 
+A stand-in port joins the groups that list its guest, so a newer VM on a silent host is still admitted.
 A stopped VM, or a host that an earlier repair locked VMs on, may be behind the dump. There a rule that the host lacks is only listed.
 
 **Tried.** Holding every port whose host passes less: one VM taken out of `default` then held its whole project. Deleting the rule was

@@ -193,3 +193,10 @@ def test_a_pair_that_has_gone_locks_its_vm(complete, repair, is_enforced):
     row = f"INSERT INTO `allowedaddresspairs` VALUES\n('{port['port']}','{port['mac']}','10.0.0.0/8');\n"
     text = edited(r"/\*!40000 ALTER TABLE `allowedaddresspairs` DISABLE KEYS \*/;\n", rf"\g<0>{row}")
     assert (port["vm"] in locked(repair(complete, text)[1])) != is_enforced
+
+
+def test_a_guest_that_has_only_a_stand_in_stays_in_its_group(complete, repair):
+    complete.change("ports", {"port": port_of(complete, "pioneer")}, vif="vhostuser")
+    script, report = repair(complete)
+    (stand_in,) = (line.split()[1] for line in section(report, "Stand-in"))
+    assert groups_of(script, stand_in) == [DEFAULT] and "`securitygrouprules`" not in script

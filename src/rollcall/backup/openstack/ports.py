@@ -43,6 +43,7 @@ class Ports:
         self.assignments = Assignments(work, addresses)
         self.plugged: dict[str, list[Plugged]] = defaultdict(list)  # By VM.
         self.changed_vms: set[str] = set()
+        self._stand_ins: set[str] = set()
         self._unplugged: set[tuple[str, str]] = set()
 
     def repair(self) -> None:
@@ -65,8 +66,8 @@ class Ports:
                 self.assignments.repair(self.rows[port], fact, is_new=False)
             elif fact["owner"] == "dhcp":
                 self._of_dhcp_server(port, fact)
-        self.security.compare()
         self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
+        self.security.compare(sorted(self._stand_ins))
 
     def is_still_of(self, port: str, vm: str) -> bool:
         return port in self.rows and self.rows[port].device_id == vm and (port, vm) not in self._unplugged
@@ -310,6 +311,7 @@ class Ports:
                 self.work.change(Topic.STAND_INS, f"port {row.id} for {mac}")
                 self._insert(row, "", "DOWN")
                 self.bindings.write(row.id, UNBOUND)
+                self._stand_ins.add(row.id)
             self.addresses.give(row, address.ip, take=True)
 
     def _is_vacant(self, stand_in: schema.Port, ip: str) -> bool:

@@ -108,6 +108,9 @@ class Security:
                 self._shown[port] = {ip for _, ip in addresses.of_port.get(port, ()) if ip in seen}
                 for ip in self._shown[port]:
                     self._at[self._projects.get(group, ""), ip].add(group)
+            else:  # A host may still list an address that has been released, and that needs no rule.
+                held = addresses.of_port.get(port, ())
+                self._further[port] += [ip for subnet, ip in held if (subnet.space, ip) in work.evidence.released]
         self._lowest_of: dict[tuple[str, str], list[Range]] = {}
         self._members_of: dict[str, Members] = {}
         self._filtered: list[tuple[str, Fact, Server]] = []  # The ports whose rules are known.
@@ -189,8 +192,9 @@ class Security:
                 self._leave(port, own - named)
                 self._join(port, named - own)
 
-    def compare(self) -> None:
+    def compare(self, stand_ins: list[str]) -> None:
         """Comes when every port has its groups and addresses, since a rule that names a group admits those."""
+        self._enlist(stand_ins)
         wider, lacking = cache(self._wider), cache(self._lacking)
         for port, fact, server in self._filtered:
             self.work.script.about(f"The firewall of port {port}")
@@ -212,6 +216,18 @@ class Security:
             if not is_whole:
                 why = "has a rule for an unknown group, of whose members only the first are restored"
                 self._hold(port, fact, server, why, Doubt.INEXACT)
+
+    def _enlist(self, stand_ins: list[str]) -> None:
+        """A stand-in takes its guest's place in the groups that list it, so that others go on admitting the guest."""
+        lacking: dict[str, set[str]] = defaultdict(set)
+        for (_, ip), groups in self._listed_in.items() if stand_ins else ():
+            if ip not in ("self", "more"):
+                lacking[ip] |= {group for group in groups if not self._members(group).has(_network(ip))}
+        for port in stand_ins:
+            if listing := [lacking[ip] for _, ip in self.addresses.of_port.get(port, ())]:
+                self.work.script.about(f"The security groups of stand-in port {port}")
+                self._join(port, set.intersection(*listing))
+        self._members_of.clear()
 
     def _check_pairs(self, port: str, fact: Fact) -> None:
         seen = Members(self._usable(port))
