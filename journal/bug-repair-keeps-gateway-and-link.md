@@ -22,6 +22,7 @@ Also, a VM that was rebuilt from an image with `hw_vif_model=e1000` has a virtio
 | A range that overlaps the dump's, as of a subnet made anew | Locks its VMs. The DHCP hosts' agents stay stopped |
 | A port that was wired and is cut off | Disables it, and lists it. One that was never wired, or whose VM an earlier repair locked, is connected and listed |
 | Another card model, disk bus, SCSI model, firmware or machine family | Writes it into the VM's system metadata |
+| Another address in the firewall, while nova's metadata still lists the old one | Takes the old one from the port, or locks a stopped VM |
 | Another image | Checks the domain for hardware that is not restored, as for a newer VM |
 
 **Cost.** A host does not show why a port is cut off. One that neutron's agent cut off on a stale database stays so until it is enabled.

@@ -200,3 +200,15 @@ def test_a_guest_that_has_only_a_stand_in_stays_in_its_group(complete, repair):
     script, report = repair(complete)
     (stand_in,) = (line.split()[1] for line in section(report, "Stand-in"))
     assert groups_of(script, stand_in) == [DEFAULT] and "`securitygrouprules`" not in script
+
+
+@pytest.mark.parametrize("name", ["steady", "dozer"])
+def test_novas_metadata_keeps_no_address_beside_the_one_in_the_firewall(complete, repair, name):
+    old, port = ipv4(complete, name), complete.one("ports", vm=complete.vm(name))
+    complete.change("ports", {"port": port["port"]}, owned_by="flows", unclaimed=f"{old['ip']},{port['mac']},metadata")
+    complete.change("ips", {"ip": old["ip"]}, state="reserved", source="backup")
+    complete.add("ips", **old | {"ip": "198.51.100.29"})
+    complete.list_members()
+    script, report = repair(complete)
+    is_dropped = bool(statements(script, "DELETE FROM `neutron`.`ipallocations`", f"'{old['ip']}'"))
+    assert is_dropped == (name == "steady") != (f"seems to have {old['ip']} no more" in report)

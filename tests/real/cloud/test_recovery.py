@@ -47,7 +47,8 @@ def repair(cloud, scene, operator, arrived):
 def test_a_migrating_vm_is_unknown_and_would_be_locked(scene, operator, rebuilt):
     assert operator.vm(scene.vms["traveller"]) == ("unknown", "moving")
     assert operator.vm(scene.vms["mover"]) == ("live", "hv2")
-    assert f"{scene.vms['traveller']} (moving)" in (operator.export("early", scene.dump) / "report.txt").read_text()
+    early = operator.export("early", scene.dump, "--isolated=@unrestored")  # Its ports stay bound as in the dump.
+    assert f"{scene.vms['traveller']} (moving)" in (early / "report.txt").read_text()
 
 
 def test_no_host_is_fenced_while_its_old_daemons_run(operator, rebuilt):

@@ -59,7 +59,8 @@ class Assignments:
             if (row.id, unpaired) not in self._paired:
                 self._lacks_pair(row, fact, unpaired)
         if fact["vm"]:
-            seen = leases | {each.ip for each in claimed} | {ip for ip, _, _ in _unclaimed(fact)}
+            outdated = "metadata" if fact["owned_by"] in ("flows", "ovn") else ""
+            seen = leases | {each.ip for each in claimed} | {ip for ip, _, at in _unclaimed(fact) if at != outdated}
             self._drop_stale(row, fact, before, seen)
         return self._own(row) != before
 
