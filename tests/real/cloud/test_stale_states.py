@@ -12,10 +12,6 @@ from tests.real.machines.guests import daemon
 OFFLOAD = "shelved_offload_time = {}\n"
 
 
-def known_bug(reason):
-    return pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason=reason)
-
-
 def is_served(scene, label):
     (port,) = scene.api.get("network", f"/ports?device_id={scene.vms[label]}")
     node, file = scene.cloud.network, f"/var/lib/neutron/dhcp/{port['network_id']}/host"

@@ -19,10 +19,6 @@ NEW_GATEWAY = "203.0.113.14"
 ANYONE = "anyone"
 
 
-def known_bug(reason):
-    return pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason=reason)
-
-
 class Tenant(Scene):
     """All its guests are on hv1."""
 
