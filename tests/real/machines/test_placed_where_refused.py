@@ -1,7 +1,5 @@
 """See journal/bug-placed-where-refused.md. `ROLLCALL_CONTROL=1` sets `neutron_removed` on both hosts."""
 
-import pytest
-
 from tests.machines.samples import Guest
 from tests.outsider.small_cloud import CONTROL
 from tests.real.machines.cluster import Site
@@ -10,7 +8,6 @@ from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_plain_libvirt import provision, roll_call
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="Placement knows nothing of that setting")
 def test_a_new_vm_goes_to_a_host_that_may_create_it(hv1, hv2):
     boot(hv1, Guest(11))
     boot(hv2, Guest(12))

@@ -6,6 +6,7 @@ from itertools import chain
 from random import Random
 
 from rollcall.model.requests import Provision
+from rollcall.model.tables import ANY_NETWORK, unpack_attributes
 from rollcall.replica.control import inherited
 from rollcall.replica.ledger import entries, made, proofs, ranges
 from rollcall.replica.ledger.cables import STORM
@@ -91,6 +92,12 @@ def _waits_its_turn(world: World, job: Job) -> bool:
     if not (source and source.reachable):
         return False
     return any(task.vm == job.request.vm and task.intent == "awaited" for task in source.tasks)
+
+
+def _would_refuse(world: World, host: str, subnet: Subnet) -> bool:
+    attributes = world.topology.hosts[host].row.attributes
+    networks = unpack_attributes(attributes).get("creates_on") if "creates_on" in attributes else None
+    return networks not in (None, ANY_NETWORK) and f" {subnet.row.network} " not in f" {networks} "
 
 
 def _new_draft(world: World, vm: str, now: float) -> Draft:
@@ -251,16 +258,20 @@ class Placement:
 
     def _choose_host(self, world: World, subnet: Subnet, job: Job, tried: list[str]) -> list[str]:
         """Random choices spread the load, and keep requests that are planned together apart."""
-        racks = list(subnet.racks or world.topology.racks)
+        racks, last_resort = list(subnet.racks or world.topology.racks), list[str]()
         at = self._random.randrange(len(racks)) if racks else 0
         for rack in racks[at:] + racks[:at]:
             hosts = list(world.topology.racks.get(rack, ()))
             while hosts:  # A shuffle that stops at the first to fit.
                 host, hosts[place] = hosts[place := self._random.randrange(len(hosts))], hosts[-1]
                 hosts.pop()
-                if host not in tried and not proofs.check_host(world, subnet, host, job, wary=True):
-                    return [host]
-        return []
+                if host in tried or ((refuses := _would_refuse(world, host, subnet)) and (last_resort or tried)):
+                    continue
+                if not proofs.check_host(world, subnet, host, job, wary=True):
+                    if not refuses:
+                        return [host]
+                    last_resort = [host]  # Its refusal says what to change.
+        return last_resort
 
     def _address(self, world: World, grant: proofs.Grant, job: Job, draft: Draft) -> str | Obstacle:
         if job.request.ip:

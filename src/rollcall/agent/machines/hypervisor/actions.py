@@ -13,10 +13,11 @@ from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.template import Wiring, domain_name, domain_xml
 from rollcall.agent.machines.hypervisor.watch import start_events
 from rollcall.agent.machines.legacy import Legacy
+from rollcall.agent.machines.network.ovs import SwitchView
 from rollcall.model.ids import as_uuid
 from rollcall.model.machine import AGAIN, ActionFailed
 from rollcall.model.signed import Action
-from rollcall.model.tables import Tables, make_row, row_fields
+from rollcall.model.tables import ANY_NETWORK, MAX_FIELD_BYTES, NO_NETWORK, Tables, make_row, row_fields
 
 ACTIONS: tuple[Action, ...] = ("create", "stop", "delete", "detach", "unplug")
 _NEUTRON = "neutron-openvswitch-agent"
@@ -72,9 +73,19 @@ class Actions:
                     return Wiring("openvswitch", name)
                 libvirts = name if name in connection.listNetworks() else leases.network_on(connection, name)
                 return Wiring("network" if libvirts else "bridge", libvirts or name)
-        if self._described.ovs and self._described.ovs.southbound and "br-int" in switch.bridges:
+        if self._is_under_ovn(switch):
             return Wiring("openvswitch", "br-int")  # OVN drops the traffic of a port until it knows the port's id.
         raise ActionFailed(f"no port here is on network {network}, and the `networks` table names no bridge for it")
+
+    def _is_under_ovn(self, switch: SwitchView) -> bool:
+        return bool(self._described.ovs and self._described.ovs.southbound and "br-int" in switch.bridges)
+
+    def networks(self, switch: SwitchView) -> str:
+        """Those that a new VM could be wired to, so that the store prefers a host that will not refuse it."""
+        networks = set(self._described.networks.values())
+        on_vlans = set(filter(switch.vlan_of, {plug.network for plug in switch.plugs if plug.network}))
+        words = " ".join(sorted(networks | on_vlans if self._described.neutron_removed else networks - on_vlans))
+        return ANY_NETWORK if self._is_under_ovn(switch) or len(words) > MAX_FIELD_BYTES // 8 else words or NO_NETWORK
 
     def _require_neutron_gone(self) -> None:
         """Only that daemon makes such VLANs. Nothing here shows that no unit or container will start it again."""
