@@ -10,4 +10,9 @@ so Rollcall's binding stays until the other is deleted by hand.
 
 **Cause.** `plans.leftovers` asks only whether the source can `unbind` at all. `ovn._unbind` refuses what it did not bind, and `apply` stops at the first failure.
 
+**Fix.** A registrar's row for a port that Rollcall did not make says `cannot=unbind`. `plan leftovers` leaves it out, a `resolve` that needs it is refused when it is
+drafted, and the queue says how many records no plan can remove.
+
+**Cost.** One more attribute on each of those rows.
+
 **Test.** tests/real/machines/test_leftovers_under_ovn.py. With no stale port, the binding goes.

@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from tests.machines.samples import Guest
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.lab.nodes import CommandFailed
@@ -16,7 +14,6 @@ from tests.real.machines.test_plain_libvirt import provision, roll_call
 __all__ = ["ovn"]
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="The plan stops at neutron's binding")
 def test_rollcalls_own_leftover_is_removed_beside_one_of_neutrons(hv1, ovn):
     boot(hv1, Guest(11))
     if CONTROL:

@@ -39,7 +39,6 @@ def starts(node):
     return False
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="An access list is the whole target's")
 @pytest.mark.parametrize("goal", ["leftovers", "detach"])
 def test_ending_one_volumes_export_leaves_the_other_on_its_target(hv1, tgt, goal):
     root, data = serve(tgt, ROOT, 1, 1), serve(tgt, DATA, *((2, 1) if CONTROL else (1, 2)))

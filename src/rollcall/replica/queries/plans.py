@@ -164,7 +164,7 @@ def _removal(trace: Claim) -> Move:
 
 def can_remove_a_trace(world: World) -> bool:
     steps = Steps(rows := Lookups(world))
-    return any(steps.can_do(trace.source, _removal(trace)[0]) for trace, _ in left.removable_traces(rows))
+    return any(steps.can_make(*_removal(trace)) for trace, _ in left.removable_traces(rows))
 
 
 def leftovers(world: World, goal: Goal) -> Plan:
@@ -174,7 +174,7 @@ def leftovers(world: World, goal: Goal) -> Plan:
         ((action, claim), vm)
         for (action, claim), vm in _unheld(rows)
         if not subnet or (action, claim.row[0]) == ("unbind", subnet)
-        if (not hosts or claim.source.host in hosts) and steps.can_do(claim.source, action)
+        if (not hosts or claim.source.host in hosts) and steps.can_make(action, claim)
     )
     chosen = list(islice(wanted, MAX_STEPS + 1))
     for move, vm in sorted(chosen[:MAX_STEPS], key=lambda each: (each[0][0], each[0][1].row)):

@@ -30,6 +30,11 @@ _ACTIONS = {
 }
 
 
+def is_beyond(action: Changing, claim: Claim) -> bool:
+    """Whether its agent says that it cannot do that to this row, although it may to others."""
+    return "cannot" in claim.row[-1] and action in unpack_attributes(claim.row[-1]).get("cannot", "").split()
+
+
 class Steps:
     def __init__(self, rows: Lookups) -> None:
         self._rows, self._world = rows, rows.world
@@ -45,6 +50,15 @@ class Steps:
 
     def can_do(self, source: Source, action: Changing) -> bool:
         return action not in self._cannot.get(source.id, ())
+
+    def can_make(self, action: Changing, claim: Claim) -> bool:
+        return self.can_do(claim.source, action) and not is_beyond(action, claim)
+
+    def _check_move(self, action: Changing, claim: Claim) -> None:
+        self.check(claim.source, action, resource := claim.row[_ACTIONS[action][1]])
+        if is_beyond(action, claim):
+            message = f"{claim.source.host} has no way to {action} {resource}."
+            raise Refused(message, code="cannot", next_step="Remove it in the system that made it.")
 
     def _check_answers(self, source: Source) -> None:
         if not source.reachable:
@@ -64,6 +78,9 @@ class Steps:
 
     def step(self, action: Changing, claim: Claim) -> Step:
         source, (table, column, summary) = claim.source, _ACTIONS[action]
+        self._check_move(action, claim)
+        if action == "unplug" and "trunk" in unpack_attributes(claim.row[-1]).get("features", "").split():
+            summary += ", with its trunk's subports,"
 
         def find(table: str, column: int, value: str) -> Iterable[Row]:
             if column == PARENT_COLUMN.get(table):
@@ -91,6 +108,7 @@ class Steps:
                 exports = [export for export in self._rows.current("exports", (volume,)) if export.source.reachable]
                 exports = [export for export in exports if not freed.isdisjoint(named(export.row[2]))]
                 exports = [export for export in exports if not unsure.unseen_users(self._world, "exports", export.row)]
+                exports = [export for export in exports if not is_beyond("unexport", export)]
                 found += [("unexport", export) for export in sorted(exports, key=lambda export: export.row)]
         return found
 
@@ -135,7 +153,7 @@ class Steps:
         try:
             moves = self.removals(table, key, sides, keep)
             for action, claim in moves:
-                self.check(claim.source, action, claim.row[_ACTIONS[action][1]])
+                self._check_move(action, claim)
             if not self._all_can_unexport and table != "ips":
                 self.of(self.unexports(self.of(moves)))
         except Refused as refusal:

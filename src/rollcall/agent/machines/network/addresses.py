@@ -68,4 +68,4 @@ def add_witnessed(reading: Reading, described: settings.Witness, subnet: str, ip
     if described.is_registrar(reading.host) and subnet in reading.subnets:
         reading.add("ips", {"subnet": subnet, "ip": ip} | attributes)
     else:
-        reading.hold(subnet, ip, **attributes)
+        reading.hold(subnet, ip, **attributes | {"cannot": ""})

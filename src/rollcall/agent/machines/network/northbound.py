@@ -117,6 +117,7 @@ class Mirror:
                 "device": ids.get("neutron:device_id", ""),
                 "owner": ids.get("neutron:device_owner", ""),
                 "project": ids.get("neutron:project_id", ""),
+                "cannot": "unbind",
             }
             if security := set(members(port["port_security"])) - set(members(port["addresses"])):
                 # For the repair. Under an older OVN, the port's hypervisor cannot see these.

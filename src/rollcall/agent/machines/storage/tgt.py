@@ -24,6 +24,11 @@ class Target:
     paths: list[str] = field(default_factory=list)
     allowed: list[str] = field(default_factory=list)  # Addresses and initiators.
 
+    @property
+    def is_shared(self) -> bool:
+        """It serves several volumes, and tgt has one access list for them all."""
+        return len(set(map(os.path.realpath, self.paths))) > 1
+
 
 def parse_targets(text: str) -> Iterator[Target]:
     """The output of `tgtadm --op show --mode target`, which has no other format."""
@@ -60,9 +65,14 @@ class Targets(Source):
     def read(self) -> Reading:
         reading, sizes, served = Reading(self._host), self._sizes(), self._served(self._targets())
         for volume, size in sizes.items():
-            clients = {client for target in served.get(self._device(volume), ()) for client in self._clients_of(target)}
+            own = served.get(self._device(volume), [])
+            clients = {client for target in own for client in self._clients_of(target)}
+            fixed = {client for target in own for client in self._fixed_clients(target)}
             # Its targets live in tgtd's memory alone, so a client may have a volume that no export shows.
-            add_volume(reading, volume, size, clients, backend="lvm", source=self._path(volume), exports="volatile")
+            about = {"backend": "lvm", "source": self._path(volume), "exports": "volatile"}
+            add_volume(reading, volume, size, clients - fixed, **about)
+            for client in fixed:
+                reading.add("exports", {"volume": volume, "client": client, "cannot": "unexport"})
         self._volumes = set(sizes)
         self._clients.describe(reading)
         return reading
@@ -74,6 +84,17 @@ class Targets(Source):
         # Cinder opens a target to anyone with the password for as long as the volume is attached, also to a VM that is
         # stopped. That client is unknown, but the volume is not free.
         return clients or ({self._host} if target.allowed else set())
+
+    def _fixed_clients(self, target: Target) -> set[str]:
+        """Those with no entry for this volume alone. The export of one that a wildcard admits ends with its login."""
+        if target.is_shared:
+            return self._clients_of(target)
+        if not any(map(_is_wildcard, target.allowed)):
+            return set()
+        return self._clients_of(target) - set(map(self._admitted_by, target.allowed))
+
+    def _admitted_by(self, entry: str) -> str:
+        return self._host if _is_wildcard(entry) else self._name_of(entry)
 
     def _name_of(self, entry: str) -> str:
         return self._clients.name(initiator=entry) if _is_initiator(entry) else self._clients.name(address=entry)
@@ -88,6 +109,8 @@ class Targets(Source):
         if action == "export":
             if not (identities := self._clients.identities(client)):
                 raise ActionFailed(f"the `clients` table gives no initiator or address for {client}")
+            if own:
+                _check_unshared(own[0])
             number = own[0].number if own else self._new_target(volume, targets)
             for identity in identities:
                 self._change_access("bind", number, identity)
@@ -112,9 +135,11 @@ class Targets(Source):
         for target in targets:
             if any(self._clients.name(*login) == client for login in target.logins):
                 raise ActionFailed(f"{client} is logged in to {target.name}; detach the volume first")
+            if client in map(self._admitted_by, target.allowed):
+                _check_unshared(target)
         for target in targets:
             for entry in target.allowed:
-                if client == (self._host if _is_wildcard(entry) else self._name_of(entry)):
+                if client == self._admitted_by(entry):
                     self._change_access("unbind", target.number, entry)
 
     def _change_access(self, operation: str, number: int, identity: str) -> None:
@@ -152,6 +177,11 @@ class Targets(Source):
     def _admin(self, operation: str, mode: str, *options: str) -> str:
         command = ["tgtadm", "--lld=iscsi", f"--op={operation}", f"--mode={mode}", *options]
         return run(command, self._described.timeout_s).decode()
+
+
+def _check_unshared(target: Target) -> None:
+    if target.is_shared:
+        raise ActionFailed(f"{target.name} has one access list for several volumes; give this one a target of its own")
 
 
 def _is_initiator(entry: str) -> bool:

@@ -7,6 +7,7 @@ from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census, leftovers
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.queue.items import command, make_item
+from rollcall.replica.queries.steps import is_beyond
 
 
 def leftover_items(world: World) -> Iterator[QueueItem]:
@@ -25,7 +26,16 @@ def leftover_items(world: World) -> Iterator[QueueItem]:
             f"{claim.source.host} binds {claim.row[1]} to the absent port {claim.row[2]}" for claim in bindings[:3]
         ]
         evidence += [f"{claim.source.host} serves {claim.row[0]} to {claim.row[2]}, unused" for claim in exports[:3]]
-        evidence = [f"{line}." for line in evidence] + ["The plan removes these records. It touches no VM and no data."]
+        fixed = sum(is_beyond("unbind", each) for each in bindings) + sum(is_beyond("unexport", e) for e in exports)
+        advice, commands = "The plan removes these records.", [command("plan", "leftovers", "--out", "leftovers.json")]
+        if fixed:
+            advice = f"No plan can remove {fixed:,} of these records: remove them in the system that made them."
+        if fixed == len(bindings) + len(exports):
+            row = (bindings or exports)[0].row
+            commands = [command("explain", *(("ip", row[1], "--subnet", row[0]) if bindings else ("volume", row[0])))]
+        else:
+            advice += f"{' The plan removes the rest.' * bool(fixed)} It touches no VM and no data."
+        evidence = [f"{line}." for line in evidence] + [advice]
         kinds = {"address bindings": bindings, "volume exports": exports}
         title = "Left over: " + ", ".join(f"{kind} ({len(found):,})" for kind, found in kinds.items() if found)
-        yield make_item("leftovers", "", title, evidence, [command("plan", "leftovers", "--out", "leftovers.json")])
+        yield make_item("leftovers", "", title, evidence, commands)
