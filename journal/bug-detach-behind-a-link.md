@@ -10,4 +10,9 @@ with `step-uncertain`. Keeping the first instead then lapses: "another plan's st
 **Cause.** `calls._disk_xml` looks only among `Domain.disks`, where the link has no volume. `_remove` takes no match for success, and the next scan disagrees.
 By the code, the same goes for a `data-file`, `backing-store`, `copy-target` or `host-device`.
 
+**Fix.** A disk that names no volume itself is detached if its link or data file is that volume, and no other. If no device matches, `detach` and `unplug` now fail
+with nothing changed, so the other side can still be kept.
+
+**Cost.** A `backing-store`, a `copy-target`, a `host-device` and a link inside a libvirt pool are still removed by hand.
+
 **Test.** tests/real/machines/test_detach_behind_a_link.py. With the volume's own path, the first plan ends the conflict.

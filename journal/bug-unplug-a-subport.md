@@ -11,4 +11,10 @@ in no conflict, is removed from the VM's definition, and the running guest is as
 **Cause.** A subport has no card. `calls._test_for_card` looks at the port's id only if two cards share the MAC
 ([the earlier fix](bug-unplug-by-mac.md)). With one card it goes by the MAC alone, and ignores `trunk_parent`.
 
-**Test.** tests/real/machines/test_unplug_a_subport.py. With a MAC of the subport's own, the card stays.
+**Fix.** A subport's row says `cannot=unplug`, so no such plan is drafted, and the agent refuses a port with a `trunk_parent` in any case.
+A step that unplugs a trunk's parent now says that the subports go with it.
+
+**Cost.** A subport's conflict is ended by hand, in the trunk. No plan ever did that.
+
+**Test.** tests/real/machines/test_unplug_a_subport.py. With a MAC of the subport's own, the card stayed.
+The test now expects the draft to be refused. tests/real/machines/test_steps_keep_to_their_rows.py has the agent's own refusal.

@@ -10,4 +10,9 @@ The queue says that this "clears once their agents can see it", and offers only 
 
 **Cause.** `unplug` removes the card, and leaves the port in nova's metadata. `Describer._add_ports` takes a listed port that matches no card for one that it cannot see.
 
+**Fix.** Before it removes the card, `unplug` notes the port in a metadata element of Rollcall's own. A noted port that matches no card raises no doubt.
+Editing nova's element instead has no safe moment: a guest may give up the card long after the call, and needs its listed addresses until then.
+
+**Cost.** One more call to libvirt. A VM that an earlier release unplugged has no note, and stays unsure.
+
 **Test.** tests/real/machines/test_unplug_from_novas_vm.py. With metadata that lists no ports, provisioning goes on.

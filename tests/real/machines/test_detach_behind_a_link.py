@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from tests.machines.samples import Guest
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.lab.nodes import CommandFailed
@@ -14,7 +12,6 @@ from tests.real.machines.test_plain_libvirt import roll_call, state
 A, B = Guest(11), Guest(12)
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="The detach finds no disk, and ends well")
 def test_a_plan_can_end_the_double_attachment_of_a_volume_behind_a_link(hv1, bare):
     site, volume = with_files(hv1, bare)
     hv1.run("ln", "-s", volume, link := "/var/lib/libvirt/linked.img")

@@ -1,6 +1,5 @@
 """See journal/bug-unplug-a-subport.md. `ROLLCALL_CONTROL=1` gives the subport a MAC of its own."""
 
-import contextlib
 import json
 
 import pytest
@@ -38,7 +37,6 @@ def boot_with_trunk(node, guest, subports_mac):
     patch(node, trunk, ("spi", "spt"), SUBPORT, subports_mac, 8, some_uuid("back"))
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="The card is chosen by its MAC alone")
 def test_an_approved_unplug_of_a_subport_leaves_the_trunks_parent(hv1, hv2):
     """The subport has moved from A's trunk to B's, and hv1 has kept its patch ports."""
     mac = "fa:16:3e:00:00:99" if CONTROL else A.mac
@@ -48,9 +46,6 @@ def test_an_approved_unplug_of_a_subport_leaves_the_trunks_parent(hv1, hv2):
         with setting_up():
             roll_call(site)
             assert (state(site, "port", A.port), state(site, "port", SUBPORT)) == ("live", "unknown")
-            site.run("resolve", "port", SUBPORT, "--keep", "hv2", "--out", plan := site.folder / "plan.json")
-            assert SUBPORT in plan.read_text()
-            site.run("approve", plan, "--yes")
-            with contextlib.suppress(CommandFailed):
-                site.run("apply", plan)
+        with pytest.raises(CommandFailed, match="no way to unplug"):
+            site.carry_out("resolve", "port", SUBPORT, "--keep", "hv2")
         assert A.mac in virsh(hv1, "dumpxml", "--inactive", A.name)

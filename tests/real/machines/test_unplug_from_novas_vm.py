@@ -1,7 +1,5 @@
 """See journal/bug-unplug-blocks-the-cloud.md. `ROLLCALL_CONTROL=1` has nova's older metadata, which lists no ports."""
 
-import pytest
-
 from tests.machines.samples import Guest
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.machines.cluster import Site
@@ -12,7 +10,6 @@ from tests.real.machines.test_plain_libvirt import provision, roll_call, state
 A, B = Guest(11), Guest(12)
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="nova's metadata still lists the port")
 def test_an_approved_unplug_leaves_provisioning_open(hv1, hv2):
     former = Guest(14)  # It still has the port that B has now.
     former.port, former.tap, former.mac, former.ip = B.port, B.tap, B.mac, B.ip

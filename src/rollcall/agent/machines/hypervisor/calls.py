@@ -9,13 +9,14 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
-from xml.etree.ElementTree import fromstring, tostring
+from xml.etree.ElementTree import Element, fromstring, tostring
 
 import libvirt
 import msgspec
 
-from rollcall.agent.machines.hypervisor import dhcp, logbook
-from rollcall.agent.machines.hypervisor.domain import Nic, parse
+from rollcall.agent.machines.hypervisor import dhcp, logbook, overlays
+from rollcall.agent.machines.hypervisor.disks import Disk
+from rollcall.agent.machines.hypervisor.domain import UNPLUGGED_NAMESPACE, Nic, parse
 from rollcall.agent.machines.source import Fields, fields_of
 from rollcall.model.ids import as_uuid, mac_for
 from rollcall.model.machine import ActionFailed, Blind
@@ -31,6 +32,8 @@ _UNDEFINE = (
     | libvirt.VIR_DOMAIN_UNDEFINE_CHECKPOINTS_METADATA
     | libvirt.VIR_DOMAIN_UNDEFINE_KEEP_NVRAM
 )
+_KEEP_TPM, _KEEPS_TPM_SINCE = 1 << 6, 8_009_000  # Bindings that were built on an older libvirt lack the flag's name.
+_DEFINITIONS = (0, libvirt.VIR_DOMAIN_XML_INACTIVE)  # The running one, and the one that it will next start with.
 
 
 @contextlib.contextmanager
@@ -69,15 +72,11 @@ def _carry_out(call: Call) -> None:
         if action == "create":
             _create(connection, call)
         elif action == "detach":
-            for attachment in fields_of(rows, "attachments"):
-                volume = attachment["volume"]
-                _remove(_existing(connection, attachment["vm"]), f"volume {volume}", partial(_disk_xml, volume))
+            for detach in [_detaching(connection, attachment) for attachment in fields_of(rows, "attachments")]:
+                detach()
         elif action == "unplug":
-            for port in fields_of(rows, "ports"):
-                handle, mac = _existing(connection, port["vm"]), port["mac"] or mac_for(port["port"])
-                domain = parse(handle.XMLDesc(), "")
-                _remove(handle, f"port {port['port']}", partial(_interface_xml, _test_for_card(handle, port, mac)))
-                dhcp.release(connection, domain, mac)
+            for unplug in [_unplugging(connection, port) for port in fields_of(rows, "ports")]:
+                unplug()
         else:
             end = partial(_stop, call.shutdown_s) if action == "stop" else _delete
             for vm, *_ in rows.get("vms", ()):
@@ -126,13 +125,17 @@ def _reconnect(uri: str) -> libvirt.virConnect:
 def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
     if not handle.isActive():
         return
-    if not handle.isPersistent():  # It would vanish.
-        handle.connect().defineXML(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_SECURE))
+    _make_persistent(handle)  # Or it would vanish.
     if shutdown_s and handle.state()[0] == libvirt.VIR_DOMAIN_RUNNING:
         with contextlib.suppress(libvirt.libvirtError):  # A guest without ACPI cannot be asked.
             handle.shutdown()
             _wait_until(lambda: not handle.isActive(), shutdown_s)
     _power_off(handle)
+
+
+def _make_persistent(handle: libvirt.virDomain) -> None:
+    if not handle.isPersistent():
+        handle.connect().defineXML(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_SECURE))
 
 
 def find(connection: libvirt.virConnect, vm: str) -> libvirt.virDomain | None:
@@ -161,18 +164,67 @@ def _power_off(handle: libvirt.virDomain) -> None:
 
 
 def _delete(handle: libvirt.virDomain) -> None:
-    is_persistent, domain = handle.isPersistent(), parse(handle.XMLDesc(), "")
+    """Its NVRAM and its TPM's state stay: they unlock its disks, and a copy on another host may share them."""
+    domain, flags = parse(handle.XMLDesc(), ""), _UNDEFINE
+    if any(fromstring(handle.XMLDesc(each)).findall("devices/tpm/backend[@type='emulator']") for each in _DEFINITIONS):
+        if handle.connect().getLibVersion() < _KEEPS_TPM_SINCE:
+            raise ActionFailed("libvirt before 8.9 would erase the state of the VM's TPM; delete the VM by hand")
+        _make_persistent(handle)  # A transient domain's is erased when it stops.
+        flags |= _KEEP_TPM
+    is_persistent = handle.isPersistent()
     _power_off(handle)
     if is_persistent:
-        handle.undefineFlags(_UNDEFINE)
+        handle.undefineFlags(flags)
     dhcp.release(handle.connect(), domain)
+
+
+def _detaching(connection: libvirt.virConnect, attachment: Fields) -> Callable[[], None]:
+    """Checks now, and returns what makes the change."""
+    handle, volume = _existing(connection, attachment["vm"]), attachment["volume"]
+    what, disk_in = f"volume {volume}", partial(_disk_xml, volume)
+    _check_removable(handle, what, disk_in)
+    return partial(_remove, handle, what, disk_in)
+
+
+def _unplugging(connection: libvirt.virConnect, port: Fields) -> Callable[[], None]:
+    """Checks now, and returns what makes the change."""
+    what, mac = f"port {port['port']}", port["mac"] or mac_for(port["port"])
+    if parent := port.get("trunk_parent"):  # Whose MAC it may have.
+        raise ActionFailed(f"{what} is a subport of {parent}, and has no card; remove it from that trunk")
+    handle = _existing(connection, port["vm"])
+    card_in = partial(_interface_xml, _test_for_card(handle, port, mac))
+    _check_removable(handle, what, card_in)
+
+    def unplug() -> None:
+        domain = parse(handle.XMLDesc(), "")
+        if port["port"] in domain.listed:
+            _note_unplugged(handle, domain.unplugged | {port["port"]})
+        _remove(handle, what, card_in)
+        dhcp.release(connection, domain, mac)
+
+    return unplug
+
+
+def _note_unplugged(handle: libvirt.virDomain, ports: set[str]) -> None:
+    """Before the card goes, which may be long after this call. nova's metadata will go on listing the port."""
+    note = Element("ports")
+    note.text = " ".join(sorted(ports))
+    live, saved = libvirt.VIR_DOMAIN_AFFECT_LIVE, libvirt.VIR_DOMAIN_AFFECT_CONFIG
+    flags = (live if handle.isActive() else 0) | (saved if handle.isPersistent() else 0)
+    xml = tostring(note, encoding="unicode")
+    handle.setMetadata(libvirt.VIR_DOMAIN_METADATA_ELEMENT, xml, "unplugged", UNPLUGGED_NAMESPACE, flags)
+
+
+def _check_removable(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str]) -> None:
+    if not handle.isActive() and handle.hasManagedSaveImage():
+        raise ActionFailed(f"the VM is suspended, and would have {what} again when it resumes; resume it first")
+    if not any(device_in(handle.XMLDesc(flags)) for flags in _DEFINITIONS):
+        raise ActionFailed(f"no disk or card of the VM is {what} and nothing else; remove it by hand")
 
 
 def _remove(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str]) -> None:
     """Once the guest has been asked, the definition must lose it too. Or else a device that the guest released late
     would read as gone, and come back at the next start."""
-    if not handle.isActive() and handle.hasManagedSaveImage():
-        raise ActionFailed(f"the VM is suspended, and would have {what} again when it resumes; resume it first")
     if device := handle.isActive() and device_in(handle.XMLDesc()):
         handle.detachDeviceFlags(device, libvirt.VIR_DOMAIN_AFFECT_LIVE)
     if device := handle.isPersistent() and device_in(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)):
@@ -181,8 +233,14 @@ def _remove(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str
         raise TimeoutError(f"the guest was asked to release {what}; it goes when the guest agrees, or is stopped")
 
 
+def _is_volume(disk: Disk, volume: str) -> bool:
+    """A disk that only rests on the volume is not it, and nor is one that is another volume as well."""
+    names = [disk] if disk.volume else [each for each in overlays.other_names([disk]) if each.volume]
+    return bool(names) and all(volume in (each.volume, each.stored_as) for each in names)
+
+
 def _disk_xml(volume: str, xml: str) -> str:
-    device = next((disk.device for disk in parse(xml, "").disks if volume in (disk.volume, disk.stored_as)), None)
+    device = next((disk.device for disk in parse(xml, "").disks if _is_volume(disk, volume)), None)
     for disk in fromstring(xml).iterfind("devices/disk"):
         if any(target.get("dev", "") == device for target in disk.iterfind("target")):
             return tostring(disk, encoding="unicode")
@@ -198,7 +256,7 @@ def _test_for_card(handle: libvirt.virDomain, port: Fields, mac: str) -> Callabl
     def is_named(nic: Nic) -> bool:
         return has_mac(nic) and (nic.port == port["port"] or nic.device == port.get("device"))
 
-    definitions = [parse(handle.XMLDesc(flags), "").nics for flags in (0, libvirt.VIR_DOMAIN_XML_INACTIVE)]
+    definitions = [parse(handle.XMLDesc(flags), "").nics for flags in _DEFINITIONS]
     with_twins = [nics for nics in definitions if sum(map(has_mac, nics)) > 1]
     if any(sum(map(is_named, nics)) != 1 for nics in with_twins):
         raise ActionFailed(f"several cards have MAC {mac}, and nothing tells which is port {port['port']}")

@@ -12,6 +12,7 @@ from rollcall.agent.machines.source import Fields, flag
 from rollcall.model.ids import as_uuid
 
 OUR_NAMESPACE = "urn:rollcall:created:1"
+UNPLUGGED_NAMESPACE = "urn:rollcall:unplugged:1"
 _NOVA_NAMESPACE = "{http://openstack.org/xmlns/libvirt/nova/"  # Then 1.0, or 1.1 since nova 23.
 
 
@@ -41,6 +42,7 @@ class Domain:
     next_nics: list[Nic] = field(default_factory=list)  # Of the definition that it will next start with.
     # Port -> fixed addresses, as nova last wrote them. It is a cache: a later change to the port does not show.
     listed: dict[str, list[str]] = field(default_factory=dict)
+    unplugged: set[str] = field(default_factory=set)  # Those of them whose cards Rollcall has asked to go.
     created: dict[str, list[Fields]] = field(default_factory=dict)  # The rows that Rollcall created it from.
     leases: dict[str, list[str]] = field(default_factory=dict)  # MAC -> addresses.
     # A rescued or suspended VM has another definition, which it will return to. These are its disks, once read.
@@ -85,6 +87,8 @@ def parse(xml: str, power: str) -> Domain:
             _read_nova(domain, element)
         elif element.tag.startswith(f"{{{OUR_NAMESPACE}}}"):
             _read_ours(domain, element)
+        elif element.tag.startswith(f"{{{UNPLUGGED_NAMESPACE}}}"):
+            domain.unplugged = set((element.text or "").split())
     is_uefi = _attribute(root, "os", "firmware") == "efi" or _attribute(root, "os/loader", "type") == "pflash"
     is_rescued = domain.manager == "nova" and any(disk.name.endswith("disk.rescue") for disk in domain.disks)
     domain.console_log = _attribute(root, "devices/*/log", "file") or _attribute(root, "devices/serial/source", "path")

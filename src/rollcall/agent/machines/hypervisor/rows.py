@@ -120,7 +120,7 @@ class Describer:
         plugs = [plug_of(domain, nic, around.switch) for nic in domain.nics]
         cards = [(port_of(domain, nic, plug), nic, plug) for nic, plug in zip(domain.nics, plugs, strict=True)]
         nameless = {port: nic for port, nic, _ in cards if port == _made_up(domain, nic)}
-        unplaced = sorted(domain.listed.keys() - {port for port, _, _ in cards})
+        unplaced = sorted(domain.listed.keys() - domain.unplugged - {port for port, _, _ in cards})
         why, doubts = "", {}
         if nameless and not unplaced:  # Every card is reported, though not under the id that a backup may have for it.
             table = "ports" if domain.manager == "nova" else "port-ids"  # Neutron may bind addresses to its true id.
@@ -141,7 +141,7 @@ class Describer:
             about = {"index": str(domain.nics.index(nic)), "features": " ".join(sorted(marks.split()))}
             self._add_port(reading, domain, nic, port, wired, around, about)
             for subport, card, patch in subports:
-                about = {"features": "subport", "trunk_parent": port}
+                about = {"features": "subport", "trunk_parent": port, "cannot": "unplug"}
                 self._add_port(reading, domain, card, subport, patch, around, about)
         return {"ports": why} if why else doubts
 
