@@ -21,5 +21,5 @@ hide an entry behind a claim. So the manifest's `unshown` has `leases`, for the 
 **Tests.** `test_dhcp_goes_on_giving_a_port_without_port_security_its_address` in tests/real/cloud/test_tenants_changes.py,
 tests/openstack/test_renumbered.py and tests/ledger/test_unshown.py.
 
-**Cost.** An export reads the ports' attributes once more. The former address stays withheld. The store itself still shows the metadata's
+**Cost.** An export reads the ports' attributes once more. The former address stays withheld. The store itself [still shows](bug-metadata-address-reads-live.md) the metadata's
 address as the port's, and the true one as `reserved`. With no DHCP on the subnet, nothing tells the true one.
