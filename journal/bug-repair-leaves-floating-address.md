@@ -16,6 +16,9 @@ forwards its traffic to the former owner's VM.
 would leave its former owner free to associate it again. If the guest's claim is too weak to move the address, as with nova's metadata alone,
 the floating IP stays, and the repair is refused until the operator says that the L3 agents are kept stopped (`--isolated @unrestored`).
 
-**Tests.** tests/real/cloud/test_floating_address.py, which runs neutron's L3 agent, and `test_sql.py` for both outcomes.
+A silent host's guest makes no claim at all. So the same refusal covers a floating IP that the dump puts on a router and that no router has now, while
+a hypervisor is unseen or DHCP gives the address to a guest. One that the dump has on no router is left, since the agent does not act on it.
+
+**Tests.** tests/real/cloud/test_floating_address.py, which runs neutron's L3 agent, `test_sql.py` for both outcomes, and tests/openstack/test_routers.py for the silent host.
 
 **Cost.** None beyond that refusal.

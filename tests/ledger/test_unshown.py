@@ -48,6 +48,15 @@ def test_the_leases_of_a_port_that_only_metadata_numbers(leased, told):
     assert "".join(row["ip"][-1] for row in unshown(a=claim, sw=dhcp)["leases"]) == told
 
 
+def test_the_addresses_that_routers_have_now():
+    devices = {"10.0.0.1": "qr-1", "10.0.0.2": "qg-2", "10.0.0.3": "tap3", "10.0.0.4": "vm-qg-4"}
+    said = merged(*(witness("sw", ip, port="p", device=device) for ip, device in devices.items()))
+    assert unshown(sw=said)["routers"] == [
+        {"host": "sw", "device": "qg-2", "port": "p", "ip": "10.0.0.2"},
+        {"host": "sw", "device": "qr-1", "port": "p", "ip": "10.0.0.1"},
+    ]
+
+
 def test_an_export_to_no_vm():
     volumes = [{"volume": name, "host": "st"} for name in ("used", "open")]
     stored = rows(volumes=volumes, exports=[volume | {"client": "a"} for volume in volumes])

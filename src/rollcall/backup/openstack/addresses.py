@@ -39,11 +39,14 @@ class Addresses:
             for row in database.rows(schema.IpamAllocation)
             if row.ipam_subnet_id in by_ipam and row.ip_address not in self.holders[by_ipam[row.ipam_subnet_id]]
         } | {uuid for uuid in self.subnets if unlinked(uuid) in networks.links}
-        self._floating: dict[tuple[str, str], list[str]] = defaultdict(list)
-        self._floats_on: set[tuple[str, str]] = set()  # Each floating IP's own port, with its address.
+        self._floating: dict[tuple[str, str], list[schema.FloatingIp]] = defaultdict(list)
+        self._floats_on: dict[tuple[str, str], str] = {}  # By each floating IP's own port and address: its router.
+        self.routed: set[tuple[str, str]] = set()  # Each router with the floating addresses that it is to have.
         for floating in database.rows(schema.FloatingIp):
-            self._floats_on.add((floating.floating_port_id, floating.floating_ip_address))
-            self._floating[floating.fixed_port_id, floating.fixed_ip_address].append(floating.floating_ip_address)
+            self._floats_on[floating.floating_port_id, floating.floating_ip_address] = floating.router_id
+            self._floating[floating.fixed_port_id, floating.fixed_ip_address].append(floating)
+            if floating.router_id:
+                self.routed.add((floating.router_id, floating.floating_ip_address))
         self._listed = 0
 
     def lift(self) -> None:
@@ -93,7 +96,9 @@ class Addresses:
         if (port, ip) in self._floats_on:
             self._remove_floating(port, ip)
         for floating in self._floating.pop((port, ip), ()):
-            self.work.note(Topic.LOST, f"Floating IP {floating} is dissociated: port {port} has {ip} no more.")
+            outside = floating.floating_ip_address
+            self.routed.discard((floating.router_id, outside))
+            self.work.note(Topic.LOST, f"Floating IP {outside} is dissociated: port {port} has {ip} no more.")
         unset = dict.fromkeys(("fixed_port_id", "fixed_ip_address", "router_id"))
         self.sql.update("floatingips", {"fixed_port_id": port, "fixed_ip_address": ip}, {**unset, "status": "DOWN"})
         self.sql.delete("portforwardings", {"internal_neutron_port_id": port, "internal_ip_address": ip})
@@ -101,7 +106,7 @@ class Addresses:
     def _remove_floating(self, port: str, ip: str) -> None:
         """Its row has its own copy of the address, which its router would take from the new owner."""
         self.work.note(Topic.LOST, f"Floating IP {ip} is removed: its port {port} has that address no more.")
-        self._floats_on.remove((port, ip))
+        self.routed.discard((self._floats_on.pop((port, ip)), ip))
         attributes = self.sql.select("floatingips", "standard_attr_id", {"floating_port_id": port})
         self.work.script.add(f"SET @attributes = {attributes.sql}")
         self.sql.delete("standardattributes", {"id": Raw("@attributes")})  # Its row and its forwardings follow.

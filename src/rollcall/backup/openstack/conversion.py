@@ -35,7 +35,8 @@ ATTRIBUTES = {
     "ips": ("held_for",),
     "volumes": ("backend_id", "held_for"),
 }
-NETWORK_NODE_AGENTS = ("DHCP agent", "L3 agent")
+L3_AGENT = "L3 agent"
+NETWORK_NODE_AGENTS = ("DHCP agent", L3_AGENT)
 OVS_AGENT = "Open vSwitch agent"
 SWITCH_AGENTS = (OVS_AGENT, "Linux bridge agent")
 ROLES = ("hypervisor", "storage", "switch", "ovn")  # A machine's kind is the first that it has.

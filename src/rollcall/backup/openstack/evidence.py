@@ -71,6 +71,7 @@ class Unshown(msgspec.Struct, frozen=True):
     exports: list[dict[str, str]] = []
     pairs: list[dict[str, str]] = []
     leases: list[dict[str, str]] = []
+    routers: list[dict[str, str]] = []
 
 
 class Evidence:
@@ -89,6 +90,7 @@ class Evidence:
         self.opened_by = {export["volume"]: export["client"] for export in unshown.exports}  # For no VM there.
         self.pairs = {each["port"]: each["pairs"] for each in unshown.pairs}  # As OVN's northbound database has them.
         self.leases_by_mac = _group(map(Fact, unshown.leases), "mac")  # Where nova's metadata may be out of date.
+        self.on_routers = list(map(Fact, unshown.routers))  # The addresses that routers have now.
         self.ports_by_vm = _group((port for port in self.ports.values() if port.reported), "vm")
         # An agent reports a migrated volume a second time, under its image's id, so that nobody is given that.
         self.attachments = [fact for fact in _read(folder, "attachments") if not fact["alias_of"]]

@@ -19,6 +19,7 @@ from rollcall.backup.openstack.network_cache import repair_caches
 from rollcall.backup.openstack.networks import Networks
 from rollcall.backup.openstack.ports import Ports
 from rollcall.backup.openstack.report import report_lines
+from rollcall.backup.openstack.routers import compare_routers
 from rollcall.backup.openstack.segments import Segments
 from rollcall.backup.openstack.servers import Servers
 from rollcall.backup.openstack.volumes import Volumes
@@ -93,6 +94,7 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments) -> None:
     addresses.lift()
     ports = Ports(work, networks, addresses)
     ports.repair()
+    compare_routers(work, addresses)
     addresses.withhold()
     repair_caches(work, ports)
 

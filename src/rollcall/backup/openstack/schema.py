@@ -348,6 +348,7 @@ class FloatingIp(Record, frozen=True):
     floating_port_id: str
     fixed_port_id: str
     fixed_ip_address: str
+    router_id: str
 
 
 # cinder.

@@ -1,5 +1,7 @@
 """The reports that an export's tables, with one row for each resource, have no room for. A repair needs them."""
 
+import re
+
 import numpy as np
 
 from rollcall.model.tables import COLUMNS, Key, gathered, row_fields
@@ -9,6 +11,7 @@ from rollcall.replica.ledger.reported import BINDING, CURRENT, WITNESS
 from rollcall.replica.ledger.world import World
 
 Rows = list[dict[str, str]]
+_ROUTER_DEVICES = ("qr-", "qg-", "sg-", "fg-")  # As neutron names them.
 
 
 def unshown(world: World) -> dict[str, Rows]:
@@ -17,6 +20,7 @@ def unshown(world: World) -> dict[str, Rows]:
         "exports": _exports_to_no_vm(world),
         "pairs": _pairs(world),
         "leases": _leases(world),
+        "routers": _on_routers(world),
     }
 
 
@@ -39,13 +43,14 @@ def _other_words(world: World) -> Rows:
     return rows
 
 
-def _current(world: World, table: str, word: str) -> Rows:
-    """The rows that have this word in their attributes. Of addresses, only witnesses' and registrars'."""
+def _current(world: World, table: str, *words: str) -> Rows:
+    """The rows that have one of these words in their attributes. Of addresses, only witnesses' and registrars'."""
     claims = world.claims
     wanted = view(claims.status[table]) == CURRENT
     said = np.flatnonzero(wanted & np.isin(view(claims.role), (BINDING, WITNESS)) if table == "ips" else wanted)
     texts, places = claims.columns.values(table, len(COLUMNS[table]), said)
-    rows = claims.columns.rows(table, said[np.array([word in text for text in texts], bool)[places]])
+    has_word = re.compile("|".join(map(re.escape, words))).search
+    rows = claims.columns.rows(table, said[np.array([bool(has_word(text)) for text in texts], bool)[places]])
     return [row_fields(table, row) for row in rows]
 
 
@@ -63,6 +68,14 @@ def _leases(world: World) -> Rows:
     macs = {lease["mac"] for lease in leases if not is_listed(lease)}
     found = {(lease["mac"], lease["subnet"], lease["ip"]) for lease in leases if lease["mac"] in macs}
     return [{"mac": mac, "subnet": subnet, "ip": ip} for mac, subnet, ip in sorted(found)]
+
+
+def _on_routers(world: World) -> Rows:
+    """The tables show an address that a router has given up just like one that it has."""
+    rows = (each for each in _current(world, "ips", *_ROUTER_DEVICES) if "device" in each)
+    names = "host", "device", "port", "ip"
+    found = {tuple(each.get(name, "") for name in names) for each in rows if each["device"].startswith(_ROUTER_DEVICES)}
+    return [dict(zip(names, each, strict=True)) for each in sorted(found)]
 
 
 def _pairs(world: World) -> Rows:
