@@ -1,8 +1,11 @@
 """A local file may be only another name for a volume."""
 
+import os
+import struct
+
 import pytest
 
-from rollcall.agent.machines.hypervisor import overlays
+from rollcall.agent.machines.hypervisor import disks, file_servers, overlays
 from rollcall.agent.machines.hypervisor.disks import Disk, behind_links, unmatched
 from tests.machines.test_unseen import VOLUME
 
@@ -46,3 +49,70 @@ def test_a_plain_or_damaged_file_has_no_other_name(tmp_path, content):
 def test_a_loop_of_links_ends(tmp_path):
     (link := tmp_path / "data").symlink_to("data")
     assert not any(disk.volume for disk in behind(link))
+
+
+def test_a_file_with_a_hard_link_may_be_any_volume(tmp_path):
+    (path := tmp_path / "data").touch()
+    disk = Disk("vdb", protocol="file", source=str(path))
+    assert not unmatched([disk], is_novas=False)
+    (tmp_path / "other").hardlink_to(path)
+    assert unmatched([disk], is_novas=False)
+
+
+@pytest.mark.parametrize(
+    ("mount", "volumes", "is_unsure"),
+    [
+        (("/vms/data", "ext4", f"/store/volume-{VOLUME}"), [VOLUME], False),
+        (("/vms", "ext4", f"/store/volume-{VOLUME}"), [VOLUME], False),
+        (("/vms/data", "devtmpfs", "/sdb"), [""], True),
+        (("/vms/data", "nfs4", "/data-7"), [], True),
+        (("/vms", "ext4", "/srv/vms"), [], False),
+    ],
+)
+def test_a_bind_mount_shows_what_it_was_made_from(monkeypatch, mount, volumes, is_unsure):
+    monkeypatch.setattr(disks, "_mount_table", lambda _: [("/", "xfs", "/"), mount])
+    found = behind("/vms/data")
+    assert [disk.volume for disk in found] == volumes
+    assert bool(unmatched([Disk(protocol="file", source="/vms/data"), *found], is_novas=False)) == is_unsure
+
+
+@pytest.fixture
+def server(tmp_path, monkeypatch):
+    (folder := tmp_path.resolve() / "server").mkdir()
+    monkeypatch.setattr(disks, "mounts_of", lambda _: [("/", "xfs"), (str(folder), "nfs4")])
+    monkeypatch.setattr(file_servers, "_ANSWER_WITHIN_S", 600)
+    return folder
+
+
+def overlay_on(name):
+    return struct.pack(">4sIQI", b"QFI\xfb", 2, 512, len(name)).ljust(512, b"\0") + name.encode()
+
+
+def under(path, within_s=600):
+    top = Disk("vdb", protocol="file", source=str(path), format="qcow2", volume="top")
+    return [*overlays.bases([top], file_servers.FileServers(within_s)), *overlays.other_names([top])]
+
+
+def test_a_chain_on_a_file_server_is_followed_and_its_templates_raise_no_doubt(server):
+    (server / "top").write_bytes(overlay_on("snapshot"))
+    (server / "snapshot").write_bytes(overlay_on(f"volume-{VOLUME}"))
+    assert [disk.volume for disk in under(server / "top")] == [VOLUME]
+
+
+def test_a_header_that_cannot_be_read_raises_a_doubt(server):
+    (server / "top").mkdir()
+    assert unmatched(under(server / "top"), is_novas=False)
+
+
+def test_a_hung_file_server_raises_a_doubt_and_is_asked_only_once(server, tmp_path):
+    os.mkfifo(server / "top")
+    (link := tmp_path / "top").symlink_to(server / "top")
+    try:
+        assert unmatched(under(link, within_s=0.1), is_novas=False)
+        assert unmatched(under(link), is_novas=False)
+    finally:
+        if held := file_servers._held.get(str(server)):
+            held.kill()
+            held.wait()
+    (server / "top").unlink()
+    assert not under(link)

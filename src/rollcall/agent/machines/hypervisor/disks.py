@@ -82,7 +82,16 @@ def _is_novas_own(disk: Disk) -> bool:
 
 
 def _is_local(disk: Disk) -> bool:
-    return disk.protocol == "file" and not disk.serial and is_local_file(disk.source)
+    is_plain = disk.protocol == "file" and not disk.serial and is_local_file(disk.source)
+    return is_plain and not _has_hard_links(disk.source)
+
+
+def _has_hard_links(path: str) -> bool:
+    """Nothing leads to a file's other names, and one may be a volume's."""
+    path = behind_links(path, shared_mounts())
+    with contextlib.suppress(OSError):
+        return is_local_file(path) and os.stat(path).st_nlink > 1
+    return False
 
 
 def behind_links(path: str, shared: Collection[str]) -> str:
@@ -100,11 +109,35 @@ def behind_links(path: str, shared: Collection[str]) -> str:
     return os.path.normpath(os.path.join(reached, *rest[::-1]))
 
 
-def mounts_of(pid: str) -> list[tuple[str, str]]:
-    """Each mount point and its type. The kernel writes spaces and the like in octal."""
-    with open(f"/proc/{pid}/mounts", encoding="utf-8", errors="replace") as file:
+def _mount_table(pid: str) -> list[tuple[str, str, str]]:
+    """Each mount point, its type, and which part of its file system it shows."""
+    with open(f"/proc/{pid}/mountinfo", encoding="utf-8", errors="replace") as file:
         lines = [line.split(" ") for line in file]
-    return [(re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), line[1]), line[2]) for line in lines]
+    return [(_unescaped(line[4]), line[line.index("-", 6) + 1], _unescaped(line[3])) for line in lines]
+
+
+def _unescaped(path: str) -> str:
+    """The kernel writes spaces and the like in octal."""
+    return re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), path)
+
+
+def mounts_of(pid: str) -> list[tuple[str, str]]:
+    """Each mount point and its type."""
+    return [(point, kind) for point, kind, _ in _mount_table(pid)]
+
+
+def mount_above(path: str, points: Iterable[str]) -> str:
+    """The nearest of these, or ""."""
+    return max((each for each in points if f"{path}/".startswith(each.rstrip("/") + "/")), key=len, default="")
+
+
+def behind_mounts(path: str) -> str:
+    """The volume's file or the device that a bind mount shows here, by its name in its own file system. Or ""."""
+    mounts = {point: (kind, root) for point, kind, root in _mount_table("self")}
+    kind, root = mounts.get(point := mount_above(path, mounts), ("", ""))
+    if kind == "devtmpfs" and root != "/" and path == point:
+        return f"/dev{root}"
+    return os.path.normpath(os.path.join(root, os.path.relpath(path, point))) if volumes_in(root) else ""
 
 
 def shared_mounts() -> set[str]:
@@ -113,7 +146,6 @@ def shared_mounts() -> set[str]:
 
 def is_local_file(path: str, pid: str = "self") -> bool:
     """By that process's mount table alone: to touch the file could hang on a dead file server."""
-    path = os.path.normpath(path)
-    above = [each for each in mounts_of(pid) if path.startswith(each[0].rstrip("/") + "/")]
-    mount = max(reversed(above), key=lambda each: len(each[0]), default=None)
-    return mount is not None and not mount[1].startswith(_SHARED_FILESYSTEMS)
+    kinds = dict(mounts_of(pid))
+    point = mount_above(os.path.normpath(path), kinds)
+    return bool(point) and not kinds[point].startswith(_SHARED_FILESYSTEMS)

@@ -1,17 +1,27 @@
-"""The images behind a local file. libvirt lists a qcow2 file's bases only while the VM runs, and reads them anew at
+"""The images behind a file. libvirt lists a qcow2 file's bases only while the VM runs, and reads them anew at
 each start. It lists neither where a link leads nor, as a rule, a data file."""
 
 import contextlib
 import os
 import re
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
+from functools import partial
 from typing import Literal
 
 import msgspec
 
-from rollcall.agent.machines.hypervisor.disks import Disk, Role, behind_links, is_local_file, shared_mounts
+from rollcall.agent.machines.hypervisor.disks import (
+    Disk,
+    Role,
+    behind_links,
+    behind_mounts,
+    is_local_file,
+    mount_above,
+    shared_mounts,
+)
+from rollcall.agent.machines.hypervisor.file_servers import FileServers, Unread
 
 _HEADER = struct.Struct(">4sIQI")  # Magic, version, and the place and length of the backing image's name.
 _MAGIC = b"QFI\xfb"
@@ -22,6 +32,9 @@ _FEATURES = struct.Struct(">20xI48xQ")  # The size of a cluster as a power of tw
 _HAS_DATA_FILE = 4
 _MAX_NAME_BYTES, _MAX_DEPTH = 1023, 200  # QEMU's limit, and libvirt's.
 _MAX_CLUSTER_BYTES = 2 << 20  # The header, its extensions and the name are in the first cluster.
+_USUAL_BYTES = 4096  # Enough for them, unless the header says otherwise.
+
+_Start = Callable[[int], bytes]  # Reads so much of a file's start.
 
 
 class _Rbd(msgspec.Struct):
@@ -34,30 +47,52 @@ class _Options(msgspec.Struct):
     file: _Rbd
 
 
-def bases(disks: Iterable[Disk]) -> Iterator[Disk]:
+def bases(disks: Iterable[Disk], servers: FileServers) -> Iterator[Disk]:
+    """Of disks that are not open. On a file server, that includes their data files."""
     for top in disks:
-        disk = top
         if top.pool and not top.folder and top.format == "qcow2":  # Nothing tells what it rests on.
             yield _behind(top, "backing-store", top.protocol, top.pool)
-        for _ in range(_MAX_DEPTH):
-            name, format = _backing(disk.path) if _has_header(disk) else ("", "")
-            if not name:
+        try:
+            yield from _chain(top, servers)
+        except Unread:
+            yield _behind(top, "backing-store", "unread", f"{top.device} (whose header its file server withholds)")
+
+
+def _chain(top: Disk, servers: FileServers) -> Iterator[Disk]:
+    disk = top
+    for _ in range(_MAX_DEPTH):
+        if not _is_qcow2(disk):
+            break
+        start: _Start = partial(_local_start, disk.path)
+        mount, path = _on_server(disk.path)
+        if mount:
+            if not (disk.volume or top.volume):  # It raises a doubt as it is, or is nova's own.
                 break
-            disk = replace(_behind(top, "backing-store", *_located(name, disk.path)), format=format)
-            if not disk.is_template_of(top):
-                yield disk
+            start = partial(servers.start_of, mount, path)
+            if name := _data_file(start):
+                yield _behind(disk, "data-file", *_located(name, disk.path))
+        name, format = _backing(start)
+        if not name:
+            break
+        disk = replace(_behind(top, "backing-store", *_located(name, disk.path)), format=format)
+        if mount and top.volume and disk.path and not disk.volume:  # Storage's own template, or a snapshot.
+            continue
+        if not disk.is_template_of(top):
+            yield disk
 
 
 def other_names(disks: Iterable[Disk]) -> Iterator[Disk]:
-    """Their data files, and what they or those are links to."""
+    """The data files of the local ones, and what they or those are links to or bind mounts of."""
     files = [disk for disk in disks if disk.path]
     shared = shared_mounts() if files else set()
     for disk in files:
-        name = _data_file(disk.path) if _has_header(disk) else ""
+        is_readable = _is_qcow2(disk) and not _on_server(disk.path)[0]
+        name = _data_file(partial(_local_start, disk.path)) if is_readable else ""
         data = [_behind(disk, "data-file", *_located(name, disk.path))] if name else []
         yield from data
-        for each in (disk, *data):
-            if each.path.startswith("/") and (target := behind_links(each.path, shared)) != os.path.normpath(each.path):
+        for each in (each for each in (disk, *data) if each.path.startswith("/")):
+            reached = behind_links(each.path, shared)
+            for target in sorted({reached, behind_mounts(reached)} - {"", os.path.normpath(each.path)}):
                 image = _behind(each, "link-target", *_located(target, ""))
                 if image.volume or not each.volume:  # Otherwise the link names it.
                     yield image
@@ -71,9 +106,15 @@ def _behind(top: Disk, role: Role, protocol: str, source: str) -> Disk:
     return disk
 
 
-def _has_header(disk: Disk) -> bool:
+def _is_qcow2(disk: Disk) -> bool:
     """A guest can write anything to a raw image, such as a header."""
-    return bool(disk.format == "qcow2" and disk.path and is_local_file(disk.path))
+    return disk.format == "qcow2" and disk.path.startswith("/")
+
+
+def _on_server(path: str) -> tuple[str, str]:
+    """The mount point of the file server that it leads to, or "". And where it leads."""
+    path = behind_links(path, shared := shared_mounts())
+    return "" if is_local_file(path) else mount_above(path, shared) or "/", path
 
 
 def _located(name: str, above: str) -> tuple[str, str]:
@@ -89,29 +130,28 @@ def _located(name: str, above: str) -> tuple[str, str]:
     return "network", name
 
 
-def _backing(path: str) -> tuple[str, str]:
-    """The name and the format of the image under it."""
-    try:
-        with open(path, "rb") as file:
-            magic, version, place, length = _HEADER.unpack(file.read(_HEADER.size).ljust(_HEADER.size))
-            if magic != _MAGIC or not 0 < place < min(os.fstat(file.fileno()).st_size, _MAX_CLUSTER_BYTES):
-                return "", ""
-            file.seek(0)
-            header = file.read(place)
-            # An old header gives no format. The domain's definition may then say that it is qcow2.
-            format = _extension(header, version, _BACKING_FORMAT) or "qcow2"
-            return file.read(min(length, _MAX_NAME_BYTES)).decode(errors="replace"), format
-    except FileNotFoundError:  # The VM cannot start.
-        return "", ""
-
-
-def _data_file(path: str) -> str:
+def _local_start(path: str, size: int) -> bytes:
     with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
-        start = file.read(_FEATURES.size).ljust(_FEATURES.size, b"\0")
-        (magic, version, *_), (cluster, features) = _HEADER.unpack_from(start), _FEATURES.unpack(start)
-        if magic == _MAGIC and version > 2 and features & _HAS_DATA_FILE:
-            file.seek(0)
-            return _extension(file.read(min(1 << min(cluster, 31), _MAX_CLUSTER_BYTES)), version, _DATA_FILE)
+        return file.read(size)
+    return b""  # The VM cannot start.
+
+
+def _backing(start: _Start) -> tuple[str, str]:
+    """The name and the format of the image under it."""
+    magic, version, place, length = _HEADER.unpack_from(start(_USUAL_BYTES).ljust(_HEADER.size))
+    if magic != _MAGIC or not 0 < place < _MAX_CLUSTER_BYTES:
+        return "", ""
+    end = place + min(length, _MAX_NAME_BYTES)
+    header = start(max(end, _USUAL_BYTES))
+    # An old header gives no format. The domain's definition may then say that it is qcow2.
+    return header[place:end].decode(errors="replace"), _extension(header[:place], version, _BACKING_FORMAT) or "qcow2"
+
+
+def _data_file(start: _Start) -> str:
+    header = start(_USUAL_BYTES).ljust(_FEATURES.size, b"\0")
+    (magic, version, *_), (cluster, features) = _HEADER.unpack_from(header), _FEATURES.unpack_from(header)
+    if magic == _MAGIC and version > 2 and features & _HAS_DATA_FILE:
+        return _extension(start(min(1 << min(cluster, 31), _MAX_CLUSTER_BYTES)), version, _DATA_FILE)
     return ""
 
 

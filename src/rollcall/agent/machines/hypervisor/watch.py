@@ -13,6 +13,7 @@ import libvirt
 
 from rollcall.agent.machines.hypervisor import leases, logbook, overlays, qemu
 from rollcall.agent.machines.hypervisor.domain import Domain, parse
+from rollcall.agent.machines.hypervisor.file_servers import FileServers
 from rollcall.agent.machines.hypervisor.history import History, Trace
 from rollcall.agent.machines.hypervisor.jobs import Jobs
 from rollcall.agent.machines.hypervisor.leftovers import Leftovers
@@ -92,12 +93,12 @@ class Watch:
 
     def look(self) -> Look:
         deadline = time.monotonic() + _AGREE_WITHIN_S
-        tries = 0
+        tries, servers = 0, FileServers()
         while True:
             tries += 1
             known = self.history.mark()
             before = qemu.running()
-            domains, starting = self._list({guest.uuid: guest for guest in before})
+            domains, starting = self._list({guest.uuid: guest for guest in before}, servers)
             after = qemu.running()
             gone = known - {domain.uuid for domain in domains}
             disagreement = self._compare(domains, starting, before, after)
@@ -125,7 +126,7 @@ class Watch:
             return f"libvirt lists domain {min(missing)} as running, but no QEMU process for it can be seen here"
         return ""
 
-    def _list(self, guests: Mapping[str, qemu.Guest]) -> tuple[list[Domain], set[str]]:
+    def _list(self, guests: Mapping[str, qemu.Guest], servers: FileServers) -> tuple[list[Domain], set[str]]:
         """The domains, and which of them may have no process yet."""
         domains, starting = [], set()
         for handle in self._connection.listAllDomains():
@@ -134,7 +135,7 @@ class Watch:
                 if state[0] == libvirt.VIR_DOMAIN_SHUTOFF and not handle.isPersistent():
                     continue  # A transient domain, just before it starts or just after it ends.
                 guest = guests.get(handle.UUIDString())
-                domain = _read(handle, self._power(handle, state, guest), self._is_leftover(handle, state))
+                domain = _read(handle, self._power(handle, state, guest), self._is_leftover(handle, state), servers)
                 if domain.created and state in (_FORGOTTEN, _FAILED) and logbook.never_ran(self._uri, handle.name()):
                     domain.created["vms"][0][UNSTARTED] = "true"
                 domain.destination = guest.destination() if guest and domain.power == "migrating-out" else ""
@@ -209,7 +210,7 @@ class Watch:
             self.history.touched(handle.UUIDString(), parse(handle.XMLDesc(), "running"))
 
 
-def _read(handle: libvirt.virDomain, power: str, is_leftover: bool) -> Domain:
+def _read(handle: libvirt.virDomain, power: str, is_leftover: bool, servers: FileServers) -> Domain:
     domain = parse(handle.XMLDesc(), power)
     if is_leftover:
         # The guest runs elsewhere. Called stopped, it would read as at home here if its new host were silent.
@@ -228,7 +229,7 @@ def _read(handle: libvirt.virDomain, power: str, is_leftover: bool) -> Domain:
     unopened = [disk for disk in domain.further_disks if disk.role == "next-boot"] + (domain.dormant or [])
     for disk in domain.disks + unopened:
         disk.folder = _folder_of(handle.connect(), disk.pool) if disk.pool else ""
-    domain.further_disks += list(overlays.bases(unopened if domain.is_active else unopened + domain.disks))
+    domain.further_disks += list(overlays.bases(unopened if domain.is_active else unopened + domain.disks, servers))
     domain.further_disks += list(overlays.other_names(domain.disks + domain.further_disks + (domain.dormant or [])))
     if domain.manager != "nova":
         domain.leases = leases.of(handle, domain)
