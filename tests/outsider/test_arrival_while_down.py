@@ -1,4 +1,4 @@
-"""See journal/bug-arrival-while-down.md. With `ROLLCALL_CONTROL=1` the agent runs throughout."""
+"""See journal/bug-arrival-while-down.md."""
 
 import json
 
@@ -6,29 +6,51 @@ import pytest
 
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
-from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up
+from tests.outsider.small_cloud import SUBNET, guest, roll_call, setting_up
 from tests.outsider.test_departures import scanned, start_gateway, stop_gateway
 
+WEB = {host: guest("web", host, "10.1.0.5") for host in "ab"}
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-arrival-while-down.md")
-def test_a_vm_that_came_while_the_agent_was_down_is_absent_once_deleted(tmp_path):
-    web = {host: guest("web", host, "10.1.0.5") for host in "ab"}
-    machines = {host: ("hypervisor", web[host] if host == "a" else {}) for host in web}
+
+def restart(cloud, host, tables):
+    cloud.kill(host)
+    (cloud.folder / f"{host}.json").write_text(json.dumps(tables))
+    cloud.start_agent(host)
+    scanned(cloud, host)
+    scanned(cloud, host)  # The killed agent's last scan may have counted.
+
+
+def reconnect(cloud):
+    start_gateway(cloud)
+    until(lambda: cloud.hosts_are("covered"))
+    roll_call(cloud)
+    roll_call(cloud)
+
+
+@pytest.mark.parametrize("restarts_again", [False, True])
+def test_a_vm_that_came_while_the_agent_was_down_is_absent_once_deleted(tmp_path, restarts_again):
+    machines = {"a": ("hypervisor", WEB["a"]), "b": ("hypervisor", {})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["b"]) as cloud:
         with setting_up():
             stop_gateway(cloud)
-            change(cloud, "a", {}, {"remove": web["a"], "why": "migrated"})
-            if CONTROL:
-                change(cloud, "b", web["b"])
-            else:
-                cloud.kill("b")
-                (tmp_path / "b.json").write_text(json.dumps(web["b"]))
-                cloud.start_agent("b")
-                scanned(cloud, "b")
-                scanned(cloud, "b")  # The killed agent's last scan may have counted.
-            change(cloud, "b", {}, {"remove": web["b"], "why": "deleted"})
-            start_gateway(cloud)
-            until(lambda: cloud.hosts_are("covered"))
-            roll_call(cloud)
-            roll_call(cloud)
+            change(cloud, "a", {}, {"remove": WEB["a"], "why": "migrated"})
+            restart(cloud, "b", WEB["b"])
+            change(cloud, "b", {}, {"remove": WEB["b"], "why": "deleted"})
+            if restarts_again:
+                until(lambda: any(b"deleted" in path.read_bytes() for path in tmp_path.rglob("departures")))
+                restart(cloud, "b", {})
+            reconnect(cloud)
         assert (verdict(cloud, "vm", "web"), verdict(cloud, "scope", "cloud")) == ("absent", "complete")
+
+
+@pytest.mark.parametrize("is_twin", [True, False], ids=["a twin that was there before", "a repeated deletion"])
+def test_what_did_not_come_meanwhile_ends_no_flight(tmp_path, is_twin):
+    machines = {"a": ("hypervisor", WEB["a"]), "b": ("hypervisor", WEB["b"] if is_twin else {})}
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["b"]) as cloud:
+        with setting_up():
+            stop_gateway(cloud)
+            change(cloud, "a", {}, {"remove": WEB["a"], "why": "migrated"})
+            restart(cloud, "b", WEB["b"] if is_twin else {})
+            change(cloud, "b", {}, {"remove": WEB["b"], "why": "deleted"})
+            reconnect(cloud)
+        assert verdict(cloud, "vm", "web") == "moving"

@@ -142,7 +142,7 @@ def _accounted_for(kept: list[Change], later: list[Change], whole: Tables) -> li
 
 
 def _is_repeat(change: Change, kept: Change) -> bool:
-    return replace(change, serial=change.serial or kept.serial) == kept
+    return replace(change, serial=change.serial or kept.serial, found=kept.found) == kept
 
 
 def _new_serial() -> int:

@@ -24,6 +24,7 @@ class Change(msgspec.Struct, frozen=True):
     destination: str = ""  # On a departure: the name or alias of the host that it went to.
     # Its place in the machine's own journal, if it keeps one. Without it, what a restarted agent repeats counts again.
     serial: int = 0
+    found: list[str] = []  # Set by the agent: those of its VMs whose passages are `found`.
 
 
 class Scan(msgspec.Struct, frozen=True):

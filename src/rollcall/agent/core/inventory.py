@@ -8,6 +8,8 @@ from collections import Counter, deque
 from dataclasses import dataclass, field
 from itertools import compress, groupby, islice
 
+from msgspec.structs import replace
+
 from rollcall.agent.core.passages import Doorway, is_migration
 from rollcall.agent.core.rows import Identity, Rows, count, digest, identity, weigh
 from rollcall.model import blocks
@@ -192,7 +194,7 @@ class Inventory:
         # An arrival with no number could not be told from its repeat, and would end two flights.
         is_passage = any(each.before in (None, "migrating-in") or each.after is None for each in step.passages)
         if step.told.why == "migrated" or (step.told.serial and (is_passage or is_migration(step.told))):
-            self.unsaved_departures += (step.told,)
+            self.unsaved_departures += (replace(step.told, found=[each.id for each in step.passages if each.found]),)
             self._departed_at.append(self.version)
 
     def _since(self, version: int) -> list[_Step]:

@@ -19,6 +19,7 @@ def is_migration(change: Change) -> bool:
 class Doorway:
     def __init__(self) -> None:
         self._here: dict[Traveller, str] = {}  # With their power.
+        self._found: set[str] = set()  # VMs that have been here since the first scan, and may have come unseen.
         self._known = False  # A scan has shown the machine.
         self._aliases: list[str] = []
         self._overlaps = False  # A migration's destination has the VM before this host loses it.
@@ -33,6 +34,7 @@ class Doorway:
     def follow(self, change: Change, version: int) -> list[Passage]:
         removed, added = travellers(change.removed), travellers(change.added)
         passages = []
+        self._found.update(change.found)
         for thing in removed | added:
             before, after = self._here.pop(thing, removed.get(thing)), added.get(thing)
             if after is not None:
@@ -59,6 +61,8 @@ class Doorway:
             return []  # It does not even show the host.
         before, now = self._here, travellers(whole)
         known, self._here, self._known = self._known, now, True
+        if not known:
+            self._found = {vm for table, vm in now.keys() - before.keys() if table == "vms"}
         return [
             self._marked(Passage(*thing, before.get(thing), now.get(thing), aliases=self._aliases, version=version))
             for thing in (before | now if known and before != now else ())
@@ -66,5 +70,9 @@ class Doorway:
         ]
 
     def _marked(self, passage: Passage) -> Passage:
+        if passage.table == "vms" and passage.id in self._found:
+            passage = replace(passage, found=True)
+            if passage.after is None:
+                self._found.remove(passage.id)
         is_midway = (passage.before, passage.after, passage.why) == ("migrating-out", None, "") and not self._overlaps
         return replace(passage, midway=True) if is_midway else passage

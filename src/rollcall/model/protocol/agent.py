@@ -78,6 +78,7 @@ class Passage(msgspec.Struct, frozen=True, array_like=True):
     serial: int = 0  # As the machine numbers its changes, if it does.
     version: int = 0  # Otherwise this tells it from others of the same process.
     midway: bool = False  # It left with no cause while `migrating-out`, and may be on no host for a while.
+    found: bool = False  # An agent's first scan showed it here, so no passage tells how this stay began.
 
 
 class Report(Message, frozen=True):

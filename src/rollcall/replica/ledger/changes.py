@@ -147,7 +147,7 @@ def _change_rows(world: World, saved: SavedReport) -> None:
             state.removed_index = max(state.removed_index, index)
     repeated.difference_update(travellers(removed), travellers(arrivals))
     stays.take_untold(world, source, saved, left, arrivals, travelled | repeated)
-    stays.take_returns(world, source, saved, removed, arrivals)
+    stays.take_returns(world, source, saved, removed, travellers(arrivals))
 
     for subnet in subnets:
         if world.topology.binds(source.id, subnet) != was_registrar[subnet]:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from rollcall.model.machine import UNCOUNTED, Why
 from rollcall.model.protocol.agent import Passage
 from rollcall.model.tables import Tables, unpack_attributes
-from rollcall.model.travellers import POWER, Traveller, travellers
+from rollcall.model.travellers import Traveller, travellers
 from rollcall.replica.ledger import flights
 from rollcall.replica.ledger.absences import NO_PROOF
 from rollcall.replica.ledger.state import Displaced, Itinerary, SavedReport, Source, Stay
@@ -30,12 +30,27 @@ def take_passages(world: World, source: Source, saved: SavedReport) -> set[Trave
     for passage, mark in zip(passages[heard:], marks[heard:], strict=True):
         itinerary, mark = world.state.itineraries[passage.table].get(passage.id), f"{source.host} {mark}"
         if not (itinerary and mark in itinerary.marks):
+            if passage.found and (passage.table, passage.id) not in news:
+                _infer_arrival(world, source, saved, passage)
             news.add((passage.table, passage.id))
             _follow(world, source, saved, passage, mark)
     source.last_passage = names[-1] if names else source.last_passage
     numbered = [name for name, passage in zip(names, passages, strict=True) if passage.serial]
     source.last_numbered = numbered[-1] if numbered else source.last_numbered
     return news
+
+
+def _infer_arrival(world: World, source: Source, saved: SavedReport, passage: Passage) -> None:
+    """A restarted agent found it here, and the host's saved rows lack it. So it came while no agent ran, as
+    `take_untold` or `take_returns` would have seen if a report had been saved before this passage."""
+    if saved.origin.first or saved.displaces or passage.before is None:
+        return
+    own = [claim.row for claim in world.claims.current("vms", (passage.id,)) if claim.source is source]
+    stays = flights.stays_of(world.state, "vms", passage.id)
+    if own:
+        take_returns(world, source, saved, {"vms": own}, {("vms", passage.id): passage.before})
+    elif not any(stay.host == source.host and not stay.left for stay in stays):
+        _follow(world, source, saved, Passage("vms", passage.id, None, passage.before), "")
 
 
 def _mark(boot: str, passage: Passage) -> str:
@@ -165,12 +180,12 @@ def _aliases(world: World, source: Source) -> list[str]:
     return unpack_attributes(row.attributes).get("aliases", "").split() if row else []
 
 
-def take_returns(world: World, source: Source, saved: SavedReport, removed: Tables, came: Tables) -> None:
+def take_returns(world: World, source: Source, saved: SavedReport, removed: Tables, came: dict[Traveller, str]) -> None:
     """A VM that runs in place of the definition which it had left behind has arrived, seen under way or not."""
     leftovers = {row[0] for row in removed.get("vms", ()) if unpack_attributes(row[-1]).get("leftover")}
-    for row in came.get("vms", ()) if leftovers else ():
-        if row[0] in leftovers and row[POWER] in ("running", "paused"):
-            _follow(world, source, saved, Passage("vms", row[0], "migrating-in", row[POWER]), "")
+    for (table, vm), power in came.items() if leftovers else ():
+        if table == "vms" and vm in leftovers and power in ("running", "paused"):
+            _follow(world, source, saved, Passage("vms", vm, "migrating-in", power), "")
 
 
 def has_reported(world: World, retired_host: str) -> bool:
