@@ -11,7 +11,7 @@ packages=(
     libvirt-daemon libvirt-daemon-driver-qemu libvirt-clients libvirt-dev pkg-config gcc
     qemu-system-x86 qemu-utils qemu-block-extra swtpm swtpm-tools
     openvswitch-switch ovn-central ovn-host dnsmasq-base dnsmasq-utils
-    iproute2 iptables nftables procps util-linux
+    iproute2 iptables nftables procps util-linux bindfs
     lvm2 tgt libiscsi-bin ceph-mon ceph-osd ceph-mgr ceph-common python3-rbd
     mariadb-server rabbitmq-server python3-pymysql python3-libvirt python3-openstackclient
     python3-nova python3-neutron python3-cinder python3-placement python3-keystone python3-glance

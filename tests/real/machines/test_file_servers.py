@@ -1,0 +1,61 @@
+"""Ordinary guests on a file server, for which a FUSE mount stands. `ROLLCALL_CONTROL=1` omits the triggers."""
+
+import contextlib
+
+import pytest
+
+from tests.machines.samples import Guest, some_uuid
+from tests.outsider.small_cloud import CONTROL, setting_up
+from tests.real.lab.nodes import CommandFailed, wait_for
+from tests.real.machines.cluster import Site
+from tests.real.machines.guests import daemon, virsh
+from tests.real.machines.test_agent import hypervisor
+from tests.real.machines.test_disks_by_other_names import file_disk
+from tests.real.machines.test_plain_libvirt import roll_call, state
+
+A = Guest(11)
+MOUNT = "/run/primary"
+
+
+@pytest.fixture
+def mounted(hv1):
+    hv1.run("mkdir", "-p", "/run/served", MOUNT)
+    hv1.start("bindfs", "bindfs", "-f", "/run/served", MOUNT)
+    wait_for("the mount", lambda: MOUNT in hv1.run("cat", "/proc/mounts"))
+    yield
+    hv1.run("umount", "--lazy", "--no-canonicalize", MOUNT)
+    hv1.stop("bindfs")
+
+
+@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-template-on-a-file-server.md")
+@pytest.mark.usefixtures("mounted")
+def test_a_cloudstack_vm_that_rests_on_its_template_leaves_the_cloud_complete(hv1):
+    volume, template = some_uuid("root"), f"{MOUNT}/{some_uuid('template')}"
+    hv1.run("qemu-img", "create", "-f", "qcow2", template, "1G")
+    base = () if CONTROL else ("-F", "qcow2", "-b", template)
+    hv1.run("qemu-img", "create", "-f", "qcow2", *base, f"{MOUNT}/{volume}", "1G")
+    source = f"<source file='{MOUNT}/{volume}'/><serial>{volume.replace('-', '')[:20]}</serial>"
+    disk = f"<disk type='file'><driver type='qcow2'/>{source}<target dev='vda'/></disk>"
+    virsh(hv1, "create", "/dev/stdin", input=A.xml(version=None, interface="", disks=disk))
+    with Site({hv1: hypervisor()}) as site:
+        with setting_up():
+            roll_call(site)
+            assert volume in site.run("list", "attachment")
+        assert state(site, "scope", "cloud") == "complete"
+
+
+@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-link-to-a-file-server.md")
+@pytest.mark.usefixtures("mounted")
+def test_a_hung_file_server_behind_a_link_does_not_blind_the_host(hv1):
+    hv1.run("ln", "-s", MOUNT, link := "/run/instances")
+    hv1.run("qemu-img", "create", "-f", "qcow2", f"{MOUNT}/volume-{some_uuid('root')}", "1G")
+    disk = file_disk(f"{MOUNT if CONTROL else link}/volume-{some_uuid('root')}", "qcow2")
+    virsh(hv1, "create", "/dev/stdin", input=A.xml(version=None, interface="", disks=disk))
+    with Site({hv1: hypervisor()}) as site:
+        (server := daemon(hv1, "bindfs")).suspend()
+        try:
+            with contextlib.suppress(CommandFailed):
+                roll_call(site)
+            assert state(site, "vm", A.vm) == "live"
+        finally:
+            server.resume()
