@@ -7,12 +7,18 @@ The VM reads `moving`, and the cloud is not `complete`, until `abandon`. Of 240 
 
 **The promise.** 6. The host's last saved report lacked the VM, and its next tells of the deletion of a running one. So it came in between.
 
-**Cause, by reading.** What an agent's first scan finds gets no arrival (`Departures._unlisted`, `Doorway.find`). The store would infer one from the new row, but that
+**Cause.** What an agent's first scan finds gets no arrival (`Departures._unlisted`, `Doorway.find`). The store would infer one from the new row, but that
 has gone again, and `stays.take_untold` skips a VM that has a passage. So the stay is not `seen`, and ends no flight. It is what remains of
 [an earlier bug](bug-arrival-then-deletion.md).
 
-**Test.** `tests/outsider/test_arrival_while_down.py`. It passes if the agent runs throughout.
+**Fix.** The agent marks each passage of a VM that its first scan showed, until that VM leaves (`Passage.found`), and keeps the mark in `departures`.
+If such a passage is news and the host's saved rows lack the VM, or have only its leftover definition, the store notes an arrival first
+(`stays._infer_arrival`). It would have inferred the same from the rows, had one report been saved in between. A host's first report, and one that
+displaces a machine, show no arrival. Older logs have no mark, so they mean what they meant.
 
-**Not fixed,** and no fix has been built. The agent cannot tell what the store last saved. The store could count the stay as seen if the host's saved
-rows lack the VM. But they also lack it when a restarted agent repeats an old departure, and that false arrival would end another flight: a wrong `absent`.
-The passage would have to say that this very process found the VM in its first scan, and the store would have to know that none of that process's reports was saved.
+**Rejected.** Inferring it from the saved rows alone. They also lack the VM when a script repeats an old departure, and that false arrival would end
+another flight: a wrong `absent`. The mark is set only for a VM that a scan has really shown.
+
+**Test.** tests/outsider/test_arrival_while_down.py: with one restart and with two; and that neither a twin nor a repeated deletion ends the flight.
+
+**Cost.** One more field in a passage, and in a change in `departures`. A departure with a migration id still needs the machine to list the arrival with that id.

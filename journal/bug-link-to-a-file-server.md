@@ -11,4 +11,6 @@ Under the mount's own path, the host stays covered.
 **Cause.** `overlays._has_header` asks `is_local_file` about the path as it is written, and `_data_file` then opens it, through the link.
 Since the fix for links, that happens for running VMs too. By the code, a server that denies root the file blinds the host for good.
 
+**Fix.** `overlays._on_server` follows the links first. A running VM's header on a file server is not read, and a stopped VM's is read by another process. It costs nothing more.
+
 **Test.** tests/real/machines/test_file_servers.py.

@@ -99,6 +99,20 @@ def test_a_chain_on_a_file_server_is_followed_and_its_templates_raise_no_doubt(s
     assert [disk.volume for disk in under(server / "top")] == [VOLUME]
 
 
+def test_a_base_is_no_template_if_it_is_a_link_to_a_volume(server, tmp_path):
+    (link := tmp_path / "base").symlink_to(server / "template")
+    assert Disk(protocol="file", source=str(link)).is_template_of(Disk(volume="top"))
+    link.unlink()
+    link.symlink_to(server / f"volume-{VOLUME}")
+    assert not Disk(protocol="file", source=str(link)).is_template_of(Disk(volume="top"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-template-on-a-file-server.md")
+def test_a_base_under_its_bare_id_is_held(server):
+    (server / "top").write_bytes(overlay_on(VOLUME))
+    assert under(server / "top")
+
+
 def test_a_header_that_cannot_be_read_raises_a_doubt(server):
     (server / "top").mkdir()
     assert unmatched(under(server / "top"), is_novas=False)

@@ -5,8 +5,6 @@ import sys
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from tests.machines.samples import Guest, some_uuid
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.machines.cluster import Site
@@ -85,16 +83,3 @@ def test_a_volume_behind_a_bind_mount_is_not_given_out(hv1, bare):
     hv1.run("touch", link := "/var/lib/libvirt/bound.img")
     hv1.run("mount", "--bind", volume, link)
     assert not is_given_out(site, hv1, file_disk(volume if CONTROL else link, "raw"))
-
-
-@pytest.mark.parametrize("option", ["backing_file", "data_file", ""])
-def test_a_header_on_a_file_server_says_whether_the_volume_is_free(hv1, bare, option):
-    site, volume = with_files(hv1, bare)
-    hv1.run("mkdir", exported := f"/run/exported-{option}", server := f"/run/server-{option}")
-    if hv1.run("sh", "-c", f"bindfs {exported} {server} || echo none").strip() == "none":
-        pytest.skip("it needs bindfs and FUSE, which stand in for a file server")
-    hv1.run("truncate", "-s", "1G", template := f"{server}/template")
-    place = f"{option}={volume}" if option else f"backing_file={template}"
-    place += ",data_file_raw=on" if option == "data_file" else ",backing_fmt=raw"
-    hv1.run("qemu-img", "create", "-f", "qcow2", "-o", place, top := f"{server}/volume-{some_uuid('top')}", "1G")
-    assert is_given_out(site, hv1, file_disk(top, "qcow2")) == (not option)

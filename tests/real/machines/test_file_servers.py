@@ -1,4 +1,4 @@
-"""Ordinary guests on a file server, for which a FUSE mount stands. `ROLLCALL_CONTROL=1` omits the triggers."""
+"""Guests on a file server, for which a FUSE mount stands. `ROLLCALL_CONTROL=1` omits the triggers."""
 
 import contextlib
 
@@ -10,7 +10,7 @@ from tests.real.lab.nodes import CommandFailed, wait_for
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import daemon, virsh
 from tests.real.machines.test_agent import hypervisor
-from tests.real.machines.test_disks_by_other_names import file_disk
+from tests.real.machines.test_disks_by_other_names import file_disk, is_given_out, with_files
 from tests.real.machines.test_plain_libvirt import roll_call, state
 
 A = Guest(11)
@@ -20,6 +20,10 @@ MOUNT = "/run/primary"
 @pytest.fixture
 def mounted(hv1):
     hv1.run("mkdir", "-p", "/run/served", MOUNT)
+    try:
+        hv1.run("sh", "-ec", f"bindfs /run/served {MOUNT}; umount --lazy {MOUNT}")
+    except CommandFailed as error:
+        pytest.skip(f"this machine does not allow FUSE: {error}")
     hv1.start("bindfs", "bindfs", "-f", "/run/served", MOUNT)
     wait_for("the mount", lambda: MOUNT in hv1.run("cat", "/proc/mounts"))
     yield
@@ -27,7 +31,6 @@ def mounted(hv1):
     hv1.stop("bindfs")
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-template-on-a-file-server.md")
 @pytest.mark.usefixtures("mounted")
 def test_a_cloudstack_vm_that_rests_on_its_template_leaves_the_cloud_complete(hv1):
     volume, template = some_uuid("root"), f"{MOUNT}/{some_uuid('template')}"
@@ -44,7 +47,6 @@ def test_a_cloudstack_vm_that_rests_on_its_template_leaves_the_cloud_complete(hv
         assert state(site, "scope", "cloud") == "complete"
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-link-to-a-file-server.md")
 @pytest.mark.usefixtures("mounted")
 def test_a_hung_file_server_behind_a_link_does_not_blind_the_host(hv1):
     hv1.run("ln", "-s", MOUNT, link := "/run/instances")
@@ -59,3 +61,14 @@ def test_a_hung_file_server_behind_a_link_does_not_blind_the_host(hv1):
             assert state(site, "vm", A.vm) == "live"
         finally:
             server.resume()
+
+
+@pytest.mark.parametrize("option", ["backing_file", "data_file", ""])
+@pytest.mark.usefixtures("mounted")
+def test_a_stopped_vms_header_says_whether_the_volume_is_free(hv1, bare, option):
+    site, volume = with_files(hv1, bare)
+    hv1.run("truncate", "-s", "1G", template := f"{MOUNT}/template")
+    place = f"{option}={volume}" if option else f"backing_file={template}"
+    place += ",data_file_raw=on" if option == "data_file" else ",backing_fmt=raw"
+    hv1.run("qemu-img", "create", "-f", "qcow2", "-o", place, top := f"{MOUNT}/volume-{some_uuid('top')}", "1G")
+    assert is_given_out(site, hv1, file_disk(top, "qcow2")) == (not option)

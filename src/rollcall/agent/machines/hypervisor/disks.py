@@ -52,8 +52,14 @@ class Disk:
         return next(iter(volumes_in(self.source)), "")
 
     def is_template_of(self, top: "Disk") -> bool:
-        """A volume's nameless base is storage's own template, and no volume. Only an RBD image's name tells."""
-        return self.protocol == "rbd" and bool(top.volume) and not self.volume
+        """A volume's nameless base is storage's own template, and no volume. That holds in RBD and on a file server,
+        where a volume's name would tell. A local file may yet prove to be another name for one."""
+        if self.volume or not top.volume:
+            return False
+        if self.protocol != "file":
+            return self.protocol == "rbd"
+        path = behind_links(self.source, shared_mounts())
+        return not (is_local_file(path) or volumes_in(path) or behind_mounts(path))
 
     def identify(self) -> str:
         """Nova gives the volume's id as the serial. CloudStack gives its first 20 digits, and names the image by it."""

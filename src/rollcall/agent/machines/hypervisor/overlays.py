@@ -75,8 +75,6 @@ def _chain(top: Disk, servers: FileServers) -> Iterator[Disk]:
         if not name:
             break
         disk = replace(_behind(top, "backing-store", *_located(name, disk.path)), format=format)
-        if mount and top.volume and disk.path and not disk.volume:  # Storage's own template, or a snapshot.
-            continue
         if not disk.is_template_of(top):
             yield disk
 
