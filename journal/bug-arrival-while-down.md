@@ -16,9 +16,12 @@ If such a passage is news and the host's saved rows lack the VM, or have only it
 (`stays._infer_arrival`). It would have inferred the same from the rows, had one report been saved in between. A host's first report, and one that
 displaces a machine, show no arrival. Older logs have no mark, so they mean what they meant.
 
+That left 1 of 720 random histories: the VM had migrated away, unsaved, and came back while the agent was down. The saved rows then have it throughout.
+The restarted agent has that departure in `departures` and sees the VM run, so it tells the arrival itself (`departures._returns`).
+
 **Rejected.** Inferring it from the saved rows alone. They also lack the VM when a script repeats an old departure, and that false arrival would end
 another flight: a wrong `absent`. The mark is set only for a VM that a scan has really shown.
 
-**Test.** tests/outsider/test_arrival_while_down.py: with one restart and with two; and that neither a twin nor a repeated deletion ends the flight.
+**Test.** tests/outsider/test_arrival_while_down.py: with one restart, with two, and with a return; and that neither a twin nor a repeated deletion ends the flight.
 
 **Cost.** One more field in a passage, and in a change in `departures`. A departure with a migration id still needs the machine to list the arrival with that id.

@@ -20,6 +20,10 @@ def restart(cloud, host, tables):
     scanned(cloud, host)  # The killed agent's last scan may have counted.
 
 
+def has_kept(cloud, cause):
+    return any(cause in path.read_bytes() for path in (cloud.folder / "agents/b").rglob("departures"))
+
+
 def reconnect(cloud):
     start_gateway(cloud)
     until(lambda: cloud.hosts_are("covered"))
@@ -37,8 +41,23 @@ def test_a_vm_that_came_while_the_agent_was_down_is_absent_once_deleted(tmp_path
             restart(cloud, "b", WEB["b"])
             change(cloud, "b", {}, {"remove": WEB["b"], "why": "deleted"})
             if restarts_again:
-                until(lambda: any(b"deleted" in path.read_bytes() for path in tmp_path.rglob("departures")))
+                until(lambda: has_kept(cloud, b"deleted"))
                 restart(cloud, "b", {})
+            reconnect(cloud)
+        assert (verdict(cloud, "vm", "web"), verdict(cloud, "scope", "cloud")) == ("absent", "complete")
+
+
+def test_a_vm_that_left_unsaved_and_came_back_while_the_agent_was_down_is_absent_once_deleted(tmp_path):
+    machines = {"a": ("hypervisor", {}), "b": ("hypervisor", WEB["b"])}
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["b"]) as cloud:
+        with setting_up():
+            stop_gateway(cloud)
+            change(cloud, "b", {}, {"remove": WEB["b"], "why": "migrated"})
+            until(lambda: has_kept(cloud, b"migrated"))
+            change(cloud, "a", WEB["a"])
+            change(cloud, "a", {}, {"remove": WEB["a"], "why": "migrated"})
+            restart(cloud, "b", WEB["b"])
+            change(cloud, "b", {}, {"remove": WEB["b"], "why": "deleted"})
             reconnect(cloud)
         assert (verdict(cloud, "vm", "web"), verdict(cloud, "scope", "cloud")) == ("absent", "complete")
 

@@ -51,6 +51,7 @@ class Departures:
         changes = scan.changes
         if whole and self._inherited:
             changes, self._inherited = _with_kept(self._inherited, changes, whole), []
+            changes += _returns(changes, whole)
         changes = [self._follow(change) for change in changes]
         if whole:
             changes += [self._follow(change) for change in self._unlisted(whole)]
@@ -139,6 +140,18 @@ def _accounted_for(kept: list[Change], later: list[Change], whole: Tables) -> li
         else:
             untold |= came.keys()
     return good[::-1]
+
+
+def _returns(changes: list[Change], whole: Tables) -> list[Change]:
+    """The VMs that the last process saw migrate away, and that run here again. A store's rows may not show it.
+    Only the machine could give an arrival its migration's id, so those with one are left to it."""
+    last = {vm: change for change in changes for vm in _vms_in(change.removed) | _vms_in(change.added)}
+    return [
+        Change(added={"vms": [row]}, serial=_new_serial())
+        for vm, row in _vms_in(whole).items()
+        if (left := last.get(vm)) and left.serial and left.why == "migrated" and not left.migration
+        if vm not in _vms_in(left.added) and row[POWER] in ("running", "paused")
+    ]
 
 
 def _is_repeat(change: Change, kept: Change) -> bool:
