@@ -40,8 +40,21 @@ other hosts of it use that one. A switch in a rack with no hypervisors, such as 
 a choice by the earlier rule, so a stored log means what it did. `rollcall hosts` describes each dispute, and the queue has one item for them.
 
 **Cost.** A rack of one hypervisor that uses another rack's switch needs a roster file before a subnet of that rack alone takes VMs. So does a rack that uses another's
-switch and has a machine of the kind `switch` itself. Two tests had such a rack of one, and now have two hosts in it. A host that is cabled only to the next rack, unlike
+switch and has a machine of the kind `switch` itself. A host that is cabled only to the next rack, unlike
 its neighbours, takes no VM of a subnet that reaches only one of the two.
+
+**Why a rack of one needs a human.** Take a hypervisor whose setting says r2, which is cabled to the switch of r3, with no switch on record in r2.
+
+| Evidence | It stands in r2, and borrows the switch | It has moved to r3 |
+| --- | --- | --- |
+| Its `rack` setting, and the backup's row | r2 | r2: the bundle copied it from the backup |
+| The switch of r3 | Leads to it | Leads to it |
+| Its cable before the loss | Unknown: a backup has no links | The same |
+| Its VMs' addresses | In subnets of r2 | The same: they moved with it |
+
+No report differs, so any rule either asks in the first story or makes a VM with no network in the second. In `tests/ledger/test_cables.py`, `rack_of_one`
+and the case "it was its rack's only host" are one estate but for their names. The rule asks, which blocks only the making of VMs on that host in a subnet that
+does not reach both racks. The two tests that use `rack_of_one` pin that and its remedy, and `test_beyond_evidence.py` expects the wish for no roster to fail.
 
 **What remains.** A stale setting that no cable or roster row contradicts is believed, as `roster confirm` with no file says it may be. Several hosts that all left a rack
 whose switch is gone too give the same reports as two racks that share a switch. They are called in both racks, but can get a VM of the old one. Refusing that would

@@ -11,4 +11,8 @@ and the host's address is given out. If a backup named the host, it stays althou
 **Cause.** `roster.confirmed` keeps the hosts that are known from the backup, but not those in `Map.observed_hosts`. The next roster that comes with an
 order drops them in `_forget_observed`, and `State.roster` stays true.
 
+**Fix.** `roster confirm` keeps the observed hosts on the list as it keeps the backup's. No release has observed hosts, so no stored log changes.
+
+**Cost.** A mistyped name that was observed and then confirmed must be retired. Once its row is dropped it has no rack, and counts in every one.
+
 **Test.** `tests/outsider/test_observed_host_leaves_confirmed_list.py`.

@@ -17,6 +17,6 @@ a roster that was confirmed after the pull, which is the way to reopen the subne
 none left. Confirming the row again places it again. A log index for each cable would do the same, but cost one for every host in every cloud.
 
 **Cost.** Where a switch drops the cable of a host that is switched off, that host now holds up every subnet with no registrar, as it does with no roster
-file, until it is attested. A row that was confirmed before this fix does not lapse until it is confirmed again, since a stored log must keep its meaning.
+file, until it is attested. A row that an earlier version confirmed [lapses too](bug-upgrade-keeps-words-unwary.md).
 
 **Tests.** `tests/outsider/test_roster_outlives_a_pulled_cable.py`, and `test_a_roster_places_a_host_until_its_cable_is_pulled` in `tests/ledger/test_cables.py`.

@@ -11,7 +11,10 @@ the range, the gateway and the pools are lost.
 **Cause.** `judge_subnet` in `queries/readings.py` calls a subnet that no agent reports `absent` if its row names a registrar. It looks neither at
 whether that is retired, nor at the seal, nor at live addresses. `strip_verdicts` then skips the row.
 
-**Fix.** A subnet that is sealed, or in which an agent has an address, reads `reserved`, as one with no registrar did. It costs one pass over
+**Fix.** A subnet that is sealed and whose registrar is retired, or in which an agent has an address, reads `reserved`, as one with no registrar did. It costs one pass over
 the addresses for a subnet that has had some and that nobody describes.
 
-**Test.** `tests/outsider/test_subnet_absent_with_its_registrar.py`.
+**A first attempt** let any seal count. No seal is ever lifted, so a subnet that its answering registrar had deleted read `reserved` for good.
+With the registrar retired nobody is left to tell of a deletion, and the subnet stays on record like one that never had a registrar.
+
+**Tests.** `tests/outsider/test_subnet_absent_with_its_registrar.py` and `tests/ledger/test_sealed_subnets.py`.

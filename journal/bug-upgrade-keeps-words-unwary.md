@@ -15,4 +15,10 @@
 **Cause.** `Map.pulled_before_roster` and `Map.excused` are filled only by new decisions, and `migrate/words.py` derives neither from `roster_hosts` and `retired`.
 0.3.0's log is applied by the released ledger, so doing that in the conversion would not change its meaning.
 
-**Test.** `tests/outsider/test_upgrade_keeps_words_unwary.py`.
+**Fix.** The entry that turns `Map.wary` on fills in both: every retired or attested host is excused, and every row of a roster may lapse. The leader's
+roll calls now turn it on too, so no decision is needed. Filling them in the conversion would have missed a folder of 0.4.0, which is not converted.
+
+**Cost.** A row does not say when it was confirmed, so a cable that was pulled before an old roster counts as pulled after it. A silent host that has
+lost every cable holds up other racks until the roster is confirmed again. `CallRound` has one more field.
+
+**Tests.** `tests/outsider/test_upgrade_keeps_words_unwary.py`, and the last ones in `tests/ledger/test_cables.py` and `test_sealed_subnets.py`.

@@ -38,12 +38,25 @@ leader proposes the slice when it has finished, or after 10 s. Following them be
 
 **Fix.** It takes 100 more steps at most. Until the traces have been followed the cloud reads `open`, and the counts of scopes are marked `scopes_behind`.
 
-**Tests.** The last two in `tests/ledger/test_chores.py`.
+**Tests.** `test_a_release_waits_until_the_traces_have_been_followed` and the next in `tests/ledger/test_chores.py`.
+
+## So did `get scope` and `scopes`
+
+**Cause.** Both followed all remaining traces in one step, on the replica that they asked. A count of the tracker's steps shows it: 1,000 of 1,000.
+
+**Fix.** Each takes 100 steps at most. `scopes` then asks a child. A read cannot wait, since other clients' reads share its batch, so it answers `open`, says
+to ask again, and has the rest followed between other work.
+
+**Cost.** For some seconds after a large `retire`, a scope that is complete can read `open`, as it does in `status`.
+
+**Tests.** Those that use `traces_left` in `tests/ledger/test_chores.py`.
 
 ## What was left
 
 - After several hundred thousand rows have ended, history is swept in slices of 2,400. Two of them make a step of 0.4 s, for 20 s or more. Reads then waited up to
-  3.2 s, and one provision took 10 s under a profiler.
-- By the code, `get scope` and a `scopes` with under 1,000 rows can still follow the remaining traces in one step, on the one replica that they ask.
+  3.2 s, and one provision took 10 s under a profiler. The slice is four times the usual one once 500,000 rows wait, so that the sweep keeps up with
+  churn and memory stays bounded. Shorter slices need a new field in `Continue` and `Forget`, since a stored log must sweep as it did, and a measurement that they
+  still keep up. Neither was tried. The last test in `tests/ledger/test_chores.py` counts the rows of one step, and is expected to fail.
+- A read of a scope first waits until every key is judged, in steps. Reads that reached the store in the same batch wait with it.
 - `queue` and `export` are slow after half a cloud is retired, but they run in a child and hold up nobody.
 - Ten times Larkspur was not run again.

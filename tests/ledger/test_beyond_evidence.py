@@ -3,7 +3,7 @@
 import pytest
 
 from tests.ledger.desk import Desk, host_row, rows
-from tests.ledger.test_cables import SHARED, fleet, without
+from tests.ledger.test_cables import SHARED, fleet, rack_of_one, without
 from tests.ledger.test_second_machine import WEB, first_machine, succeed
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
@@ -61,3 +61,9 @@ def test_hosts_that_all_left_a_rack_with_no_switch_on_record_take_no_vm_of_that_
     """`a` and `x` are now in r2, but their settings say r1. The two racks might as well share a switch."""
     desk = fleet(SHARED, racks=without("sw1"), dark=())
     assert desk.provision("new", subnet="s1", host="x").outcome != "created"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-bundle-keeps-old-rack.md")
+def test_a_rack_of_one_that_uses_anothers_switch_needs_no_roster():
+    """Here the story is the harmless one, and the answer is needless doubt."""
+    assert rack_of_one().provision("new", subnet="s2").outcome == "created"

@@ -130,6 +130,33 @@ def test_the_switch_that_accounts_for_a_rack_must_answer_the_roll_call_too():
     assert desk.provision("new", subnet="s2").outcome == "created"
 
 
+def rack_of_one(**options):
+    """The only hypervisor of r2 uses the switch of r3. It would report the same if it had moved there."""
+    return fleet(WHOLE | {"sw3": "b c"}, racks=without("sw2"), dark=(), **options)
+
+
+def test_a_silent_switch_blocks_a_rack_of_one_that_uses_it():
+    desk = rack_of_one()
+    desk.cut("sw3")
+    assert (awaiting(desk, "sw3"), awaiting(desk, UNLISTED)) == ("s2 s3", "")
+    assert desk.read("vm", "old") == "unknown unconfirmed"
+    item, dispute = queue.queue(desk.world)
+    assert item.id == "silent:r3" and any("roster confirm" in line for line in item.evidence)
+    assert dispute.id == "rack-dispute"
+    desk.decide(requests.Attest(hosts=["sw3"]))
+    assert awaiting(desk, UNLISTED) == "s2 s3"
+
+
+def test_a_rack_of_one_calls_the_switch_that_it_uses_and_takes_vms_once_a_roster_places_it():
+    desk = rack_of_one()
+    subnet, asked = desk.world.topology.subnet("s2"), desk.world.state.index
+    desk.roll_call("b")
+    assert not desk.world.cover.reach(subnet).covered(asked) and "sw3" in desk.world.cover.members(subnet)
+    assert desk.provision("refused", subnet="s2").outcome == "refused"
+    desk.decide(requests.Roster(hosts=[host_row("b", "r2")]))
+    assert desk.provision("new", subnet="s2").outcome == "created" and not queue.queue(desk.world)
+
+
 def test_cables_say_nothing_of_racks_that_no_list_names():
     desk = Desk()
     desk.join("sw1", links("sw1", "a"))
@@ -446,3 +473,15 @@ def test_a_roster_places_a_host_until_its_cable_is_pulled():
         desk.decide(roster)
         assert awaiting(desk) == "s1"
         desk.report("sw1", links("sw1", "x"))
+
+
+def test_a_roster_that_an_earlier_version_took_lapses_too_from_the_next_roll_call():
+    desk, roster = fleet(WHOLE), requests.Roster(hosts=[host_row("x", "r1")])
+    desk.commit(entries.Decide("operator", requests.Decision(id="old", what=roster)))
+    desk.report("sw1", removed=links("sw1", "x"))
+    assert awaiting(desk) == "s1"
+    desk.commit(entries.CallRound(None, wary=True))
+    assert awaiting(desk) == "s1 s2 s3"
+    desk.decide(roster)
+    desk.commit(entries.CallRound(None, wary=True))
+    assert awaiting(desk) == "s1"

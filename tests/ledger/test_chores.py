@@ -1,13 +1,17 @@
 """Work that is applied in slices must end as it would in one step, whatever comes between the slices."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
 from rollcall.model import requests
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.control.planner import is_settled
-from rollcall.replica.ledger import chores, entries, tracker
+from rollcall.replica.ledger import chores, entries, history, tracker
 from rollcall.replica.ledger.decisions import roster
 from rollcall.replica.queries import scopes, status
+from rollcall.replica.store import service
 from tests.ledger.desk import KEY, Desk, host_row, rows
 
 HOSTS = [f"hv-{n}" for n in range(5)]
@@ -127,3 +131,60 @@ def test_status_does_not_follow_all_traces_in_one_step(desk, monkeypatch):
     left = [True] * (scopes.BRIEF_STEPS + 5)
     monkeypatch.setattr(tracker.Tracker, "step", lambda _: bool(left) and left.pop())
     assert [status.status(desk.world, None, False, {}).cloud for _ in range(2)] == ["open", "complete"]
+
+
+def serving(desk):
+    node = SimpleNamespace(world=desk.world, read=lambda done, now: done(True))
+    return service.StoreService(SimpleNamespace(node=node, loop=asyncio.get_running_loop(), soon=lambda: None))
+
+
+@pytest.fixture
+def traces_left(monkeypatch):
+    left = [True] * (10 * scopes.BRIEF_STEPS)
+    monkeypatch.setattr(tracker.Tracker, "step", lambda _: bool(left) and left.pop())
+    return left
+
+
+def test_reads_of_scopes_leave_most_traces_to_be_followed_in_steps(desk, traces_left, monkeypatch):
+    monkeypatch.setattr(service, "FOLLOW_S", float("inf"))
+    refs = [requests.Ref(kind="scope", id=name) for name in ("cloud", *(f"subnet:{each}" for each in SUBNETS))]
+
+    async def ask():
+        store = serving(desk)
+        assert {each.state for each in await store.read_together(refs)} == {"open"}
+        assert len(traces_left) == 9 * scopes.BRIEF_STEPS
+        for _ in range(10 * scopes.BRIEF_STEPS):
+            before = len(traces_left)
+            await asyncio.sleep(0)
+            assert before - len(traces_left) <= 1
+        assert {each.state for each in await store.read_together(refs)} == {"complete"}
+
+    asyncio.run(ask())
+
+
+def test_a_list_of_scopes_leaves_the_remaining_traces_to_a_child(desk, traces_left, monkeypatch):
+    monkeypatch.setattr(service, "FOLLOW_S", 0)
+
+    async def child(_, query):
+        assert len(traces_left) == 9 * scopes.BRIEF_STEPS
+        return ["from the child", query(desk.world)[0].state]
+
+    async def ask():
+        return await serving(desk).scopes()
+
+    monkeypatch.setattr(service.Surveys, "ask", child)
+    assert asyncio.run(ask()) == ["from the child", "complete"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/stalls.md")
+def test_history_that_is_far_behind_is_swept_in_steps_of_the_usual_length(desk, monkeypatch):
+    for name, value in {"KEPT_ROWS": 10, "_STEP": 5, "_SLICE": 10, "_MOST_BEHIND": 50}.items():
+        monkeypatch.setattr(history, name, value)
+    looked_at, expendable = [], history._expendable
+    monkeypatch.setattr(history, "_expendable", lambda *key: looked_at.append(key) or expendable(*key))
+    for number in range(100):
+        passed = rows(ips=[{"subnet": "s0", "ip": f"10.0.0.{number + 2}", "port": "p", "host": "hv-0"}])
+        desk.report("hv-0", passed=passed, why="deleted")
+        desk.settle()
+    desk.commit(entries.Forget(history.due(desk.world)))
+    assert len(looked_at) <= history._SLICE

@@ -1,7 +1,5 @@
 """See journal/bug-observed-host-leaves-confirmed-list.md. In the control, a backup named the dark host."""
 
-import pytest
-
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, provision, roll_call, setting_up
@@ -9,7 +7,6 @@ from tests.outsider.small_cloud import CONTROL, SUBNET, guest, provision, roll_c
 TAKEN = "10.1.0.6"
 
 
-@pytest.mark.xfail(not CONTROL, reason="the next observed roster drops it", strict=True, raises=AssertionError)
 def test_a_roster_that_is_only_observed_takes_no_host_off_the_confirmed_list(tmp_path):
     machines = {"a": ("hypervisor", {"subnets": [SUBNET]}), "b": ("hypervisor", guest("web", "b", TAKEN))}
     with Cloud(tmp_path) as cloud:

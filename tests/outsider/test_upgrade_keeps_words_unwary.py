@@ -1,14 +1,11 @@
 """See journal/bug-upgrade-keeps-words-unwary.md. In the controls, this version took the operator's word."""
 
-import pytest
-
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import row, write_tables
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, provision, roll_call, setting_up
 from tests.outsider.test_upgrade import latest, old, stop, upgrade  # noqa: F401
 
-known = pytest.mark.xfail(not CONTROL, reason="the conversion notes neither", strict=True, raises=AssertionError)
-pytestmark = [slow, latest, known]
+pytestmark = [slow, latest]
 TAKEN = "10.1.0.6"
 
 

@@ -186,6 +186,8 @@ class Node:
                 self.propose(last_part, wall, urgent=True)
             self._planner = self._planner or Planner(self._random, now)
             for entry in self._planner.plan(self.world, now):
+                if isinstance(entry, entries.CallRound):
+                    entry = replace(entry, wary=True)
                 self.propose(entry, wall, urgent=True)
 
     def _send(self, write: _Write, now: float) -> None:

@@ -66,6 +66,19 @@ def start_cold(world: World) -> None:
         sessions.expire(world, name)
 
 
+def _grow_wary(world: World, wanted: bool) -> None:
+    """Earlier versions noted less of the operator's words. A cable that is gone may have been pulled after the roster,
+    and a seal may rest on any host that is retired or attested."""
+    state, known = world.state, world.state.map
+    if known.wary or not wanted:
+        return
+    known.wary = True
+    known.excused = known.retired | {host: state.index for host, unheard in state.attested.items() if unheard}
+    known.pulled_before_roster = {host: [] for host in known.roster_hosts}
+    for host in filter(world.topology.was_unplugged, known.roster_hosts):
+        world.topology.locate(host)
+
+
 def _apply(world: World, entry: entries.Entry) -> None:
     state = world.state
     match entry:
@@ -90,6 +103,7 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.Ask():
             jobs.ask(world, entry.request, entry.who, entry.choice)
         case entries.CallRound():
+            _grow_wary(world, entry.wary)
             sessions.call(world, entry.hosts)
             state.seal_call = state.index if entry.for_seal else state.seal_call
         case entries.Confirm():
@@ -103,13 +117,13 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.BackupPart():
             parts.add(world, entry)
         case entries.Begin():
-            state.map.wary |= entry.wary
+            _grow_wary(world, entry.wary)
             begin = partial(order.begin, world, entry.order)
             decisions.decide(world, entry.id, entry.who, "", begin, entry.secret)
         case entries.Decide(_, decision) if terms.is_forgotten(state, decision):
             world.effects.finished.append(decision.id)
         case entries.Decide(who, decision):
-            state.map.wary |= entry.wary
+            _grow_wary(world, entry.wary)
             act = partial(decisions.act, world, decision)
             if decision.id not in state.decided and decision.id not in state.decided_terms:
                 terms.keep(state, state.decided_terms, decision.id, terms.digest(decision), decisions.MAX_DECIDED)

@@ -83,6 +83,7 @@ class Waited(Message, frozen=True):
 class CallRound(Message, frozen=True):
     hosts: list[str] | None  # None: everyone. The round's number is this entry's index.
     for_seal: bool = False
+    wary: bool = False  # As in `Begin`, so that an upgraded store need not wait for a decision.
 
 
 class Warm(Message, frozen=True):

@@ -329,7 +329,7 @@ class Map(msgspec.Struct):
     pulled_before_roster: dict[str, list[str]] = {}
     excused: dict[str, int] = {}  # By host: when it was last attested, readmitted or retired. A seal may rest on that.
     # Whether the two above are kept, a word on a rack leaves out who has left it, and a backup's holds outlast an older
-    # release. The first decision that says so turns it on, so that the log before it keeps its meaning.
+    # release. The first decision or call that says so turns it on, so that the log before it keeps its meaning.
     wary: bool = False
 
     def listed(self, host: str) -> list[HostRow]:

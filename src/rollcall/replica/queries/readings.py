@@ -126,7 +126,8 @@ def judge_subnet(world: World, name: str) -> Judgement:
     if source != "operator" and not (world.state.reports_count and windows.whole()):
         silent = windows.missing + windows.attested
         return Judgement("unknown", "unconfirmed", "no agent reports it so far", source, row, backup, silent)
-    if subnet and (not subnet.registrar or name in world.state.sealed):
+    state = world.state  # A seal stands in for a retired registrar. One that answers has the last word.
+    if subnet and (not subnet.registrar or (name in state.sealed and subnet.registrar in state.map.retired)):
         return Judgement("reserved", "", "it is on record, but no agent describes it", source, row, backup)
     if name in world.claims.notes.subnet_numbers and len(crossings.rows_in(world.claims, [name])):
         return Judgement("reserved", "", "agents have addresses in it, but none describes it", source, row, backup)
@@ -147,9 +148,9 @@ def is_brief(world: World, ref: Ref) -> bool:
     return all(len(index.find(hash_key(table, key))) <= _FEW_ROWS for index, table in indexes)
 
 
-def read(world: World, ref: Ref) -> Reading:
+def read(world: World, ref: Ref, scopes: Scopes | None = None) -> Reading:
     if ref.kind == "scope":
-        return scope_reading(world, Scopes(world).get(ref.id))
+        return scope_reading(world, (scopes or Scopes(world)).get(ref.id))
     reading = Reading(kind=ref.kind, id=ref.id, within=ref.within, state="unknown", index=world.state.index)
     if ref.kind in ("host", "subnet"):
         standing = (judge_host if ref.kind == "host" else judge_subnet)(world, ref.id)

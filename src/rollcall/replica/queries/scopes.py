@@ -14,6 +14,7 @@ from rollcall.replica.ledger.troubles import Name, Place, Trouble, places
 from rollcall.replica.ledger.world import World
 
 UNSURE_GUEST = "a VM may have more ports or attachments than are reported"
+UNFOLLOWED = "the store is still looking for what vanished VMs have left behind: ask again"
 BRIEF_STEPS = 100  # Of the tracker, at a few milliseconds each.
 
 
@@ -122,7 +123,7 @@ class Scopes:
         elif not doubt and self._is_tainted(scope):
             doubt = "something in it is in conflict, moving, or shared with a silent host"
         elif not doubt and self._is_traced(scope):
-            doubt = "a VM is on no host, but may still have a binding or an export"
+            doubt = UNFOLLOWED if self.gave_up else "a VM is on no host, but may still have a binding or an export"
         blocked = why_blocked() if doubt or not self._terse else ""
         if not doubt:
             return ScopeView(scope=scope, state="complete", because=blocked and f"no provisioning: {blocked}")
@@ -190,7 +191,7 @@ class Scopes:
         # Its addresses may also be held under the id of a subnet that overlaps it.
         others = [each.name for each in self._world.spaces.neighbours(subnet)]
         if not doubt and any(self._is_tainted(f"subnet:{n}") or self._is_traced(f"subnet:{n}") for n in others):
-            doubt = "something in a subnet that overlaps it is in conflict or moving"
+            doubt = UNFOLLOWED if self.gave_up else "something in a subnet that overlaps it is in conflict or moving"
         windows = self._reach(subnet.name)
         if windows.whole():
             windows = next((each for each in map(self._reach, others) if not each.whole()), windows)

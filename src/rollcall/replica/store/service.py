@@ -43,6 +43,7 @@ class StoreService:
         self._surveys = Surveys(self._judged_world, lambda: self._node.status.replica)
         self._turned_at, self._judging = 0.0, asyncio.Lock()
         self._scope_counter = ScopeCounter()
+        self._following: asyncio.Task[None] | None = None
 
     def replica(self) -> views.ReplicaView:
         fields = msgspec.structs.asdict(self._node.status)
@@ -111,7 +112,7 @@ class StoreService:
         )
 
     async def _follow_traces(self) -> None:
-        """Scopes need them. What is left if news keeps coming is done in one step."""
+        """Scopes need them. It stops after a while, since news may keep coming."""
         deadline = time.monotonic() + FOLLOW_S
         while time.monotonic() < deadline and (world := self._node.world).state.has_settled:
             if world.judge(JUDGED_KEYS) and not tracker.of(world).step():
@@ -143,22 +144,27 @@ class StoreService:
     async def scopes(self) -> list[views.ScopeView]:
         await self._follow_traces()
         await self._world()
-        if await self._judge_all() and len((scopes := Scopes(self._node.world)).names()) <= MAX_SCOPES_LISTED_HERE:
-            return scopes.all()
+        if await self._judge_all():
+            scopes = Scopes(self._node.world, brief=True)
+            if len(scopes.names()) <= MAX_SCOPES_LISTED_HERE and (found := scopes.all()) and not scopes.gave_up:
+                return found
         return await self._surveys.ask(lambda world: Scopes(world).all())
 
     async def read_together(self, refs: Sequence[requests.Ref]) -> list[views.Reading | Exception]:
         world, results = await self._world(), list[views.Reading | Exception]()
+        scopes = None
         if any(ref.kind == "scope" for ref in refs):
             await self._judge_all(WRITE_S)
-            world = self._node.world
+            scopes = Scopes(world := self._node.world, brief=True)
         for ref in refs:
             try:
-                results.append(readings.read(world, ref))
+                results.append(readings.read(world, ref, scopes))
             except Exception as error:
                 if world.spoiled:  # A failure in judging is the store's. Any other is this caller's alone.
                     raise
                 results.append(error)
+        if scopes and scopes.gave_up and (not self._following or self._following.done()):
+            self._following = asyncio.create_task(self._follow_traces())  # Other clients' reads may be among these.
         return results
 
     async def explain(self, ref: requests.Ref) -> views.Explanation:

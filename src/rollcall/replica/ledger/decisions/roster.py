@@ -119,8 +119,10 @@ def confirmed(world: World, chore: Chore | None = None) -> Result:
         order.check(world, ordered)
     if chore and ordered:
         _forget_observed(world, but=chore.done)
-    for name in [host.name for host in hosts.values() if host.known_from == "backup" and not ordered]:
-        world.topology.witness(name)  # It is on the confirmed list now, even if the backup is replaced.
+    if not ordered:
+        only_observed = world.state.map.observed_hosts.keys() - world.state.map.roster_hosts.keys()
+        for name in [host.name for host in hosts.values() if host.known_from == "backup" or host.name in only_observed]:
+            world.topology.witness(name)  # It is on the confirmed list now, even if the list that named it is replaced.
     count, observed = len(hosts), bool(chore and chore.observed)
     world.state.roster |= not observed
     summary = f"Expecting {count} hosts, unconfirmed" if observed else f"Confirmed the list of {count} hosts"
