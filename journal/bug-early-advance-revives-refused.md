@@ -18,3 +18,13 @@ A power cut can still be told apart where agents reported in the old generation 
 `test_a_request_goes_on_through_a_power_cut_and_then_an_advance`.
 
 **Test.** `tests/outsider/test_early_advance_revives_refused.py`.
+`tests/ledger/test_lost_history.py` has agents that vouch in part.
+
+**Fix.** An advance marks the requests that were open at a cold start as after an objection, unless every agent that has ever reported, and is not
+retired, has reported since the last cold start. Such a request ends as `created` if its whole VM is reported, and otherwise as `history-lost` once every
+hypervisor has answered. The same mistake let a marked request whose agent had restarted send its create again; that now ends likewise. A request
+for the id of an older VM is still `refused`, as it is in every history. The rule hangs on `Decide.wary`, so a log of 0.4.0 keeps its answers.
+
+**Cost.** A request that is open through a mere power cut and an advance, with any agent unheard between the two, is `uncertain` where it was
+granted. It needs no operator. `test_an_epoch_that_is_advanced_between_two_cold_starts_does` required `created` for this very story, and now requires
+`history-lost` and no VM.

@@ -15,3 +15,10 @@ VM has not reported since before a cold start and an `epoch advance`".
 again, which gives `made-before`. One that has restarted does not, since the lost history had saved it.
 
 **Test.** `tests/outsider/test_lost_request_vm_moved.py`.
+
+**Fix.** Every hypervisor counts, whichever host the request names. Only what the leader proposes has changed, so an older log keeps its answers.
+
+**Cost.** With a hypervisor dark through a cold start and an advance, a request with `--host` is `uncertain` in place of `refused` too, until that
+hypervisor reports or is retired. A line of `tests/ledger/test_lost_history.py` required that `refused`, and now requires `history-lost`.
+So did the simulation's `test_a_dark_host_keeps_what_the_lost_history_gave_it`, whose reports are those of this bug. It now also requires the
+former code as the first evidence, and that no agent acts.

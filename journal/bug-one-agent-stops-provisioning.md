@@ -22,6 +22,8 @@ believed without proof until it has answered a roll call since the secret began,
 honest agent beside such a copy, so no rule can do better. This costs one entry and one roll call. The test is
 `tests/outsider/test_upgraded_store_asks_for_proof.py`, with a false claim and two real restores (set `ROLLCALL_ALL_ESTATES=1`).
 
+**Still open** (the same file, expected to fail). A false claim that is a host's first word to the upgraded store is believed. One `epoch advance` ends that for all hosts.
+
 **Not chosen.**
 
 | Idea | Why not |

@@ -20,7 +20,7 @@ although it has the port that only a request to Rollcall for this VM id makes. `
 **Cost.** Another request that names such a VM's id is also `uncertain`, where it was `refused`. It makes nothing either way.
 
 **Before its VM is reported.** The store cannot tell such a repeat from a new request, so it may refuse neither. While it is `rolled-back`,
-the planner ends a request as `uncertain` with the code `history-lost`. It does the same while a hypervisor that could have the VM last
+the planner ends a request as `uncertain` with the code `history-lost`. It does the same while a hypervisor last
 reported before a cold start and an `epoch advance`, since an operator may advance before any agent objects. For 10 s after an advance
 such a refusal is held back, because those hosts are likely to report. The code is in the entry, so an older log keeps its answers.
 
@@ -31,7 +31,7 @@ A VM that is half made still needs an operator, as without a restore.
 **Tests.** `tests/ledger/test_lost_history.py`. Tests that required `refused` with `rolled-back` required this very wrong answer. They now
 require `history-lost`, that reason in its evidence, and that nothing is made.
 
-**Cost.** With a host dark through a power cut and an advance, a request that names no other host is `uncertain` in place of
+**Cost.** With a host dark through a power cut and an advance, a request is `uncertain` in place of
 `refused`, until that host reports or is retired. Requests that can be granted are as before. Each refusal costs one pass over the hosts.
 
 **Still open** (`tests/ledger/test_beyond_evidence.py`, expected to fail). If no agent has objected and the epoch has not been advanced, a

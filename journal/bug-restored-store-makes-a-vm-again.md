@@ -13,16 +13,14 @@ VM however often you run it". Request ids may be lost, but here the store has th
 **Cause.** The id looks random, so `_prove_vm_id` asks nobody. `check_vm_id` and `made.has_trace` look for the port among ports, and not among
 bindings. `_namer` passes over a binding to the job's own port, as one left by an earlier try, although this job has made none.
 
-**Fix.** An id whose port is already bound before the job's first try needs a roll call of every hypervisor, like one that the caller thought of.
-The repeat then ends as `uncertain`. A create in a subnet with a registrar always binds first, and one without waits for every host in its reach.
+**Fix.** A binding to the job's own port that came in a registrar's baseline, or before the last cold start, may be that of a VM which a lost history
+made (`control/inherited.py`). Such a job is granted only once every hypervisor has answered. While one is silent it ends as `uncertain`, with
+`history-lost`. Only what the leader proposes has changed, so an older log keeps its answers. A create in a subnet with a registrar always binds
+first, and one without waits for every host in its reach.
 
-**Cost.** One look-up for each request. A new request for the id of a refused one that left a binding is refused while a hypervisor is silent.
+**Cost.** One look-up for each request. The same befalls a VM id whose earlier request made only such a binding, while a hypervisor is silent.
 
-**Test.** `tests/outsider/test_restored_store_makes_a_vm_again.py`.
-`tests/ledger/test_lost_history.py` has a store that never heard from the host.
+**Not kept.** The same check in `proofs._prove_vm_id`. It changed what a stored `Reserve` means, and could answer `refused` while the VM ran.
 
-**Fix.** A binding to the job's own port that came in a registrar's baseline was not seen to be made by this store (`control/inherited.py`). Such a job is
-granted only once every hypervisor has answered. While one is silent it ends as `uncertain`, with `history-lost`. Only what the leader proposes has
-changed, so an older log keeps its answers.
-
-**Cost.** The same befalls a VM id whose earlier request made only the binding, if the store first saw that in a baseline and a hypervisor is silent.
+**Tests.** `tests/outsider/test_restored_store_makes_a_vm_again.py`. `tests/ledger/test_lost_history.py` has a store that never heard from the host,
+and a binding that is in the copy.

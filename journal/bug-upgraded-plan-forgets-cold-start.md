@@ -11,3 +11,7 @@ and the epoch is advanced. The plan fails with "Steps that may have been carried
 such entry, so it seems to have begun after the cold start, and `_may_have_run` finds nothing.
 
 **Test.** `tests/outsider/test_upgraded_plan_forgets_cold_start.py`.
+
+**Fix.** `Run.began` is set where the plan is applied, and nowhere else. A converted plan keeps 0, which is before every cold start.
+
+**Cost.** None.

@@ -367,7 +367,9 @@ def test_a_seal_needs_answers_to_its_own_roll_call():
 def test_an_agent_that_has_gone_on_to_a_later_generation_stops_provisioning(host, code):
     desk = cloud("sw")
     decline(desk, host, code, 101)
-    assert desk.provision("web", host="b").problem.evidence[0].startswith("rolled-back: ")
+    answer = desk.provision("web", host="b")
+    assert (answer.outcome, answer.problem.code) == ("uncertain", "history-lost")
+    assert answer.problem.evidence[0].startswith("rolled-back: ")
     assert not (desk.world.state.jobs or desk.world.state.created)
 
 
@@ -418,7 +420,7 @@ def test_an_epoch_that_is_advanced_between_two_cold_starts_does():
     assert_in_doubt(desk, request)  # Until every hypervisor has answered.
     come_back(desk, "b")
     desk.run(10)
-    assert said(desk, request) == f"created {IP}"
+    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
 
 
 def test_a_request_for_an_older_vms_id_is_not_taken_to_have_made_that_vm():

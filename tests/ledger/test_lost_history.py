@@ -53,7 +53,7 @@ def test_nor_while_a_host_that_could_have_its_vm_has_not_reported_since(noticed,
     advance(desk)
     desk.run(12)
     assert ending(desk, **TOO_LARGE) == ending(desk, host="a") == ("uncertain", "history-lost")
-    assert ending(desk, host="b", **TOO_LARGE)[0] == "refused"
+    assert ending(desk, host="b", **TOO_LARGE) == ("uncertain", "history-lost")  # Its VM may have moved to `a`.
     assert desk.provision("other").outcome == "created"
     if until == "it reports":
         come_back(desk, "a")
@@ -107,6 +107,24 @@ def test_a_request_that_was_open_in_the_copy_ends_by_itself_once_every_hyperviso
     assert desk.provision("other", ip=IP).outcome == "created"
 
 
+@pytest.mark.parametrize("vouching", [(), ("b",), ("a", "b", "st")])
+@pytest.mark.parametrize("was_sent", [False, True])
+def test_nor_does_it_go_on_after_an_advance_that_came_before_every_agent_had_vouched(vouching, was_sent):
+    """The lost history may have refused it."""
+    desk = cloud("sw")
+    request = desk.ask("web", host="a", ip=IP)
+    if was_sent:
+        sent(desk, "sw")
+    new_term(desk, "cold")
+    come_back(desk, *vouching)
+    advance(desk)
+    desk.restart()
+    come_back(desk, "a", "b", "sw", "st")
+    desk.run(12)
+    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
+    assert desk.provision("other").outcome == "created"
+
+
 @pytest.mark.parametrize("since", ["nobody answers", "an agent objects", "the epoch advances", "the agents vouch"])
 def test_a_plan_that_was_open_in_the_copy_does_not_say_that_its_steps_were_not_sent(since):
     doubles = merged(vm("v", "b", "stopped"), vm("w", "b", "stopped"))
@@ -148,3 +166,13 @@ def test_a_vm_whose_port_is_bound_already_is_not_made_while_a_hypervisor_is_sile
     assert desk.provision("other").outcome == "created"
     desk.join("a", machines["a"])
     assert desk.provision("web").ip == IP
+
+
+def test_nor_if_the_binding_is_in_the_copy():
+    """An earlier request left it, and the lost history may have had another for that VM."""
+    desk = cloud("sw")
+    desk.report("sw", rows(ips=[{"subnet": "s", "ip": IP, "port": port_id(new_id("web")), "host": "sw"}]))
+    new_term(desk, "cold")
+    come_back(desk, "b", "sw", "st")
+    desk.run(12)
+    assert ending(desk) == ("uncertain", "history-lost") and not desk.world.state.created

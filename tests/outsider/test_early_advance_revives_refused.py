@@ -4,14 +4,11 @@ import contextlib
 import signal
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import ask, until
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore
 
 
-@pytest.mark.xfail(not CONTROL, reason="it passes for a power cut", strict=True, raises=AssertionError)
 def test_a_request_that_was_refused_makes_no_vm_after_a_restore(tmp_path):
     machines = {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
     wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}

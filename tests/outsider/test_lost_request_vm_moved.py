@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
@@ -18,7 +16,6 @@ def migrate(cloud):
         target |= {table: [cells | {"host": "b"} for cells in rows] for table, rows in moved.items()}
 
 
-@pytest.mark.xfail(not CONTROL, reason="only the host that was asked for counts", strict=True, raises=AssertionError)
 def test_a_lost_request_is_not_refused_while_its_vm_runs_on_another_host(tmp_path):
     holder, other = "ab" if CONTROL else "ba"
     with rebuilt(tmp_path, {host: ("hypervisor", {}) for host in "ab"}, {"subnets": [SUBNET]}) as cloud:

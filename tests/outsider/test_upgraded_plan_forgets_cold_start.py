@@ -2,8 +2,6 @@
 
 import signal
 
-import pytest
-
 from tests.outsider.cloud import slow, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, setting_up
@@ -11,8 +9,7 @@ from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, re
 from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 from tests.outsider.test_upgrade_is_no_cold_start import released, start
 
-known = pytest.mark.xfail(not CONTROL, reason="it seems to begin after it", strict=True, raises=AssertionError)
-pytestmark = [slow, latest, known]
+pytestmark = [slow, latest]
 STEPS = 40  # More than are sent at one time.
 
 

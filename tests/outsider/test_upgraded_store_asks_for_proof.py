@@ -1,5 +1,6 @@
 """An upgraded store doubts an agent's claim of a later history, and still learns of a real restore."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from rollcall.agent.memory import read_memory, write_memory
 from rollcall.model.protocol.agent import Position
 from tests.outsider.cloud import Cloud, slow, until
-from tests.outsider.small_cloud import roll_call
+from tests.outsider.small_cloud import roll_call, setting_up
 from tests.outsider.test_upgrade import SUBNETS, latest, old, stop, upgrade  # noqa: F401
 
 pytestmark = slow
@@ -28,13 +29,24 @@ def upgraded(cloud):
         cloud.cli("provision", "--subnet", "wide", "--vcpus", 1, "--ram-mb", 1, "--host", "a", codes=(0, 3, 6))
         return (memory := read_memory(cloud.folder / "agents/a/state")) and memory.position.receipt
 
-    upgrade(cloud)
-    until(has_a_receipt)
-    roll_call(cloud)
+    with setting_up():
+        upgrade(cloud)
+        with contextlib.suppress(AssertionError):  # A store that gives no receipts is to fail on what it then believes.
+            until(has_a_receipt)
+        roll_call(cloud)
 
 
 def status(cloud):
     return cloud.get(0, "status")[1]
+
+
+def phase_after_a_false_claim(cloud):
+    state = cloud.folder / "agents/a/state"
+    with setting_up():
+        write_memory(state, replace(read_memory(state), position=Position(10**9, b"never told")))
+        cloud.start_agent("a")
+        until(lambda: status(cloud).get("hosts", {}).get("declined"))
+        return until(lambda: status(cloud).get("phase"))
 
 
 @latest
@@ -43,11 +55,19 @@ def test_a_false_claim_stops_only_its_own_host(tmp_path, old):  # noqa: F811
         released(cloud, old)
         upgraded(cloud)
         cloud.kill("a")
-        state = tmp_path / "agents/a/state"
-        write_memory(state, replace(read_memory(state), position=Position(10**9, b"never told")))
-        cloud.start_agent("a")
-        until(lambda: status(cloud).get("hosts", {}).get("declined"))
-        assert until(lambda: status(cloud).get("phase")) != "rolled-back"
+        assert phase_after_a_false_claim(cloud) != "rolled-back"
+
+
+@latest
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-one-agent-stops-provisioning.md")
+def test_so_does_one_that_is_the_hosts_first_word_to_the_upgraded_store(tmp_path, old):  # noqa: F811
+    with Cloud(tmp_path, source=old) as cloud:
+        with setting_up():
+            released(cloud, old)
+            stop(cloud)
+            cloud.start(*cloud.replicas)
+            cloud.ready()
+        assert phase_after_a_false_claim(cloud) != "rolled-back"
 
 
 @latest

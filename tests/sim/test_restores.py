@@ -4,7 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from tests.sim.chaos import roll_back
-from tests.sim.stage import copy_of_store, is_stopped, rebuilt, refusal
+from tests.sim.stage import acts, copy_of_store, is_stopped, rebuilt
 
 
 @pytest.mark.parametrize(("subnet", "code"), [("flat", "subnet-blocked"), ("wide", "ip-taken")])
@@ -21,6 +21,9 @@ def test_a_dark_host_keeps_what_the_lost_history_gave_it(subnet, code):
     sim.clock.run(12)
     assert sim.promises.owed.is_owed(("vms", (made.vm,)))
     assert sim.read("vm", made.vm) == "unknown unconfirmed"
-    assert refusal(sim, host="hv2", subnet=subnet, ip=made.ip) == code
-    assert refusal(sim, host="hv2", subnet="wide", volume="v1") == "volume-taken"
+    before = acts(sim)
+    for terms, why in (({"subnet": subnet, "ip": made.ip}, code), ({"subnet": "wide", "volume": "v1"}, "volume-taken")):
+        answer = sim.provision(host="hv2", **terms)  # It may repeat a lost request, whose VM has moved to hv1.
+        assert (answer.outcome, answer.problem.code) == ("uncertain", "history-lost")
+        assert answer.problem.evidence[0].startswith(f"{why}: ") and acts(sim) == before
     sim.recover()

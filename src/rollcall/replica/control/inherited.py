@@ -1,6 +1,6 @@
-"""A binding to the port that only one VM id makes, of which this store did not see the making.
+"""A binding to the port that only one VM id makes, which came in a baseline or before the last cold start.
 
-A request that the store has forgotten made it, and may have made the VM too. Only a roll call rules that out.
+A request that the store has forgotten may have made or used it, and the VM too. Only a roll call rules that out.
 """
 
 from rollcall.replica.ledger import proofs
@@ -12,7 +12,8 @@ def possible_holders(world: World, job: Job) -> tuple[str, ...] | None:
     """The silent hosts that could have the job's VM. None if it is in no such doubt, empty if a roll call will tell."""
     claims = world.claims
     bindings = () if job.ip else claims.bindings_to(proofs.port_id(job.request.vm))
-    if not any(claims.provenance("ips", binding).sequence == 1 for binding in bindings):
+    told = (claims.provenance("ips", binding) for binding in bindings)
+    if not any(each.sequence == 1 or each.log_index < world.state.cold for each in told):
         return None
     windows = world.cover.anywhere("hypervisor", table="vms")
     return None if windows.whole() else windows.missing + windows.attested

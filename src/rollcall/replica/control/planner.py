@@ -106,7 +106,7 @@ class Planner:
                 return None
         if not isinstance(entry, entries.Refuse):
             return entry
-        unheard = [] if state.rolled_back else made.unheard_since_a_loss(world, state.jobs[entry.vm])
+        unheard = [] if state.rolled_back else made.unheard_since_a_loss(world)
         if not (unheard or state.rolled_back):
             return entry
         if unheard and now < self._generation_at + PATIENCE_S:

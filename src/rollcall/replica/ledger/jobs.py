@@ -59,8 +59,7 @@ def ask(world: World, request: Provision, who: str, choice: Choice | None) -> No
         terms.keep(state, state.created_terms, id, digest, MAX_CREATED)
         world.effects.finished.append(id)
     elif (job and terms.digest(job.request) != digest) or request.vm in state.created:
-        message = f"Another request has VM id {request.vm}. Nothing was created."
-        _conclude(world, new, Problem(code="vm-exists", message=message, next_step="Choose another id."))
+        _conclude(world, new, _vm_exists(f"Another request has VM id {request.vm}"))
     else:
         state.open_terms[id] = digest
         if id not in (job := state.jobs.setdefault(request.vm, new)).ids:
@@ -69,6 +68,10 @@ def ask(world: World, request: Provision, who: str, choice: Choice | None) -> No
             job.asked -= 1  # No agent hears of this entry before the request has arrived, so it will do as a call.
             state.choices[request.vm] = choice
             sessions.call(world, choice.call)
+
+
+def _vm_exists(why: str) -> Problem:
+    return Problem(code="vm-exists", message=f"{why}. Nothing was created.", next_step="Choose another id.")
 
 
 def try_choices(world: World) -> None:
@@ -358,6 +361,8 @@ def confirm(world: World, vm: str) -> None:
     elif step == "requeue":
         job.doubt, job.revived_in = "", world.state.generation
         _requeue(world, job)
+    elif step == "close" and world.claims.find("vms", (vm,)):  # An older VM, so every history has refused it.
+        _fail(world, job, _vm_exists(f"An older VM has id {vm}"))
     elif step == "close":
         _close(world, job, history_lost(vm, ["Every hypervisor has answered since, and none has it."]))
 

@@ -30,17 +30,18 @@ def by_a_lost_request(world: World, job: Job) -> bool:
     return has_trace(world, job) and bool(world.claims.find("vms", (vm,))) and not terms.is_spent_vm_id(world.state, vm)
 
 
-def unheard_since_a_loss(world: World, job: Job) -> list[str]:
-    """Hypervisors on which a lost history may have made this VM: a cold start, then an advance, followed their report.
+def unheard_since_a_loss(world: World) -> list[str]:
+    """Hypervisors that may have a VM of a lost history: a cold start, then an advance, followed their report.
 
-    An operator who has restored the store may advance the epoch before any agent objects.
+    An operator who has restored the store may advance the epoch before any agent objects. The host that a request
+    names rules out no other, since its VM may have moved.
     """
     state, kinds = world.state, world.state.map.reported_hosts
     return [
         source.host
         for source in state.sources.values()
         if (last := source.last_report) and last.log_index < state.cold_before_advance and last.generation
-        if not source.retired and job.request.host in ("", source.host)
+        if not source.retired
         if (row := kinds.get(source.id)) and row[1] == "hypervisor"
     ]
 
@@ -57,6 +58,8 @@ def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "
         return "order-again"
     if not _never_began(world, job):
         return ""
+    if job.rolled_back and world.state.map.wary:  # As for `RESTORED`.
+        return "close"
     agent = world.topology.agent(job.host) if job.had_leave and job.orders else None
     if not (agent and would_show(world, agent) and job.orders[0][1].action == "create"):
         return "requeue"

@@ -292,12 +292,8 @@ def check_vm_id(world: World, vm: str) -> Obstacle | None:
 
 
 def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
-    """Nothing names the id, but one that a caller thought of may be that of a VM which nobody has reported.
-
-    So may one whose port is bound before the job's first try: a history that is lost may have gone on to make it.
-    """
-    vm = job.request.vm
-    if _RANDOM_UUID.fullmatch(vm) and (job.host or not world.claims.bindings_to(port_id(vm))):
+    """Nothing names the id, but one that a caller thought of may be that of a VM which nobody has reported."""
+    if _RANDOM_UUID.fullmatch(vm := job.request.vm):
         return None
     verdict, windows = verdicts.judge(world, "vms", (vm,)), world.cover.anywhere("hypervisor", table="vms")
     next_step = "Use a random UUID (version 4) as its id, and this as its name; or see `rollcall queue`."

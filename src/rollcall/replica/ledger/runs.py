@@ -34,7 +34,6 @@ class _Late(NamedTuple):
 def advance(world: World, run: Run) -> None:
     state, progress = world.state, run.progress
     patient = progress.plan in state.last_calls  # The operator hears at once of a host that was gone beforehand.
-    run.began = run.began if patient else state.index
     call = state.last_calls.setdefault(progress.plan, LastCall())
     if not (progress.problem or run.under_way or run.waiting) and progress.done < progress.steps:
         run.waiting, run.carried_out, call.index = _next_stretch(run), [], 0

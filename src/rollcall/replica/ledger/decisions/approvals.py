@@ -30,7 +30,7 @@ def apply_plan(world: World, what: requests.Apply) -> Result:
     for old in [name for name, run in state.runs.items() if run.progress.state != "running"][:-MAX_RUNS]:
         del state.runs[old]
     progress = Progress(plan=plan, state="running", done=0, steps=len(steps))
-    run = state.runs[plan] = Run(progress, what.approvals, what.side_by_side)
+    run = state.runs[plan] = Run(progress, what.approvals, what.side_by_side, began=state.index)
     runs.advance(world, run)
     actions = [f"{step.action} {step.resource} on {step.host}" for step in steps]
     return f"Applied plan {plan[:16]}: {name_some(actions)}", len(steps)

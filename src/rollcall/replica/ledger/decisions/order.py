@@ -94,11 +94,19 @@ def _checked_generation(world: World, signed: Signed, above: int = 0) -> Generat
     return generation
 
 
+def _all_have_vouched(world: World) -> bool:
+    """For this history, since the last cold start. After an advance none can object, so any doubt is final."""
+    state = world.state
+    reports = [each.last_report for each in state.sources.values() if each.last_report and not each.retired]
+    return bool(reports) and all(last.log_index > state.cold for last in reports)
+
+
 def _advance(world: World, signed: Signed) -> None:
     state, generation = world.state, _checked_generation(world, signed)
     lateness.note(state, [lateness.EPOCH])
     if state.rolled_back:
         absences.forget_proofs(world)
+    if state.rolled_back or (state.map.wary and not _all_have_vouched(world)):
         for job in state.jobs.values():
             job.rolled_back |= job.revived
     state.ordered, state.signed, state.rolled_back, state.has_settled = True, signed, "", False
