@@ -1,0 +1,47 @@
+"""See journal/bug-created-on-the-wrong-host.md. With `ROLLCALL_CONTROL=1` the store is restarted, but not restored."""
+
+import contextlib
+import uuid
+
+import pytest
+
+from tests.outsider.cloud import ask, until
+from tests.outsider.estate import row
+from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
+from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
+
+SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
+SLOWLY = """act = ["sh", "-c", 'touch binding; until [ -e go ]; do sleep 0.1; done; exec "$@"', "sh", """
+
+
+@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-created-on-the-wrong-host.md")
+def test_a_restored_store_names_the_host_that_has_the_vm(tmp_path):
+    machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
+    wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
+        with setting_up():
+            cloud.kill("sw")
+            config = tmp_path / "agents/sw/agent.toml"
+            config.write_text(config.read_text().replace("act = [", SLOWLY).replace("touch ", f"cd {tmp_path}; touch "))
+            cloud.start_agent("sw")
+            settle(cloud, 3)
+            cloud.kill("b")  # So `a` is chosen.
+            settle(cloud, 2)
+            with contextlib.closing(cloud.connect(0, timeout=1)) as connection:
+                ask(connection, "/v1/provision", wish)
+            until((tmp_path / "binding").exists)
+            cloud.start_agent("b")
+            until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("covered") == 3)
+            cloud.kill("a")
+            restart_the_store(cloud, copy)
+            (tmp_path / "go").touch()
+            first = provision(cloud, **wish)
+            assert first["host"] == "b", first
+            cloud.start_agent("a")
+            restart_the_store(cloud, (lambda *_: None) if CONTROL else restore)
+            until(lambda: CONTROL or cloud.get(0, "status")[1].get("phase") == "rolled-back")
+            cloud.cli("epoch", "advance")
+            settle(cloud, 3)
+            second = provision(cloud, **wish)
+            assert [host for host in "ab" if cloud.tables(host).get("vms")] == ["b"]
+        assert (second["outcome"], second["host"]) == ("created", "b")
