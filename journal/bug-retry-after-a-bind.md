@@ -8,7 +8,9 @@ The store was never restored. A host that dies between the bind and the create w
 
 **The promise.** 6. docs/evidence.md, rule 7: only an id that is not a random UUID waits for every hypervisor. And `refused` proves that the first request made nothing.
 
-**Cause.** `proofs._prove_vm_id` doubts any id whose port is bound before the job's first try, even if this store made the binding and refused that request.
+**Cause.** `proofs._prove_vm_id` doubted any id whose port is bound before the job's first try, even if this store made the binding and refused that request.
 By the code, its next step is then "Use a random UUID (version 4) as its id", which the caller did. The way out is a new UUID.
 
-**Test.** `tests/outsider/test_retry_after_a_bind.py`. It passes if the second request has a new VM id.
+**Fix.** That rule was removed when [the refusal of a lost request](bug-restore-refuses-made-vm.md) got a narrower one: a random UUID needs no proof. No cost.
+
+**Test.** `tests/outsider/test_retry_after_a_bind.py`.

@@ -3,8 +3,6 @@
 import re
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, setting_up
@@ -12,7 +10,6 @@ from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, s
 SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-retry-after-a-bind.md")
 def test_a_silent_host_does_not_block_a_vm_that_this_store_has_refused(tmp_path):
     machines = {host: ("hypervisor", {}) for host in "abc"} | {"sw": ("switch", {"subnets": [SUBNET]})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
