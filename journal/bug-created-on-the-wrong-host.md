@@ -10,4 +10,8 @@ The copy is restored, and the epoch advanced. The same request now answers `crea
 **Cause.** For a revived job, `made.whole` returns `job.host if job.ip in ips else ran[0]`. It takes the same address to show the same try, but a further try
 on another host usually gets that address again. It does not ask whether `job.host` is in `ran`.
 
-**Test.** `tests/outsider/test_created_on_the_wrong_host.py`. It passes if the store is only restarted.
+**Fix.** The copy's host is named only if it has reported the VM. This hangs on `Map.wary`, so a log of 0.4.0 gives the answer that it gave.
+
+**Cost.** If the VM was made on the chosen host and has moved, and only its new host has reported, `created` names the new one.
+
+**Test.** `tests/outsider/test_created_on_the_wrong_host.py`.

@@ -11,11 +11,25 @@ and after a `release` another VM gets its address, in two cases:
 **The promise.** 4 and 5. docs/evidence.md: such a VM "is in flight too. Any later stay ends that". docs/agents.md: `departures` holds the
 departures that no store has saved, so "after a restart a VM that migrated away does not pass for deleted". The known issue is for a move with no trace.
 
-**Cause, by reading.**
+**Cause.**
 
 1. `Departures._unlisted` makes changes only for arrivals. A departure that only `Doorway.find` sees is never written. After the restart
    `stays.take_untold` makes its passage, without `midway`.
 2. `flights.midway` accepts any stay whose end was *saved* after the last roll call, although this one ended before the other began.
    Nobody saw it begin, so it cannot be the arrival. By the code, an old twin's deletion or an open stay on a retired host does the same.
 
-**Test.** `tests/outsider/test_midway_is_lost.py`. It passes with no restart, and if the first host tells in time.
+**Fix.**
+
+1. `Departures._unlisted` also makes a numbered change for a VM that has vanished while `migrating-out`, so it is kept on disk until a store has saved it.
+2. In `flights.midway`, a stay that nobody saw begin ends the flight only if it surely ended later: after a later roll call, or later on the same host.
+
+No release tells `midway`, so their logs mean what they did.
+
+**Cost.** The agent writes `departures` for each such VM. One that lands on a host before that host's first report, and is deleted before the next
+roll call, stays `moving` until `abandon`.
+
+**Still open.** If the first host of case 2 had seen the VM arrive, its stay passes for the arrival. `Stay` does not record when it began, so
+the stays fit either order. A fix needs that index, and the roll call before each arrival. It was not tried, for lack of time.
+A VM that vanishes while no agent runs is [a move with no trace](bug-passes-for-a-deletion.md), even if its last row says `migrating-out`.
+
+**Test.** `tests/outsider/test_midway_is_lost.py`. The last one shows what is open, and passes if the first host tells in time.

@@ -3,8 +3,6 @@
 import contextlib
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import ask, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
@@ -14,7 +12,6 @@ SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
 SLOWLY = """act = ["sh", "-c", 'touch binding; until [ -e go ]; do sleep 0.1; done; exec "$@"', "sh", """
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-created-on-the-wrong-host.md")
 def test_a_restored_store_names_the_host_that_has_the_vm(tmp_path):
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
     wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}

@@ -7,7 +7,6 @@ from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, decide, guest, provision, roll_call, setting_up
 from tests.outsider.test_departures import scanned, start_gateway, stop_gateway
 
-pytestmark = pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-midway-is-lost.md")
 IP = "10.1.0.5"
 
 
@@ -54,6 +53,28 @@ def test_a_vm_that_was_seen_to_vanish_midway_is_moving_after_a_restart(tmp_path)
 def test_an_earlier_stay_that_is_told_late_does_not_end_the_flight(tmp_path):
     with cloud_with_web_on_a(tmp_path) as cloud:
         with setting_up():
+            if not CONTROL:
+                stop_gateway(cloud)
+            change(cloud, "a", {})
+            change(cloud, "b", web("b"))
+            if CONTROL:
+                roll_call(cloud)
+                stop_gateway(cloud)
+            change(cloud, "b", web("b", "migrating-out"))
+            change(cloud, "b", {})
+            heal(cloud)
+            found = fate(cloud)
+        assert found == ("moving", "refused")
+
+
+@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-midway-is-lost.md")
+def test_nor_does_an_earlier_stay_that_was_seen_to_begin(tmp_path):
+    machines = {"a": ("hypervisor", {}), "b": ("hypervisor", web("b"))}
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["a"]) as cloud:
+        with setting_up():
+            change(cloud, "b", {})
+            change(cloud, "a", web("a"))
+            roll_call(cloud)
             if not CONTROL:
                 stop_gateway(cloud)
             change(cloud, "a", {})

@@ -59,8 +59,10 @@ class Departures:
         return replace(scan, changes=changes) if changes else scan
 
     def _unlisted(self, whole: Tables) -> list[Change]:
-        """The VMs that have come, or have finished migrating in. One for each, since each has its own sequel."""
-        changes = []
+        """The VMs that have come, have finished migrating in, or have vanished while migrating out. One for each,
+        since each has its own sequel."""
+        gone = sorted(self._vms.keys() - _vms_in(whole)) if self._knows_all else []
+        changes = [Change(removed={"vms": [self._vms[vm]]}) for vm in gone if self._vms[vm][POWER] == "migrating-out"]
         for row in whole.get("vms", ()):
             if not (before := self._vms.get(row[0])):
                 changes += [Change(added={"vms": [row]})] * self._knows_all

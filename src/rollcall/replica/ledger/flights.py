@@ -46,12 +46,19 @@ def is_open(state: State, table: str, name: str, rows: list[Claim]) -> bool:
 
 def midway(stays: list[Stay]) -> list[Stay]:
     """For something that no host has: the stays that ended midway, unless another may have ended later. That one needs
-    no cause, since a machine that gives none for a migration gives none for a deletion either."""
+    no cause, since a machine that gives none for a migration gives none for a deletion either. But one that nobody saw
+    begin may be where it came from, so a roll call or the same host must show that it ended later."""
     if not (found := [stay for stay in stays if stay.why == MIDWAY]):
         return []
     others = (stay for stay in stays if stay.why == "deleted" or (stay.landed and stay.why not in (MIDWAY, "migrated")))
-    last_call = max(stay.after for stay in found)
-    return [] if any((stay.left or _UNTOLD) > last_call for stay in others) else found
+    last_call, last = max(stay.after for stay in found), max(found, key=lambda stay: stay.left)
+
+    def may_follow(stay: Stay) -> bool:
+        if stay.seen:
+            return (stay.left or _UNTOLD) > last_call
+        return (stay.left if stay.host == last.host else stay.after) > last.left
+
+    return [] if any(map(may_follow, others)) else found
 
 
 def unexplained(state: State, vm: str, holders: Collection[str]) -> list[Stay]:

@@ -123,4 +123,6 @@ def whole(world: World, job: Job) -> tuple[str, str] | None:
     attached = not request.volume or claims.find("attachments", (request.volume, request.vm))
     if not (ran and ips and attached and has_trace(world, job)):
         return None
-    return host or (job.host if job.ip in ips else ran[0]), job.ip if job.ip in ips else ips[0]
+    # A further try on another host usually gets the same address.
+    is_same_try = job.ip in ips and (job.host in ran or not world.state.map.wary)
+    return host or (job.host if is_same_try else ran[0]), job.ip if job.ip in ips else ips[0]
