@@ -1,0 +1,15 @@
+# The repair lets in again what a tenant has taken out of an address group
+
+**Found by** an independent tester (a model), part: the OpenStack repair. Open.
+
+**How it shows.** A VM admits SSH and RDP from an address group of two ranges. After the dump, its tenant takes one range out of the group, and
+deletes the RDP rule. The agent reads the narrower rules from the switch. After step 9 the VM admits both ranges on both ports again.
+It is not locked, and the report has no word of it.
+
+**Promise.** 1, and docs/openstack.md: a port leaves a group "that has a rule which its host does not enforce".
+
+**Cause.** `Security._wider` asks `_lowest` for the remotes of a rule that names a group. That knows only ports, and an address group's ranges
+are in `_further`. With no remotes, the rule counts as enforced.
+
+**Test.** `test_nor_does_what_an_address_group_admitted` in tests/real/cloud/test_groups_at_the_edges.py.
+A deleted rule that names the range itself does not return.

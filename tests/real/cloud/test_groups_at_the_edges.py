@@ -1,0 +1,161 @@
+"""Security groups that the repair misreads. Each has a twin in the same cloud that lacks the trigger."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from tests.outsider.small_cloud import setting_up
+from tests.real.cloud.test_tenants_changes import Tenant
+from tests.real.lab.nodes import CommandFailed, wait_for
+from tests.real.lab.openstack import LOST_DATABASES, together
+
+GROUPS = ("web", "few", "db", "desk", "kiosk", "fleet", "crew", "other", "store", "app", "cache", "admin")
+# Each guest's host, the end of its address, and its groups.
+GUESTS = {
+    "db": ("hv1", 50, "db"),
+    "web": ("hv2", 10, "web few"),
+    "desk": ("hv1", 51, "desk"),
+    "kiosk": ("hv1", 52, "kiosk"),
+    "fleet": ("hv1", 11, "fleet"),
+    "crew": ("hv1", 13, "crew"),
+    "joiner": ("hv2", 12, "other"),
+    "store": ("hv1", 53, "store"),
+    "leader": ("hv2", 54, "app cache admin"),
+    "worker": ("hv2", 55, "app cache"),
+    "spare": ("hv2", 56, "app cache"),
+}
+LATE, OFFICE, CONTRACTOR = "198.51.100.100", "203.0.113.0/28", "203.0.113.64/28"
+
+
+def known_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bug-{name}.md")
+
+
+class Groups(Tenant):
+    def new_port(self, last, groups):
+        port = {"network_id": self.blue, "fixed_ips": [{"ip_address": f"198.51.100.{last}"}]}
+        port["security_groups"] = [self.groups[name] for name in groups.split()]
+        return self.api.post("network", "/ports", {"port": port})["id"]
+
+    def start(self, label, host, last, groups):
+        server = {"name": label, "flavorRef": self.flavor, "imageRef": self.image, "host": host}
+        server["networks"] = [{"port": self.new_port(last, groups)}]
+        self.vms[label] = self.api.post("compute", "/servers", {"server": server})["id"]
+        self.wait_for_server(label, "ACTIVE")
+
+    def groups_of(self, label):
+        return {name for name, group in self.groups.items() if group in self.port(label)["security_groups"]}
+
+    def before_the_backup(self):
+        self.image, self.flavor = self.create_image(), self.create_flavor("tiny", 64)
+        self.blue = self.create_network("blue", "198.51.100.0/25")
+        project = self.api.get("network", f"/networks/{self.blue}")["project_id"]
+        self.api.call("PUT", "network", f"/quotas/{project}", {"quota": {"security_group": -1}})
+        groups = self.groups = {name: self.group(name) for name in GROUPS}
+        rules = [("db", 5432, "web"), ("db", 5434, "few"), ("fleet", 7000, "fleet"), ("crew", 7002, "crew")]
+        rules += [("store", 2379, "app"), ("store", 2380, "app"), ("store", 2379, "admin")]
+        rules += [("store", 6379, "cache"), ("store", 6381, "cache"), ("store", 6379, "admin")]
+        for group, number, remote in rules:
+            self.admit(groups[group], number, remote_group_id=groups[remote])
+        self.admit(groups["app"], 443)
+        wish = {"address_group": {"name": "trusted", "addresses": [OFFICE, CONTRACTOR]}}
+        self.trusted = self.api.post("network", "/address-groups", wish)["id"]
+        self.admit(groups["desk"], 22, remote_address_group_id=self.trusted)
+        self.doomed = [
+            self.admit(groups["desk"], 3389, remote_address_group_id=self.trusted),
+            self.admit(groups["kiosk"], 3389, remote_ip_prefix=CONTRACTOR),
+        ]
+        for last in range(20, 36):  # These stand for 16 more guests.
+            self.new_port(last, "web fleet")
+        together(*(lambda label=label: self.start(label, *GUESTS[label]) for label in GUESTS))
+        self.act("spare", "os-stop", None, "SHUTOFF")
+
+    def after_the_backup(self):
+        self.start("late", "hv2", LATE.rpartition(".")[2], "web few")
+        self.set_port("joiner", security_groups=[self.groups[name] for name in ("other", "fleet", "crew")])
+        self.api.call("PUT", "network", f"/address-groups/{self.trusted}/remove_addresses", {"addresses": [CONTRACTOR]})
+        for rule in self.doomed:
+            self.api.call("DELETE", "network", f"/security-group-rules/{rule}")
+
+    def seen(self):
+        return {
+            "web": LATE in self.admitted("db", 5432),
+            "few": LATE in self.admitted("db", 5434),
+            "address": CONTRACTOR in self.admitted("desk", 22),
+            "office": OFFICE in self.admitted("desk", 22),
+            "rule": self.admitted("desk", 3389),
+            "prefix": self.admitted("kiosk", 3389),
+            "fleet": "198.51.100.12" in self.admitted("fleet", 7000),
+            "crew": "198.51.100.12" in self.admitted("crew", 7002),
+        }
+
+
+@pytest.fixture(scope="module")
+def outcome(cloud, operator):
+    with setting_up():
+        tenant = Groups(cloud)
+        tenant.before_the_backup()
+        cloud.database.dump(tenant.dump, *LOST_DATABASES)
+        tenant.after_the_backup()
+        meant = dict.fromkeys(("web", "few", "office", "fleet", "crew"), True)
+        meant |= {"address": False, "rule": set(), "prefix": set()}
+        wait_for("the changes to take effect", lambda: tenant.seen() == meant)
+        cloud.lose_databases()
+        operator.install(tenant.dump)
+        operator.rebuild(tenant.dump)
+        operator.hold()
+        operator.wait_until_complete()
+        try:
+            repair, refusal = operator.export("repair", tenant.dump), ""
+        except CommandFailed as error:
+            repair, refusal = operator.export("forced", tenant.dump, "--isolated=@unrestored"), str(error)
+        cloud.restore(tenant.dump)
+        operator.apply(repair)
+        cloud.start_control_plane()
+        cloud.start_daemons()
+        report = (repair / "report.txt").read_text()
+        parts = (part for part in report.split("\n\n") if not part.startswith(("Added", "Corrected")))
+        warnings = "\n".join(parts)
+        warned = {label for label, vm in tenant.vms.items() if vm in warnings or tenant.port(label)["id"] in warnings}
+        seen = tenant.seen()
+        assert seen["office"]
+    return SimpleNamespace(tenant=tenant, seen=seen, warned=warned, refusal=refusal)
+
+
+def test_a_newer_member_of_a_small_group_is_still_admitted(outcome):
+    assert outcome.seen["few"]
+
+
+@known_bug("repair-misses-later-members")
+def test_so_is_one_beyond_a_groups_first_16_addresses(outcome):
+    assert outcome.seen["web"] or {"db", "late"} & outcome.warned
+
+
+def test_a_deleted_rule_for_a_range_does_not_return(outcome):
+    assert not outcome.seen["prefix"]
+
+
+@known_bug("repair-reopens-address-groups")
+@pytest.mark.parametrize("removed", ["rule", "address"])
+def test_nor_does_what_an_address_group_admitted(outcome, removed):
+    assert not outcome.seen[removed] or "desk" in outcome.warned
+
+
+def is_left_alone(outcome, label):
+    port, server = outcome.tenant.port(label)["id"], outcome.tenant.server(label)
+    return server["status"] == "ACTIVE" and not server["locked"] and port not in outcome.refusal
+
+
+def test_an_older_vm_that_joins_a_small_group_does_not_hold_the_others(outcome):
+    assert is_left_alone(outcome, "crew") and outcome.seen["crew"]
+
+
+@known_bug("one-joiner-holds-a-large-group")
+def test_nor_does_one_that_joins_a_large_group(outcome):
+    assert is_left_alone(outcome, "fleet")
+
+
+@pytest.mark.parametrize("label", ["worker", "spare"])
+@pytest.mark.parametrize("group", ["cache", pytest.param("app", marks=known_bug("repair-empties-unchanged-group"))])
+def test_an_unchanged_group_keeps_its_members(outcome, group, label):
+    assert group in outcome.tenant.groups_of(label)
