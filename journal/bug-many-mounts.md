@@ -1,0 +1,14 @@
+# A host with many VMs and many mounts is blind for good
+
+**Found by** an independent tester (a model), part: recent fixes.
+
+**How it shows.** A hypervisor has 100 stopped VMs whose qcow2 volumes rest on a template on a healthy file server, and some hundreds of unrelated
+mounts, as network namespaces and containers make. Each scan passes its deadline of 5 s, so the host is unreachable and all its VMs read `unknown`.
+With 500 mounts a scan took 0.6 s before 74d8bbe, and takes 6 s now. With none it took 0.5 s, and takes 1.5 s.
+
+**Promise.** 6. Nothing is at fault.
+
+**Cause.** `disks._mount_table` reads and parses all of `/proc/self/mountinfo` at every call of `is_local_file`, `shared_mounts` and `behind_mounts`.
+`_on_server`, `is_template_of`, `other_names` and `_has_hard_links` call those several times for each image. Once for each look would do.
+
+**Test.** tests/real/machines/test_many_mounts.py. Without the further mounts, the VMs stay `live`.
