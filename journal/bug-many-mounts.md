@@ -11,4 +11,7 @@ With 500 mounts a scan took 0.6 s before 74d8bbe, and takes 6 s now. With none i
 **Cause.** `disks._mount_table` reads and parses all of `/proc/self/mountinfo` at every call of `is_local_file`, `shared_mounts` and `behind_mounts`.
 `_on_server`, `is_template_of`, `other_names` and `_has_hard_links` call those several times for each image. Once for each look would do.
 
+**Fix.** Each look reads the table once, and a path is compared only with the mount points that it starts with. It costs nothing: a mount that
+comes during a look is seen by the next.
+
 **Test.** tests/real/machines/test_many_mounts.py. Without the further mounts, the VMs stay `live`.

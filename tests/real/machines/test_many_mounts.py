@@ -18,7 +18,6 @@ __all__ = ["mounted"]
 GUESTS, MOUNTS = [Guest(number) for number in range(100)], 0 if CONTROL else 800
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="The mount table is parsed for each path")
 @pytest.mark.usefixtures("mounted")
 def test_unrelated_mounts_do_not_blind_a_host(hv1):
     hv1.run("qemu-img", "create", "-f", "qcow2", template := f"{MOUNT}/template", "1G")

@@ -3,7 +3,8 @@
 import contextlib
 import os
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -115,8 +116,29 @@ def behind_links(path: str, shared: Collection[str]) -> str:
     return os.path.normpath(os.path.join(reached, *rest[::-1]))
 
 
+_mount_tables: ContextVar[dict[str, list[tuple[str, str, str]]] | None] = ContextVar("mount_tables", default=None)
+
+
+@contextlib.contextmanager
+def one_mount_table() -> Iterator[None]:
+    """For a pass over every disk of a host, which may have hundreds of mounts."""
+    token = _mount_tables.set({})
+    try:
+        yield
+    finally:
+        _mount_tables.reset(token)
+
+
 def _mount_table(pid: str) -> list[tuple[str, str, str]]:
     """Each mount point, its type, and which part of its file system it shows."""
+    if (tables := _mount_tables.get()) is None:
+        return _read_mount_table(pid)
+    if pid not in tables:
+        tables[pid] = _read_mount_table(pid)
+    return tables[pid]
+
+
+def _read_mount_table(pid: str) -> list[tuple[str, str, str]]:
     with open(f"/proc/{pid}/mountinfo", encoding="utf-8", errors="replace") as file:
         lines = [line.split(" ") for line in file]
     return [(_unescaped(line[4]), line[line.index("-", 6) + 1], _unescaped(line[3])) for line in lines]
@@ -134,7 +156,8 @@ def mounts_of(pid: str) -> list[tuple[str, str]]:
 
 def mount_above(path: str, points: Iterable[str]) -> str:
     """The nearest of these, or ""."""
-    return max((each for each in points if f"{path}/".startswith(each.rstrip("/") + "/")), key=len, default="")
+    above = (each for each in filter(path.startswith, points) if f"{path}/".startswith(each.rstrip("/") + "/"))
+    return max(above, key=len, default="")
 
 
 def behind_mounts(path: str) -> str:

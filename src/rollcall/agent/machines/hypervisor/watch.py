@@ -12,6 +12,7 @@ from xml.etree.ElementTree import ParseError, fromstring
 import libvirt
 
 from rollcall.agent.machines.hypervisor import leases, logbook, overlays, qemu
+from rollcall.agent.machines.hypervisor.disks import one_mount_table
 from rollcall.agent.machines.hypervisor.domain import Domain, parse
 from rollcall.agent.machines.hypervisor.file_servers import FileServers
 from rollcall.agent.machines.hypervisor.history import History, Trace
@@ -98,7 +99,8 @@ class Watch:
             tries += 1
             known = self.history.mark()
             before = qemu.running()
-            domains, starting = self._list({guest.uuid: guest for guest in before}, servers)
+            with one_mount_table():
+                domains, starting = self._list({guest.uuid: guest for guest in before}, servers)
             after = qemu.running()
             gone = known - {domain.uuid for domain in domains}
             disagreement = self._compare(domains, starting, before, after)
