@@ -16,6 +16,6 @@ nothing yet. Nothing raises a doubt. By the code, a VMDK's extents and a resumed
 
 **Cost.** A starting VM is treated like a stopped one: if its file server withholds a header, its host is unsure of its attachments until the start is over.
 
-**Not tested.** By the code, a scan may also fall between QEMU's closing its files and libvirt's calling the domain stopped. The next scan reads the header.
+An exit had [the same gap](bug-data-file-at-an-exit.md).
 
 **Test.** tests/real/machines/test_data_file_at_a_start.py, where the domain's emulator waits before it becomes QEMU. Once the start is over, the request is refused.

@@ -20,6 +20,6 @@
 
 **Cost.** While a VM rests on a bare-id volume, no plan removes any export of it, even to another host. `bases` does not say which VM it is, so nothing tells whether that VM is on its way there.
 
-**Not tested.** By the code, a running nova VM's open file with no `volume-UUID` anywhere in its path is still taken for nova's own.
+A nova VM's data file with no `volume-UUID` anywhere in its path was [a further bug](bug-novas-data-file.md).
 
 **Test.** tests/real/machines/test_images_misjudged.py. Each passes with `ROLLCALL_CONTROL=1`.

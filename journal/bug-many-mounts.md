@@ -16,3 +16,4 @@ comes during a look is seen by the next.
 
 **Test.** tests/real/machines/test_many_mounts.py. It first depended on the scan's deadline, so a busy machine could fail it. With the same 100 VMs and 800 mounts,
 it now counts the reads of the table, the processes and the calls in `disks`. That showed `shared_mounts` still filtering the table five times for each VM, which it now does once.
+That version no longer checked that any VM reads `live`. It again ends with a real agent under its usual deadline, and now all 100 must read `live`.

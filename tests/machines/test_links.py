@@ -9,12 +9,15 @@ import pytest
 
 from rollcall.agent.machines.hypervisor import disks, file_servers, overlays, qemu
 from rollcall.agent.machines.hypervisor.disks import Disk, behind_links, unmatched
+from rollcall.agent.machines.hypervisor.domain import parse
+from rollcall.agent.machines.hypervisor.rows import Describer
+from rollcall.agent.machines.processes import open_files
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_grounds import LEFTOVERS, answer, approved, ending, sent, start
 from tests.machines.samples import SUBNET
-from tests.machines.test_unseen import IMAGE, VOLUME, A, cloud, is_given, read
+from tests.machines.test_unseen import IMAGE, VOLUME, A, cloud, is_given, plug, rbd, read, switch
 
 
 def behind(path, **more):
@@ -179,12 +182,11 @@ def test_a_templates_extent_raises_no_doubt(server):
     assert [disk.name for disk in found] == ["template", "template-flat"] and not unmatched(found, is_novas=False)
 
 
-@pytest.mark.parametrize("is_novas", [False, True])
-def test_an_open_file_is_known_by_its_folder_too(server, is_novas):
+def test_an_open_file_is_known_by_its_folder_too(server):
     (folder := server / f"volume-{VOLUME}").mkdir()
     own = Disk(protocol="file", source=f"{server}/volume-{IMAGE}/disk.img", volume=IMAGE)
     with (folder / "disk.img").open("w"):
-        assert [disk.volume for disk in overlays.open_images(os.getpid(), [own], is_novas)] == [VOLUME]
+        assert [disk.volume for disk in overlays.open_images(open_files(os.getpid()), [own])] == [VOLUME]
 
 
 def test_one_process_reads_every_header(server, monkeypatch):
@@ -224,8 +226,8 @@ def test_what_a_guest_has_open_is_held_unless_it_is_known(server):
     base.touch()
     with written.open("w"), base.open(), nameless.open("w"):
         found = qemu.as_domain(qemu.Guest(os.getpid(), ["qemu"]), "hv1").further_disks
-        known = [Disk(volume=VOLUME), Disk(source=str(base))]
-        assert not list(overlays.open_images(os.getpid(), known, is_novas=True))
+        known = [Disk(volume=VOLUME), Disk(source=str(base)), Disk(source=str(nameless))]
+        assert not list(overlays.open_images(open_files(os.getpid()), known))
     roles = {disk.volume or disk.name: disk.role for disk in found}
     assert roles == {VOLUME: "data-file", IMAGE: "backing-store", "data": "data-file"}
     assert not unmatched(found, is_novas=False)
@@ -248,3 +250,13 @@ def test_a_hung_file_server_raises_a_doubt_and_is_asked_only_once(server, tmp_pa
             held.wait()
     (server / "top").unlink()
     assert not under(link)
+
+
+@pytest.mark.parametrize("is_steady", [True, False])
+def test_storage_vouches_for_a_nameless_disk_only_while_qemu_has_it_open(is_steady):
+    domain = parse(A.xml(version=None, disks=rbd("data-7")), "running")
+    domain.is_steady = is_steady
+    assert (
+        is_given(cloud(Describer("hv1", {}).describe(domain, switch(plug(A.tap, A))), attached=""), volume=VOLUME)
+        == is_steady
+    )

@@ -1,4 +1,4 @@
-"""A scan's work is counted, never timed. See journal/bug-many-mounts.md."""
+"""A scan's work is counted, and a real agent must then report every VM. See journal/bug-many-mounts.md."""
 
 import json
 import sys
@@ -6,9 +6,12 @@ import sys
 import pytest
 
 from tests.machines.samples import Guest, some_uuid
+from tests.real.machines.cluster import Site
 from tests.real.machines.guests import virsh
+from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_disks_by_other_names import file_disk
 from tests.real.machines.test_file_servers import MOUNT, mounted
+from tests.real.machines.test_plain_libvirt import roll_call, state
 
 __all__ = ["mounted"]
 GUESTS, MOUNTS = [Guest(number) for number in range(100)], 800
@@ -53,3 +56,7 @@ def test_unrelated_mounts_and_many_headers_add_little_to_a_scan(hv1):
     many = json.loads(hv1.run(sys.executable, "-c", LOOK))
     assert (many["bases"], many["processes"], many["tables"]) == (len(GUESTS), 1, 2)
     assert many["calls"] - few["calls"] < MOUNTS * len(GUESTS)  # None is made for each mount and each VM.
+    with Site({hv1: hypervisor()}) as site:
+        roll_call(site)
+        assert state(site, "vm", GUESTS[0].vm) == "live"
+        assert {guest.vm for guest in GUESTS} <= set(site.run("list", "vm", "--state", "live").split())

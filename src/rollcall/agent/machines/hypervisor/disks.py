@@ -39,6 +39,8 @@ class Disk:
     folder: str = ""  # and where that keeps its files, once read.
     is_template: bool = False  # As far as this host can tell.
     is_of_base: bool = False  # It is a base's data file, or another name for a base.
+    is_open: bool = False  # Nothing shows it but the open files of its VM's process.
+    is_data: bool = False  # It is a data file, or another name for one.
 
     @property
     def path(self) -> str:
@@ -85,6 +87,11 @@ def unmatched(disks: Iterable[Disk], is_novas: bool) -> list[Disk]:
     """Those that may be a volume, though nothing tells which."""
     nameless = [disk for disk in disks if not (disk.volume or disk.is_template) and disk.kind in ("disk", "lun")]
     return [disk for disk in nameless if not (is_novas and _is_novas_own(disk)) and not _is_local(disk)]
+
+
+def is_held_by_name(disk: Disk) -> bool:
+    """It may be a volume under any of its `possible_ids`. Nova makes no data files, so none is its own."""
+    return disk.is_template or (disk.is_data and not disk.volume and not _is_local(disk))
 
 
 def possible_ids(template: Disk, pattern: str) -> set[str]:

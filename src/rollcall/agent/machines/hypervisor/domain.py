@@ -50,6 +50,7 @@ class Domain:
     dormant: list[Disk] | None = None
     destination: str = ""  # The address that it is migrating to.
     console_log: str = ""  # Nova keeps it in the VM's folder.
+    is_steady: bool = True  # Its QEMU is neither starting nor exiting.
 
     @property
     def vm(self) -> str:
@@ -58,6 +59,10 @@ class Domain:
     @property
     def is_active(self) -> bool:
         return self.power != "stopped" and "leftover" not in self.fields
+
+    @property
+    def has_disks_open(self) -> bool:
+        return self.is_active and self.is_steady
 
     @property
     def has_another_definition(self) -> bool:

@@ -5,13 +5,12 @@ import contextlib
 import os
 import re
 import struct
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import partial
 from typing import Literal
 
 import msgspec
 
-from rollcall.agent.machines import processes
 from rollcall.agent.machines.hypervisor.disks import (
     Disk,
     Role,
@@ -103,16 +102,16 @@ def other_names(disks: Iterable[Disk]) -> Iterator[Disk]:
                     yield image
 
 
-def open_images(pid: int, known: Collection[Disk], is_novas: bool) -> Iterator[Disk]:
+def open_images(files: Mapping[str, bool], known: Collection[Disk]) -> Iterator[Disk]:
     """The further files that a QEMU has open, such as a data file. The kernel names them with no server's help."""
     ids = {id for disk in known for id in (disk.volume, disk.stored_as) if id}
     places = {_place(disk.path or disk.source) for disk in known}
-    for path, is_written in processes.open_files(pid).items():
-        disk = Disk(protocol="file", source=path, role="data-file" if is_written else "backing-store")
+    for path, is_written in files.items():
+        disk = Disk(protocol="file", source=path, role="data-file" if is_written else "backing-store", is_open=True)
         disk.volume = next(reversed(volumes_in(path)), "")
         if (disk.volume or disk.name) in ids or (not disk.volume and _place(path) in places):
             continue
-        disk.is_template = not (disk.volume or is_novas or is_local_file(path))
+        disk.is_template = not (disk.volume or is_local_file(path))
         if disk.volume or disk.is_template:
             yield disk
 
@@ -136,6 +135,7 @@ def _behind(top: Disk, role: Role, protocol: str, source: str) -> Disk:
     disk = Disk(top.device, kind=top.kind, protocol=protocol, source=source, role=role, top=top.top or top.name)
     disk.volume = disk.identify()
     disk.is_of_base = top.role == "backing-store" or top.is_of_base
+    disk.is_data = role == "data-file" or top.is_data
     is_base = role == "backing-store" or disk.is_of_base  # Clones rest on one image.
     disk.access = {"shareable": "true" if is_base else top.access.get("shareable", "")}
     return disk

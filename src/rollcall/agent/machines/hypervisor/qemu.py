@@ -42,9 +42,10 @@ class Guest:
                     return each.raddr.ip.removeprefix("::ffff:")
         return ""
 
-    def add_open_images(self, domain: Domain) -> None:
-        known = domain.disks + domain.further_disks
-        domain.further_disks += list(overlays.open_images(self.pid, known, domain.manager == "nova"))
+    def open_files(self) -> dict[str, bool] | None:
+        """None if it has begun to die, which takes its arguments before its files."""
+        files = processes.open_files(self.pid)
+        return files if processes.arguments_of(self.pid) else None
 
     @property
     def uuid(self) -> str:
@@ -84,5 +85,5 @@ def as_domain(guest: Guest, host: str) -> Domain:
             disk = Disk(protocol="file" if is_file else "", source=found[1])
             disks += [] if disk.stored_as else [disk]
     domain = Domain(guest.uuid or f"qemu-{host}-{guest.pid}", "running", fields, nics, disks)
-    guest.add_open_images(domain)
+    domain.further_disks += overlays.open_images(guest.open_files() or {}, disks)
     return domain

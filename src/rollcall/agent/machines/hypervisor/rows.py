@@ -263,7 +263,7 @@ def _doubts_of_disks(reading: Reading, domain: Domain) -> Fields:
         why = f"nothing tells which volume, if any, its disk {(dormant or present)[0].source} is"
     else:
         return {}
-    if is_hidden or dormant or not domain.is_active:
+    if is_hidden or dormant or not domain.has_disks_open:
         reading.doubt("attachments", f"VM {domain.vm} may have any volume: {why}.")
     return {"attachments": why}
 

@@ -99,11 +99,13 @@ class Hypervisor(Source):
         return reading
 
     def _bases(self, domains: list[Domain]) -> list[str]:
-        """The ids that the templates may have, if any is a volume."""
+        """The ids that the templates and nameless data files may have, if any is a volume."""
         now, pattern = time.monotonic(), self._described.volumes.source if self._described.volumes else ""
         self._bases_until = {id: until for id, until in self._bases_until.items() if now < until}
-        for disk in (disk for domain in domains for disk in domain.further_disks if disk.is_template):
-            self._bases_until |= dict.fromkeys(disks.possible_ids(disk, pattern), now + _BASE_STAYS_S)
+        further = (disk for domain in domains for disk in domain.further_disks)
+        with disks.one_mount_table():
+            for disk in filter(disks.is_held_by_name, further):
+                self._bases_until |= dict.fromkeys(disks.possible_ids(disk, pattern), now + _BASE_STAYS_S)
         return sorted(self._bases_until)
 
     def add_unfinished(self, reading: Reading, held: Collection[str]) -> None:

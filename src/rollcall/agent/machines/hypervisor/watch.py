@@ -4,7 +4,7 @@ import contextlib
 import functools
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from xml.etree.ElementTree import ParseError, fromstring
@@ -70,6 +70,7 @@ class Watch:
         self.history = History()
         self._jobs = Jobs()
         self._powers: dict[str, str] = {}  # At the last listing.
+        self._open: dict[str, set[str]] = {}  # By domain: the images that only its process showed, at the last look.
         self._connection = connection = libvirt.openReadOnly(uri)
         self._callbacks: list[int] = []
         try:
@@ -116,6 +117,7 @@ class Watch:
             raise Blind(disagreement)
         own_addresses = leases.own_addresses(self._connection)
         self._leftovers.keep({domain.uuid for domain in domains if "leftover" in domain.fields})
+        self._open = {domain.uuid: _only_open(domain) for domain in domains}
         traces, overflowed = self.history.settle(domains, gone)
         strays = [guest for guest in after if not guest.is_libvirts]
         return Look(domains, strays, traces, unexplained or overflowed, own_addresses)
@@ -142,13 +144,12 @@ class Watch:
                     continue  # A transient domain, just before it starts or just after it ends.
                 guest = guests.get(handle.UUIDString())
                 power, is_leftover = self._power(handle, state, guest), self._is_leftover(handle, state)
-                is_opening = state == _STARTING or (self._runs_qemu and not guest)  # Or was, as this look began.
-                domain = _read(handle, power, is_leftover, is_opening, servers)
+                domain = self._with_images(
+                    handle, state, guest, functools.partial(_read, handle, power, is_leftover, servers)
+                )
                 if domain.created and state in (_FORGOTTEN, _FAILED) and logbook.never_ran(self._uri, handle.name()):
                     domain.created["vms"][0][UNSTARTED] = "true"
                 domain.destination = guest.destination() if guest and domain.power == "migrating-out" else ""
-                if guest and domain.is_active:
-                    guest.add_open_images(domain)
                 domains.append(domain)
             except libvirt.libvirtError as error:
                 if error.get_error_code() != libvirt.VIR_ERR_NO_DOMAIN:
@@ -158,6 +159,28 @@ class Watch:
                     starting.add(handle.UUIDString())
         self._powers = {domain.uuid: domain.power for domain in domains if domain.is_active}
         return domains, starting
+
+    def _with_images(
+        self,
+        handle: libvirt.virDomain,
+        state: tuple[int, ...],
+        guest: qemu.Guest | None,
+        read: Callable[[bool], Domain],
+    ) -> Domain:
+        """Only a QEMU that is neither starting nor exiting shows what is behind its disks. Otherwise headers must."""
+        is_steady = (
+            state != _STARTING and state[0] != libvirt.VIR_DOMAIN_SHUTDOWN and bool(guest or not self._runs_qemu)
+        )
+        domain = read(is_steady)
+        if not (guest and domain.is_active):
+            return domain
+        files = guest.open_files()
+        # A QEMU that gets a signal may close a file before libvirt has heard of its end.
+        has_all = files is not None and files.keys() >= self._open.get(domain.uuid, set())
+        if is_steady and not (has_all and tuple(handle.state()) == state):
+            domain = read(False)
+        domain.further_disks += list(overlays.open_images(files or {}, domain.disks + domain.further_disks))
+        return domain
 
     def _is_leftover(self, handle: libvirt.virDomain, state: tuple[int, ...]) -> bool:
         """The note may be out of date: the VM can have come back while no agent ran."""
@@ -220,8 +243,7 @@ class Watch:
             self.history.touched(handle.UUIDString(), parse(handle.XMLDesc(), "running"))
 
 
-def _read(handle: libvirt.virDomain, power: str, is_leftover: bool, is_opening: bool, servers: FileServers) -> Domain:
-    """While it `is_opening` its disks, its process does not yet show what is behind them."""
+def _read(handle: libvirt.virDomain, power: str, is_leftover: bool, servers: FileServers, is_steady: bool) -> Domain:
     domain = parse(handle.XMLDesc(), power)
     if is_leftover:
         # The guest runs elsewhere. Called stopped, it would read as at home here if its new host were silent.
@@ -240,13 +262,18 @@ def _read(handle: libvirt.virDomain, power: str, is_leftover: bool, is_opening: 
     unopened = [disk for disk in domain.further_disks if disk.role == "next-boot"] + (domain.dormant or [])
     for disk in domain.disks + unopened:
         disk.folder = _folder_of(handle.connect(), disk.pool) if disk.pool else ""
-    if is_opening or not domain.is_active:
+    domain.is_steady = is_steady
+    if not domain.has_disks_open:
         unopened += domain.disks
     domain.further_disks += list(overlays.bases(unopened, servers))
     domain.further_disks += list(overlays.other_names(domain.disks + domain.further_disks + (domain.dormant or [])))
     if domain.manager != "nova":
         domain.leases = leases.of(handle, domain)
     return domain
+
+
+def _only_open(domain: Domain) -> set[str]:
+    return {disk.source for disk in domain.further_disks if disk.is_open}
 
 
 def _folder_of(connection: libvirt.virConnect, pool: str) -> str:
