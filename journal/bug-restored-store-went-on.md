@@ -25,7 +25,7 @@ Such an agent obeyed a replaced store whose generation was signed within a day, 
 
 **It had obeyed the new store, and then its memory was lost, damaged or restored.** That breaks promise 1, and is fixed. The agent keeps a
 second copy of the signed generation with its credentials, and declines anything older. It cannot connect without that folder.
-The cost is one small write for each generation, with no sync, since it matters only if the synced copy is lost too.
+The cost is one small write for each generation, [which is synced](bug-small-files-not-synced.md).
 Test: `test_an_agent_obeys_no_replaced_store_whatever_becomes_of_its_memory` in tests/agent/test_drivers.py.
 
 **Nothing on its machine has heard of the new store:** it is new, or its whole disk went back. No fix is possible.

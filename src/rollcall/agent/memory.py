@@ -69,7 +69,7 @@ class StateFile:
 class GenerationFile:
     """A second copy of the signed generation, for when the memory is lost or old.
 
-    It lies with the credentials, so an agent that can connect at all has it. Nothing waits for it to be synced.
+    It lies with the credentials, so an agent that can connect at all has it.
     """
 
     def __init__(self, credentials: Path) -> None:
@@ -87,7 +87,9 @@ class GenerationFile:
         self._tried, fresh = signed, self._path.with_suffix(".new")
         try:
             fresh.write_bytes(msgspec.json.encode(signed))
+            disk.sync(fresh)
             fresh.replace(self._path)
+            disk.sync(self._path.parent)
         except OSError as error:
             log.warning("cannot note the generation beside the credentials", path=str(self._path), error=str(error))
 

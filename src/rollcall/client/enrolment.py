@@ -22,7 +22,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from rollcall.client.base import check_replica
 from rollcall.client.failover import Reply
-from rollcall.common import config
+from rollcall.common import config, disk
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import pki, tls
 from rollcall.common.net.revocations import Revocations
@@ -102,6 +102,8 @@ def get_credentials(token: str, host: str, folder: Path) -> Identity:
     application = Application(token=token, host=host, csr=csr.public_bytes(serialization.Encoding.PEM).decode())
     certificate = x509.load_pem_x509_certificate(_apply(ticket, application, folder).certificate.encode())
     pki.write_credentials(folder, ticket.root.encode(), certificate, key, ticket.operator)
+    for path in (*(folder / name for name in ("ca.pem", "cert.pem", "key.pem", "operator.pub")), folder, folder.parent):
+        disk.sync(path)  # Or a power cut could bring back a signing key that was replaced.
     return pki.identity(certificate)
 
 

@@ -84,6 +84,8 @@ class Revocations:
         partial.write_bytes(msgspec.json.encode(document))
         disk.sync(partial)
         partial.replace(self._folder / _name(document))
+        disk.sync(self._folder)
+        disk.sync(self._credentials)
 
 
 def _name(document: Signed) -> str:
