@@ -56,7 +56,10 @@ def test_nor_while_a_host_that_could_have_its_vm_has_not_reported_since(noticed,
     desk.run(12)
     assert ending(desk, **TOO_LARGE) == ending(desk, host="a") == ("uncertain", "history-lost")
     assert ending(desk, host="b", **TOO_LARGE) == ("uncertain", "history-lost")  # Its VM may have moved to `a`.
-    assert desk.provision("other").outcome == "created"
+    if noticed:  # It may be a repeat whose binding the registrar has dropped. See test_lost_request.py.
+        assert ending(desk, "other") == ("uncertain", "history-lost") and not desk.world.state.created
+    else:
+        assert desk.provision("other").outcome == "created"
     if until == "it reports":
         come_back(desk, "a")
         desk.run(1)
@@ -64,6 +67,7 @@ def test_nor_while_a_host_that_could_have_its_vm_has_not_reported_since(noticed,
     else:
         desk.decide(requests.Retire(hosts=["a"]))
     assert ending(desk, **TOO_LARGE)[0] == "refused"
+    assert desk.provision("third").outcome == "created"
 
 
 def never_heard(*events):

@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, decide, guest, rebuilt, roll_call, setting_up
@@ -16,9 +14,6 @@ from tests.outsider.test_restored_store_makes_a_vm_again import (
     settle,
 )
 
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-vm-made-again-beside-a-registrar.md"
-)
 FULL = guest("old", "c", "10.1.0.200") | {"vms": [row("vms", "old", "c", "old", "p", 100_000, 1, "running")]}
 MACHINES = {
     "a": ("hypervisor", {}),
@@ -84,5 +79,15 @@ def test_nor_if_a_registrar_that_is_not_trusted_has_lost_the_binding_and_the_hos
             change_the_registrar(cloud, ips=[])
             restore_and_advance(cloud)
             until(lambda: decide(cloud, "attest", hosts=[first["host"]]).get("count"))
+            roll_call(cloud)
+        check_a_repeat(cloud, first)
+
+
+def test_nor_if_a_trusted_registrar_has_dropped_just_that_binding(tmp_path):
+    with rebuilt(tmp_path, MACHINES, {"subnets": [SUBNET]}) as cloud:
+        with setting_up():
+            first = make_a_vm_whose_host_goes_dark(cloud)
+            change_the_registrar(cloud, ips=MACHINES["sw"][1]["ips"])
+            restore_and_advance(cloud)
             roll_call(cloud)
         check_a_repeat(cloud, first)

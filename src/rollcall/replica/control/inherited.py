@@ -1,37 +1,49 @@
 """Where a request that the store has forgotten may have made this very VM, on a host that does not answer.
 
-Its sign is a binding to the port that only one VM id makes, which came in a baseline or before the last cold start.
-Only a roll call rules that out. A subnet with no registrar gives no sign, so its whole reach must have reported.
+Only that host's report proves that it did not. While the loss is not certain, since a power cut leaves the same log, two
+things stand in for it: a trusted registrar that has no binding to the VM's port, and the word that a subnet is new.
 """
 
-from rollcall.replica.ledger import made, proofs
+from rollcall.replica.ledger import made, proofs, verdicts
 from rollcall.replica.ledger.state import Job
 from rollcall.replica.ledger.world import World
 
 
+def is_any_unheard(world: World) -> bool:
+    if not world.state.cold_before_advance:
+        return False
+    windows = world.cover.anywhere("hypervisor", table="vms")
+    return bool(made.unheard_since_a_loss(world, windows.missing + windows.attested))
+
+
 def possible_holders(world: World, job: Job) -> tuple[str, ...] | None:
     """The silent hosts that could have the job's VM. None if it is in no such doubt, empty if a roll call will tell."""
-    claims = world.claims
-    bindings = () if job.ip else claims.bindings_to(proofs.port_id(job.request.vm))
-    told = (claims.provenance("ips", binding) for binding in bindings)
-    if not any(each.sequence == 1 or each.log_index < world.state.cold for each in told):
+    if job.ip or not _may_be_bound_by_another(world, proofs.port_id(job.request.vm)):
         return None
     windows = world.cover.anywhere("hypervisor", table="vms")
     return None if windows.whole() else windows.missing + windows.attested
 
 
+def _may_be_bound_by_another(world: World, port: str) -> bool:
+    """Only one VM id makes this port. After a loss, it does not matter when its binding came, or whether it has gone."""
+    claims, state = world.claims, world.state
+    if claims.bindings_to(port, since=0) and (state.cold_before_loss or is_any_unheard(world)):
+        return True
+    told = (claims.provenance("ips", binding) for binding in claims.bindings_to(port))
+    return any(each.sequence == 1 or each.log_index < state.cold for each in told)
+
+
 def evidence(holders: tuple[str, ...]) -> list[str]:
-    return ["A registrar has a binding to its port already.", *(f"no answer from {host}" for host in holders[:10])]
+    return ["A registrar has bound its port already.", *(f"no answer from {host}" for host in holders[:10])]
 
 
 def unheard_in_reach(world: World, job: Job) -> list[str]:
     """Hosts that may have its VM with no binding to show it. The subnet may do without them, but one that is off keeps
-    its VMs. To add a subnet is to say that nothing has used it."""
+    its VMs."""
     state, name = world.state, job.request.subnet
+    if job.ip or not state.cold_before_advance or not (subnet := world.topology.subnet(name)):
+        return []
     is_newer = name in state.map.added_subnets and name not in state.added_before_loss
-    if job.ip or is_newer or not (subnet := world.topology.subnet(name)):
-        return []
-    if subnet.registrar and subnet.registrar not in state.map.retired:
-        return []
+    only_if_certain = is_newer or verdicts.trusted_registrar(world, subnet) is not None
     reach = world.cover.reach(subnet)
-    return made.unheard_since_a_loss(world, reach.missing + reach.attested)
+    return made.unheard_since_a_loss(world, reach.missing + reach.attested, certain=only_if_certain)

@@ -162,7 +162,7 @@ class Placement:
             return None
         if proofs.foreign_backup(world) or isinstance(grant := proofs.check_request(world, job), list):
             return None
-        if inherited.unheard_in_reach(world, job):
+        if inherited.is_any_unheard(world):  # The registrar's answer may yet bring a binding to its port.
             return None
         if request.host and proofs.check_host(world, grant.subnet, request.host, job, wary=True):
             return None

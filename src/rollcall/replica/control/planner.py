@@ -26,8 +26,11 @@ REMOVAL_GAP_S = 1.5  # The pace of roll calls that only confirm removals.
 CHORES_EVERY_S = 0.25
 VOUCH_S = 6.0  # After a cold start, provisions wait this long at most for the agents that were reachable before it.
 HOSTS_AT_FULL_PACE = 8000  # In a larger fleet a roll call of everyone takes longer, and the gaps grow with it.
-_OFF_KEEPS_VMS = "Its subnet has no registrar that would know of it, and a host that is off keeps its VMs."
-_OFF_NEXT_STEP = "Restore those hosts, `rollcall retire` them if they are gone, or add a range (`rollcall subnet add`)."
+_OFF_KEEPS_VMS = "A host in its subnet's reach may have its VM, and one that is off keeps its VMs."
+_OFF_NEXT_STEP = (
+    "Restore those hosts, `rollcall retire` them if they are gone, or add a range that does not reach their racks "
+    "(`rollcall subnet add`)."
+)
 
 
 def is_settled(world: World) -> bool:

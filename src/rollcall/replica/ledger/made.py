@@ -71,20 +71,21 @@ def note_never_heard(world: World) -> None:
     state.never_heard = {name: state.never_heard.get(name, state.index) for name in names}
 
 
-def unheard_since_a_loss(world: World, among: Collection[str] | None = None) -> list[str]:
+def unheard_since_a_loss(world: World, among: Collection[str] | None = None, *, certain: bool = False) -> list[str]:
     """Hypervisors that may have a VM of a lost history: silent since a cold start, which an advance followed.
 
     An operator who has restored the store may advance the epoch before any agent objects. The host that a request
-    names rules out no other, since its VM may have moved.
+    names rules out no other, since its VM may have moved. `certain` counts only a loss that an agent has proved.
     """
     state, kinds = world.state, world.state.map.reported_hosts
+    cold = state.cold_before_loss if certain else state.cold_before_advance
     names = state.never_heard if among is None else filter(state.never_heard.__contains__, among)
-    never = (name for name in names if state.never_heard[name] <= state.cold_before_advance)
+    never = (name for name in names if state.never_heard[name] <= cold)
     theirs = (source for name in among or () for source in world.topology.sources.get(name, ()))
     return [name for name in never if _is_never_heard(world, name)] + [
         source.host
         for source in (state.sources.values() if among is None else theirs)
-        if (last := source.last_report) and last.log_index < state.cold_before_advance and last.generation
+        if (last := source.last_report) and last.log_index < cold and last.generation
         if not source.retired
         if (row := kinds.get(source.id)) and row[1] == "hypervisor"
     ]

@@ -428,6 +428,7 @@ class State(msgspec.Struct):
     last_calls: dict[str, LastCall] = {}  # Of each plan that is running.
     spoken: dict[str, int] = {}  # By subject: the last decision on it, oldest first. See `lateness`.
     spoken_floor: int = 0  # Subjects before this index may have been dropped.
+    cold_before_loss: int = 0  # The last cold start after which the store proved to be rolled back. For the planner.
 
     @property
     def awaits_vouching(self) -> bool:

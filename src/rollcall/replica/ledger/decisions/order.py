@@ -106,6 +106,7 @@ def _advance(world: World, signed: Signed) -> None:
     lateness.note(state, [lateness.EPOCH])
     if state.rolled_back:
         absences.forget_proofs(world)
+        state.cold_before_loss = state.cold
     if state.rolled_back or (state.map.wary and not _all_have_vouched(world)):
         for job in state.jobs.values():
             job.rolled_back |= job.revived

@@ -1,0 +1,150 @@
+"""What proves that a hypervisor which is unheard since a loss has not made a request's VM."""
+
+from random import Random
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.model.signed import Generation, sign
+from rollcall.replica.control.placement import Placement
+from rollcall.replica.ledger.proofs import port_id
+from tests.ledger.desk import KEY, Desk, host_row, new_id, rows
+from tests.ledger.test_grants import IP, advance, come_back, decline, new_term
+from tests.sim.truth import merged
+
+LOST = "uncertain history-lost"
+SUBNETS = [
+    {"subnet": "s", "network": "n", "cidr": "10.0.0.0/16", "registrar": "sw"},
+    {"subnet": "far", "network": "f", "cidr": "10.1.0.0/16", "registrar": "sw", "racks": "r2"},
+]
+BINDING = {"subnet": "s", "ip": IP, "port": port_id(new_id("web")), "host": "sw"}
+RACKS = {"a": "r1", "b": "r2", "sw": "r2"}
+
+
+def after(events):
+    """`a` is silent from the first event on."""
+    hosts = [host_row(host) | {"rack": rack} for host, rack in RACKS.items()]
+    desk = Desk(rows(hosts=hosts))
+    for host in hosts:
+        desk.connect(host["host"])
+        desk.report(host["host"], rows(hosts=[host], subnets=SUBNETS))
+    desk.decide(requests.Roster(hosts=hosts))
+    desk.settle()
+    desk.cut("a")
+    for event in events.split():
+        if event == "advance":
+            advance(desk)
+        elif event == "objection":
+            decline(desk, "b", "continuity", 100)
+        else:
+            new_term(desk, event)
+    come_back(desk, "b", "sw")
+    desk.restart()
+    desk.run(12)
+    return desk
+
+
+def ending(desk, name="web", **terms):
+    answer = desk.provision(name, **terms)
+    return f"{answer.outcome} {answer.problem.code}" if answer.problem else answer.outcome
+
+
+def bind(desk, story):
+    desk.report("sw", rows(ips=[BINDING]))
+    if story == "changed":
+        desk.report("sw", rows(ips=[BINDING | {"note": "renewed"}]), rows(ips=[BINDING]))
+    elif story != "late":
+        desk.report("sw", {}, rows(ips=[BINDING]))
+    if story == "released":
+        desk.run(3)
+        desk.decide(requests.Release(subnet="s"))
+    desk.restart()
+
+
+def add(desk, *racks):
+    desk.decide(requests.AddSubnet(subnet="t", network="m", cidr="10.9.0.0/24", racks=list(racks)))
+
+
+@pytest.mark.parametrize("events", ["cold advance", "cold objection advance"])
+@pytest.mark.parametrize("story", ["late", "changed", "gone", "released"])
+@pytest.mark.parametrize("subnet", ["s", "far"])
+def test_a_binding_counts_whenever_it_came_and_whatever_became_of_it(events, story, subnet):
+    bind(desk := after(events), story)
+    assert ending(desk, subnet=subnet) == LOST
+    assert ending(desk, "other", subnet="far") == "created"
+    come_back(desk, "a")
+    assert ending(desk, subnet="s") == "created"
+
+
+@pytest.mark.parametrize("events", ["", "cold", "advance"])
+def test_but_not_in_a_store_that_can_have_lost_nothing(events):
+    bind(desk := after(events), "late")
+    assert ending(desk) == "created"
+
+
+def test_no_choice_is_made_before_the_answer_that_may_bring_the_binding():
+    request = requests.Provision(request="r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1)
+    assert Placement(Random(1)).choose(after("cold").world, request)
+    assert not Placement(Random(1)).choose(after("cold advance").world, request)
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_a_registrar_that_is_not_trusted_proves_nothing(is_sealed):
+    desk = after("cold advance")
+    own = {"subnet": "s", "ip": "10.0.0.77", "port": "p", "host": "b"}
+    desk.report("b", merged(rows(ports=[{"port": "p", "network": "n", "host": "b"}]), rows(ips=[own])))
+    desk.decide(requests.Attest(hosts=["a"]))
+    desk.run(5)
+    assert "s" in desk.world.state.untrusted_registrars
+    if is_sealed:
+        desk.decide(requests.Seal(subnets=["s"]))
+    assert ending(desk) == LOST
+
+
+@pytest.mark.parametrize("events", ["cold objection advance", "cold objection advance cold advance"])
+@pytest.mark.parametrize("word", ["", "attest", "seal", "add"])
+@pytest.mark.parametrize("until", ["it reports", "it is retired"])
+def test_once_a_loss_is_certain_only_the_host_itself_proves_it(events, word, until):
+    """The registrar may have dropped the binding unseen, and the range may be one that the lost history had added."""
+    desk, subnet = after(events), "t" if word == "add" else "s"
+    if word == "add":
+        add(desk)
+    elif word:
+        desk.decide(requests.Attest(hosts=["a"]))
+        desk.run(3)
+    if word == "seal":
+        desk.decide(requests.Seal(subnets=["s"]))
+    assert ending(desk, subnet=subnet) == LOST and not desk.world.state.created
+    if until == "it reports":
+        come_back(desk, "a")
+        desk.run(1)
+        desk.cut("a")
+    else:
+        desk.decide(requests.Retire(hosts=["a"]))
+    assert ending(desk, subnet=subnet) == "created"
+
+
+def test_it_holds_up_no_subnet_that_does_not_reach_it():
+    add(desk := after("cold objection advance"), "r2")
+    assert ending(desk, subnet="t") == ending(desk, "other", subnet="far") == "created"
+
+
+def test_nor_does_a_later_power_cut_count_as_certain():
+    desk = after("cold objection advance")
+    come_back(desk, "a")
+    new_term(desk, "cold")
+    come_back(desk, "b", "sw")
+    desk.decide(requests.Epoch(generation=sign(Generation(300, desk.world.state.store, 0), KEY)))
+    come_back(desk, "b", "sw")
+    desk.run(12)
+    assert ending(desk) == "created"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-vm-made-again-beside-a-registrar.md")
+@pytest.mark.parametrize("story", ["its binding is gone", "its range is added again", "it names another subnet"])
+def test_nor_is_it_made_again_where_the_store_has_no_sign(story):
+    """The lost history made it on `a`. In the first two, a mere power cut leaves the same log, and owes a grant."""
+    desk = after("cold objection advance" if story == "it names another subnet" else "cold advance")
+    add(desk)
+    subnet = {"its binding is gone": "s", "its range is added again": "t", "it names another subnet": "far"}[story]
+    assert ending(desk, subnet=subnet) != "created"
