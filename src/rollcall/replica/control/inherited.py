@@ -1,6 +1,6 @@
 """Where a request that the store has forgotten may have made this very VM, on a host that does not answer.
 
-Only that host's report proves that it did not. While the loss is not certain, since a power cut leaves the same log, two
+Only that host's report proves that it did not. While the loss may have been a mere power cut, two
 things stand in for it: a trusted registrar that has no binding to the VM's port, and the word that a subnet is new.
 """
 
@@ -25,7 +25,7 @@ def possible_holders(world: World, job: Job) -> tuple[str, ...] | None:
 
 
 def _may_be_bound_by_another(world: World, port: str) -> bool:
-    """Only one VM id makes this port. After a loss, it does not matter when its binding came, or whether it has gone."""
+    """Only one VM id makes this port. After a loss, its binding counts whenever it came, and even if it has gone."""
     claims, state = world.claims, world.state
     if claims.bindings_to(port, since=0) and (state.cold_before_loss or is_any_unheard(world)):
         return True
