@@ -16,5 +16,12 @@ compares its `rows` with what was read. An operator may edit an export on purpos
 **Fix.** `backup/exported.py` refuses a folder of exported tables that lacks one, with or without its manifest, a table with fewer rows than the
 manifest counts, and a last counted row with no line end. `tests/backup/test_exported.py` cuts a file at every byte.
 
-**Cost.** Whoever removes rows on purpose must correct the count. Adding or editing rows needs nothing. A copy that has all seven tables,
-one of them cut, and no manifest cannot be told from a whole one. A roster is not compared with a manifest beside it.
+**Cost.** Whoever removes rows on purpose must correct the count. Adding or editing rows needs nothing.
+
+**What that fix missed.** A copy with all seven tables, the last of them cut, and no manifest still passed, and so did a cut hosts.csv as a
+roster. Now a CSV export's folder needs its manifest, a roster is compared with the manifest beside it, and an exported table with no
+manifest must end its last line. Whoever has lost the manifest must name each file.
+
+**Still open.** A table that is given on its own, or was saved from SQL, and is cut at the end of a line, is byte for byte a whole table with
+fewer rows. No reader can tell. An end mark would break other readers of the CSV, and exports that exist have none. To refuse all such files would
+leave no way to use an export whose manifest is lost. `tests/backup/test_exported.py` has the expected failure.

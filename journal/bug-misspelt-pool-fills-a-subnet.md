@@ -21,6 +21,7 @@ and `ranges.pool` takes a word that it cannot read for a pool with no address. A
 **Test.** `tests/outsider/test_misspelt_pool_fills_a_subnet.py`.
 
 **Fix.** `check_pools` reads the documented column by the rule of the others. Spaces around the dash are dropped, a cell with no address
-limits nothing, and the rest is refused, as is a pool that runs backwards. `none` and `[]` still allow no address, and an export's cells stay as they are.
+limits nothing, and the rest is refused, as is a pool that runs backwards. `none` and `[]` still allow no address.
 
-**Cost.** A single address must be written `A-A`. A backup whose cell is rewritten gets another id. Stored logs mean what they did.
+**Cost.** A backup whose cell is rewritten gets another id. Stored logs mean what they did. This first fix mishandled
+[one address](bug-pool-of-one-address.md) and [old exports](bug-old-export-with-a-misspelt-pool.md).

@@ -9,9 +9,12 @@ import pytest
 from rollcall.backup import read_backup, read_rows
 from rollcall.backup.folder import TABLES
 from rollcall.backup.sheet import NULL_WORDS
+from rollcall.client.rebuild import read_roster
 from rollcall.export.archive import Archive, unpack
 from rollcall.export.sqlite import write_sqlite
+from rollcall.model.blocks import decode
 from rollcall.model.errors import BadInput
+from rollcall.replica.ledger import ranges
 from tests.backup.test_files import save
 from tests.export import sample
 
@@ -83,3 +86,82 @@ def test_a_misspelt_pool_is_refused(tmp_path, cell):
 def test_a_cell_with_no_address_limits_nothing_unless_it_says_none(tmp_path):
     assert pooled(tmp_path, "10.0.0.2 - 10.0.0.9") == pooled(tmp_path, "10.0.0.2-10.0.0.9")
     assert pooled(tmp_path, "N/A") == pooled(tmp_path, "") != pooled(tmp_path, "none")
+
+
+def pools_of(folder, cell, column="allocation_pools", exported=False):
+    header, cells = (EXPORTED, "s,10.0.0.0/24,live,,,,") if exported else ("subnet,cidr", "s,10.0.0.0/24")
+    quoted = cell.replace('"', '""')
+    backup = read_backup([save(folder, subnets=f'{header},{column}\n{cells},"{quoted}"\n') / "subnets.csv"])
+    spans = ranges.pools(decode(backup.blocks)["subnets"][0])
+    return spans and [(span.start & 255, (span.stop - 1) & 255) for span in spans], " ".join(backup.notes)
+
+
+@pytest.mark.parametrize("exported", [False, True])
+@pytest.mark.parametrize("column", ["allocation_pools", "pool"])
+def test_a_pool_may_be_one_address(tmp_path, column, exported):
+    assert pools_of(tmp_path, "10.0.0.2-10.0.0.9, 10.0.0.40", column, exported)[0] == [(2, 9), (40, 40)]
+    assert pools_of(tmp_path, "10.0.0.40", column, exported)[0] == [(40, 40)]
+
+
+@pytest.mark.parametrize(
+    ("column", "cell"),
+    [
+        *((column, cell) for column in ("allocation_pools", "pool") for cell in ("20-99", ".20 to .99", "10.0.0.2-")),
+        ("allocation_pools", "20,99"),
+        ("pool_start", "20"),
+    ],
+)
+def test_a_pool_that_cannot_be_read_never_limits_nothing(tmp_path, column, cell):
+    with pytest.raises(BadInput, match=f"line 2: {column}: write each pool"):
+        pools_of(tmp_path, cell, column)
+    pools, notes = pools_of(tmp_path, cell, column, exported=True)
+    assert pools in ([], [(2, 2)]) and "FIRST-LAST" in notes
+
+
+@pytest.mark.parametrize(
+    ("cell", "pools"),
+    [
+        ("10.0.0.2 - 10.0.0.9", [(2, 9)]),
+        ("10.0.0.2\u201310.0.0.9", [(2, 9)]),
+        ("10.0.0.2-9", [(2, 9)]),
+        ("10.0.0.128/25", [(128, 255)]),
+        ('[{"start": "10.0.0.2", "end": "10.0.0.9"}, {"end": "10.0.0.30", "start": "10.0.0.20"}]', [(2, 9), (20, 30)]),
+        ("N/A", None),
+        ("none", []),
+    ],
+)
+def test_an_export_has_its_pools_read_where_they_can_mean_only_one_thing(tmp_path, cell, pools):
+    found, notes = pools_of(tmp_path, cell, exported=True)
+    assert found == pools and "FIRST-LAST" not in notes
+
+
+def test_a_copy_that_broke_off_before_its_manifest_is_refused(export):
+    (export / "manifest.json").unlink()
+    (export / "attachments.csv").write_text((export / "attachments.csv").read_text().rsplit("\n", 2)[0] + "\n")
+    with pytest.raises(BadInput, match=r"lacks manifest\.json"):
+        read_backup([export])
+
+
+def test_a_roster_from_an_export_is_compared_with_its_manifest(tmp_path):
+    tables = sample.tables()
+    tables["hosts"] += [sample.live(host="hv2", rack="r2", note="long")]
+    unpack([sample.archive(tables)], tmp_path / "export")
+    whole = (path := tmp_path / "export/hosts.csv").read_bytes()
+    assert len(read_roster(path).hosts) == 2
+    for size in range(len(whole.rstrip()) + 1):
+        path.write_bytes(whole[:size])
+        with pytest.raises(BadInput):
+            read_roster(path)
+
+
+def test_an_exported_table_on_its_own_must_end_its_last_line(tmp_path):
+    (path := tmp_path / "subnets.csv").write_text(f"{EXPORTED},gateway_ip\ns,10.0.0.0/24,live,,,,,10.0.0.25")
+    with pytest.raises(BadInput, match="has no end"):
+        read_backup([path])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-cut-export-passes-for-whole.md")
+def test_an_exported_table_on_its_own_that_lacks_its_last_row_is_refused(export, tmp_path):
+    (path := tmp_path / "ips.csv").write_bytes(b"".join((export / "ips.csv").read_bytes().splitlines(True)[:-1]))
+    with pytest.raises(BadInput):
+        read_backup([path])

@@ -28,7 +28,8 @@ def test_an_address_that_the_backup_rules_out_is_not_given_out(tmp_path, form):
             (tmp_path / "backup/subnets.csv").write_text(f"{PLAIN}\n{plain}\n" if CONTROL else f"{header}\n{saved}\n")
             cloud.ready()
             until(lambda: cloud.hosts_are("connected"))
-            cloud.cli("rebuild", *ORDER, codes=(0, 2))
+            if "Settled" not in cloud.cli("rebuild", *ORDER, codes=(0, 2)):
+                assert "subnets.csv" in cloud.log("cli")
         assert provision(cloud, ip="10.1.0.1")["outcome"] == "refused"
 
 
@@ -42,6 +43,7 @@ def test_a_roster_with_two_racks_for_a_dark_host_holds_up_both(tmp_path):
             dark = [row("hosts", "dark", "hypervisor", rack, "", "") for rack in racks]
             write_tables(tmp_path / "present", {"hosts": cloud.hosts + dark})
             if not cloud.cli("roster", "confirm", "present/hosts.csv", codes=(0, 2)):
+                assert "lists dark twice, with different racks" in cloud.log("cli")
                 return
             roll_call(cloud)
         assert provision(cloud, ip="10.1.0.7")["outcome"] == "refused"

@@ -10,7 +10,6 @@ POOLS = {"spaces": "10.1.0.20 - 10.1.0.99", "json": '[{"start": "10.1.0.20", "en
 ADDED = {"state": "reserved", "reason": "", "source": "backup", "report": "", "from_backup": "", "proof": "roll-call"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-old-export-with-a-misspelt-pool.md")
 @pytest.mark.parametrize("case", POOLS)
 def test_the_pool_is_read_or_refused(tmp_path, case):
     """The file is the subnets.csv that 0.3.0 exports."""

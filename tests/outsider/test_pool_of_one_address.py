@@ -1,13 +1,10 @@
 """A pool may be one address, as the store reads it. A backup that has one must not be refused."""
 
-import pytest
-
 from tests.outsider.cloud import ORDER, Cloud, until
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import CONTROL, SUBNET, provision, roll_call, setting_up
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-pool-of-one-address.md")
 def test_the_backup_is_read(tmp_path):
     pools = "10.1.0.20-10.1.0.29 10.1.0.40" + "-10.1.0.40" * CONTROL
     with Cloud(tmp_path) as cloud:

@@ -33,16 +33,31 @@ def check_files(folder: Path, sheets: list[Sheet]) -> None:
     """An export has every table, so here a missing file is no empty table. It may be given beside the folder."""
     own = [sheet for sheet in sheets if sheet.path.parent == folder]
     found = {*map(table_of, folder.iterdir()), *(sheet.table for sheet in sheets)}
-    if own and all(map(is_exported, own)) and (missing := [f"{t}.csv" for t in TABLES if t not in found]):
+    if not (own and all(map(is_exported, own))):
+        return
+    if missing := [f"{table}.csv" for table in TABLES if table not in found]:
         raise BadInput(
             f"{folder} is a part of an export: it lacks {', '.join(missing)}",
             next_step="Copy the export again. To do without a table, give each other file as a --backup of its own.",
         )
+    if not (folder / MANIFEST).exists() and not any(map(_is_from_sql, own)):
+        raise BadInput(
+            f"{folder} is a part of an export: it lacks {MANIFEST}, which would show whether its tables are whole",
+            next_step="Copy the export again. If they are whole, give each table and epoch.txt its own --backup.",
+        )
+
+
+def _is_from_sql(sheet: Sheet) -> bool:
+    return _PACKED in sheet.names
 
 
 def check_rows(path: Path, sheet: Sheet | None, records: int) -> None:
     """Rows may have been added. `sheet` is None for a blank file."""
-    if not (manifest := path.with_name(MANIFEST)).exists() or not (is_exact(path) or not sheet or is_exported(sheet)):
+    if not (manifest := path.with_name(MANIFEST)).exists():
+        if sheet and is_exported(sheet) and not _is_from_sql(sheet):
+            _check_end(sheet)
+        return
+    if sheet and not (is_exact(path) or is_exported(sheet)):
         return
     try:
         written = msgspec.json.decode(manifest.read_bytes(), type=_Manifest).rows.get(table_of(path), 0)
@@ -55,9 +70,14 @@ def check_rows(path: Path, sheet: Sheet | None, records: int) -> None:
             f"{path} seems to be cut off: it has {records:,} rows, and {MANIFEST} counts {written:,}",
             next_step=f"Copy the export again. If you removed rows on purpose, correct the count in {MANIFEST}.",
         )
-    if sheet and written and records == written and sheet.data[-1:] not in b"\r\n":
+    if sheet and written and records == written:
+        _check_end(sheet)
+
+
+def _check_end(sheet: Sheet) -> None:
+    if sheet.data[-1:] not in b"\r\n":
         raise BadInput(
-            f"{path} seems to be cut off: its last line has no end",
+            f"{sheet.path} seems to be cut off: its last line has no end",
             next_step="Copy the export again. If that row is whole, add a line break after it.",
         )
 

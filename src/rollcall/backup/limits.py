@@ -6,20 +6,30 @@ Such a column stays an attribute, and its addresses are added to the one that th
 import re
 from collections.abc import Callable
 from contextlib import suppress
-from ipaddress import IPv4Address, IPv6Address, ip_address
+from functools import partial
 
 import pyarrow as pa
 
+from rollcall.backup.exported import is_exported
 from rollcall.backup.header import plain
+from rollcall.backup.pools import read_pools, respell
 from rollcall.backup.sheet import ORIGIN, Piece
 from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip
 from rollcall.model.errors import BadInput
 
 _POOLS = "allocation_pools"
 _NO_POOL = ("none", "[]")  # As an export and as neutron say that nothing is to be given out.
+_UNREAD = (
+    "of its pools cannot be read, and so allow few addresses or none. "
+    f"Write each as FIRST-LAST in {_POOLS}, and rebuild with --replace-backup"
+)
 _GATEWAY = re.compile(r".*gateway.*|(default|ipv?[46]?)?(gw|routers?)(ips?)?(addr(ess)?)?v?\d*")
 _POOL = re.compile(r"((alloc(ation)?|ip(v[46])?|address)?pools?(ranges?)?|alloc(ation)?ranges?)v?\d*")
 _POOL_END = re.compile(r".*(pool|alloc).*(start|end|first|last|from|to)(ip)?\d*")
+# The ends of addresses, as in `20-99`: in the documented column, in one of another name, and in one for a pool's end.
+_ANY_NUMBER = re.compile(r"(?<![\w-])\d+\b")
+_NUMBER_RANGE = re.compile(r"(?<![\w-])\d{1,3}\s*([-\u2013\u2014]|to|\.\.)\s*\.?\d{1,3}(?![\w-])")
+_END_NUMBER = re.compile(r"^\s*\.?\d{1,3}(\.\d{1,3})?\s*$")
 
 
 def with_limits(piece: Piece, part: pa.Table) -> pa.Table:
@@ -29,12 +39,13 @@ def with_limits(piece: Piece, part: pa.Table) -> pa.Table:
     if not (gateways or pools or ends):
         return part
     found: dict[str, list[str]] = {GATEWAYS[0]: [], _POOLS: []}
+    whole, halves = partial(_pools, piece, _NUMBER_RANGE), partial(_pools, piece, _END_NUMBER)
     for row in part.to_pylist():
         try:
             own = row.get(GATEWAYS[0], "")
             more = [word for word in _read(row, gateways, _gateways) if word not in address_words(own)]
             found[GATEWAYS[0]].append(" ".join(filter(None, (own, *more))))
-            found[_POOLS].append(row.get(_POOLS) or " ".join(_read(row, pools, _pools) or _read(row, ends, _refuse)))
+            found[_POOLS].append(row.get(_POOLS) or " ".join(_read(row, pools, whole) or _read(row, ends, halves)))
         except BadInput as error:
             raise piece.sheet.error(row[ORIGIN], error.message) from None
     for name, values in found.items():
@@ -47,27 +58,20 @@ def check_pools(piece: Piece) -> None:
     """The store takes a word that it cannot read for a pool with no address, so none may reach it by a slip."""
     if _POOLS not in piece.names:
         return
-    cells = []
+    cells, read = [], partial(_pools, piece, _ANY_NUMBER)
     for text, origin in zip(piece.cells[_POOLS].to_pylist(), piece.cells[ORIGIN].to_pylist(), strict=True):
         try:
-            cells.append(text if text.strip() in _NO_POOL else " ".join(_read({_POOLS: text}, [_POOLS], _own_pools)))
+            cells.append(text if text.strip() in _NO_POOL else " ".join(_read({_POOLS: text}, [_POOLS], read)))
         except BadInput as error:
             raise piece.sheet.error(origin, error.message) from None
     piece.cells = piece.cells.set_column(piece.cells.column_names.index(_POOLS), _POOLS, pa.array(cells, pa.string()))
 
 
-def _own_pools(text: str) -> list[str]:
-    with suppress(BadInput):
-        return _pools(text)
-    raise BadInput("write each pool as FIRST-LAST, with a space between two pools")
-
-
 def _read(row: dict[str, str], names: list[str], read: Callable[[str], list[str]]) -> list[str]:
-    """A cell with no address in it, such as a gateway's id or a pool's name, limits nothing."""
     words = []
     for name in names:
         try:
-            words += read(row[name]) if any(map(_is_like_address, re.findall(r"[\w.:]+", row[name]))) else []
+            words += read(row[name])
         except BadInput as error:
             raise BadInput(f"{name}: {error.message[:200]}") from None
     return list(dict.fromkeys(words))
@@ -79,22 +83,27 @@ def _is_like_address(word: str) -> bool:
     return False
 
 
+def _addresses(text: str) -> list[str]:
+    return list(filter(_is_like_address, re.findall(r"[\w.:]+", text)))
+
+
 def _gateways(text: str) -> list[str]:
-    return [canonical_ip(word) for word in re.findall(r"[\w.:]+", text) if _is_like_address(word)]
+    """A cell with no address in it, such as a gateway's id, limits nothing."""
+    return list(map(canonical_ip, _addresses(text)))
 
 
-def _pools(text: str) -> list[str]:
-    words = address_words(re.sub(r"\s*-\s*", "-", text))
-    with suppress(BadInput, ValueError):
-        ranges = [[canonical_ip(end) for end in word.split("-", 1)] for word in words]
-        if all(_ascends(ip_address(first), ip_address(last)) for first, last in ranges):
-            return ["-".join(ends) for ends in ranges]
-    return _refuse(text)
+def _pools(piece: Piece, numbers: re.Pattern[str], text: str) -> list[str]:
+    """A cell with no address and no such `numbers`, such as a pool's name, limits nothing.
 
-
-def _ascends(first: IPv4Address | IPv6Address, last: IPv4Address | IPv6Address) -> bool:
-    return first.version == last.version and int(first) <= int(last)
-
-
-def _refuse(text: str) -> list[str]:
+    An export is never refused for a pool: 0.3.0 passed on any text, and it may be the only backup."""
+    if not (_addresses(text) or numbers.search(text)):
+        return []
+    is_export, is_end = is_exported(piece.sheet), numbers is _END_NUMBER
+    if not is_end and (pools := read_pools(respell(text) if is_export else text)):
+        return pools
+    if is_export:
+        piece.remarks[f"{piece.sheet.path.name}:", _UNREAD] += 1
+        return [_NO_POOL[0]] if is_end else address_words(text)
+    if numbers is _ANY_NUMBER:
+        raise BadInput("write each pool as FIRST-LAST, with a space between two pools")
     raise BadInput(f"write each pool as FIRST-LAST in a column {_POOLS}, or rename this column if it is none")

@@ -16,7 +16,7 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 
 from rollcall.backup.columns import canonical_columns, encode_part
-from rollcall.backup.exported import check_files, check_rows, is_exact, is_exported, unpack_json
+from rollcall.backup.exported import check_files, check_rows, is_exact, unpack_json
 from rollcall.backup.folder import TABLES, Contents, refuse_marked, table_of
 from rollcall.backup.leftovers import drop_unfinished, strip_total, strip_verdicts
 from rollcall.backup.limits import check_pools
@@ -123,7 +123,7 @@ def _guess_rows(sheets: list[Sheet]) -> dict[str, int]:
 
 def _encode(piece: Piece) -> _Encoded:
     drop_unfinished(piece)
-    if piece.sheet.table == "subnets" and not is_exported(piece.sheet):  # An export's cells mean what they did.
+    if piece.sheet.table == "subnets":
         check_pools(piece)
     blocks = encode_part(piece, piece.cells) if len(piece.cells) else []
     digests = b"".join(hashlib.sha256(block).digest() for block in blocks)
@@ -176,21 +176,29 @@ def read_table(path: Path, table: str) -> pa.Table:
     return pa.Table.from_batches(batches, pa.schema(dict.fromkeys(names, pa.string())))
 
 
-def read_rows(path: Path, table: str) -> list[Row]:
-    """One file's canonical rows, in order. Unlike in a backup, unfinished work is kept."""
+def read_rows(path: Path, table: str, *, whole: bool = False) -> list[Row]:
+    """One file's canonical rows, in order. Unlike in a backup, unfinished work is kept.
+
+    If it must be `whole`, an export's table is refused where it is seen to be cut off."""
     rows: list[Row] = []
-    for part in _columns(path, table):
+    for part in _columns(path, table, whole):
         fields = (field.dictionary.to_numpy(zero_copy_only=False)[field.indices.to_numpy()].tolist() for field in part)
         rows += zip(*fields, strict=True)
     return rows
 
 
-def _columns(path: Path, table: str) -> list[list[pa.DictionaryArray]]:
+def _columns(path: Path, table: str, whole: bool = False) -> list[list[pa.DictionaryArray]]:
     with _threads() as pool:
         sheets = _open([(table, path)], pool)
         saved, siblings = [] if is_exact(path) else sheets, partial(_siblings, path, table, pool)
-        parts = _each_piece(sheets, saved, siblings, lambda piece: canonical_columns(piece, piece.cells), pool)
-        return [part for part in parts if len(part[0])]
+
+        def finish(piece: Piece) -> tuple[list[pa.DictionaryArray], int]:
+            return canonical_columns(piece, piece.cells), piece.records
+
+        parts = list(_each_piece(sheets, saved, siblings, finish, pool))
+        if whole:
+            check_rows(path, sheets[0] if sheets else None, sum(records for _, records in parts))
+        return [part for part, _ in parts if len(part[0])]
 
 
 @contextmanager

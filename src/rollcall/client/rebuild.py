@@ -67,7 +67,7 @@ def read_roster(path: Path) -> requests.Roster:
 
     if not path.exists():
         raise BadInput(f"the roster {path} does not exist")
-    if not (rows := read_rows(path, "hosts")):
+    if not (rows := read_rows(path, "hosts", whole=True)):
         raise BadInput(f"the roster {path} lists no hosts")
     return requests.Roster(hosts=[row_fields("hosts", row) for row in rows])
 

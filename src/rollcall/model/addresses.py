@@ -1,5 +1,7 @@
 """One spelling for each IP address."""
 
+from contextlib import suppress
+from ipaddress import IPv4Address, IPv6Address, ip_address
 from socket import AF_INET, AF_INET6, inet_ntop, inet_pton
 
 from rollcall.model.errors import BadInput
@@ -11,6 +13,16 @@ GATEWAYS = ("gateway_ip", "gateways")  # A subnet's attributes. Version 0.3.0 co
 def address_words(text: str) -> list[str]:
     """A list of addresses or ranges. It should have spaces between them, but neither can hold a comma or semicolon."""
     return text.replace(",", " ").replace(";", " ").split()
+
+
+def pool_ends(word: str) -> tuple[IPv4Address | IPv6Address, IPv4Address | IPv6Address] | None:
+    """An allocation pool is `first-last`, or one address. None for any other word."""
+    start, _, end = word.partition("-")
+    with suppress(ValueError):
+        first, last = ip_address(start), ip_address(end or start)
+        if first.version == last.version and int(first) <= int(last):
+            return first, last
+    return None
 
 
 def canonical_ip(text: str) -> str:

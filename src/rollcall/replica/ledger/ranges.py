@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 
-from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip
+from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip, pool_ends
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import Row, unpack_attributes
 
@@ -66,13 +66,13 @@ def extent(row: Row) -> list[range]:
     return united(spans)
 
 
+@lru_cache(maxsize=1024)
 def pool(word: str) -> range:
-    """`first-last`. One that cannot be read holds no address."""
-    first, _, last = word.partition("-")
-    with suppress(ValueError):
-        if version(first) == version(last or first):
-            return range(number(first), number(last or first) + 1)
-    return range(0)
+    """One that cannot be read holds no address."""
+    if not (ends := pool_ends(word)):
+        return range(0)
+    first, last = (int(end) + _IPV6 * (end.version == 6) for end in ends)
+    return range(first, last + 1)
 
 
 def pools(row: Row) -> list[range] | None:
