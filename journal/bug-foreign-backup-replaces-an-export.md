@@ -18,5 +18,8 @@ at all is refused.
 at the next rebuild. The verdict comes only once the reports are in. Until then, unless a subnet or a VM already ties the backup to this cloud, the
 manifest has `backup_unchecked`, and such an export replaces none that came from another backup (`tests/export/test_last_good.py`).
 
-**Cost.** With a foreign backup, the operator must replace or trust it before exporting, as before provisioning. A cloud too small to tell
-(under 3 hosts and 20 VMs) is not protected.
+**Cost.** With a foreign backup, the operator must replace or trust it before exporting, as before provisioning.
+
+**What that fix missed.** With under 20 VMs, and hosts of the same names that had all answered, the backup was neither foreign nor unchecked,
+and the export was replaced. A backup that has VMs or subnets now stays unchecked until one of them is reported. If a cloud's own backup has
+none left, its first export needs a new folder or `--trust-backup`, and the refusal says so.

@@ -19,7 +19,7 @@ from rollcall.replica.store import archive
 from rollcall.replica.store.surveys import Surveys
 from tests.export import sample
 from tests.export.test_archive import contents
-from tests.ledger.desk import Desk, host_row, rows
+from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
 
 @pytest.mark.parametrize("ordered", [False, True])
@@ -143,3 +143,17 @@ def test_a_store_replaces_an_export_that_is_older_than_its_recent_changes(tmp_pa
         export(desk, tmp_path / "out")
         for _ in range(count):
             desk.decide(requests.RollCall())
+
+
+@pytest.mark.parametrize("theirs", [vm("theirs", "hv"), rows(subnets=[{"subnet": "theirs", "cidr": "10.9.0.0/24"}])])
+def test_nor_does_a_backup_that_only_its_hosts_names_tie_to_a_small_cloud(tmp_path, theirs):
+    write("csv", out := tmp_path / "out")
+    desk = Desk(merged(rows(hosts=[host_row("hv")]), theirs))
+    desk.join("hv", vm("ours", "hv"))
+    desk.settle()
+    with pytest.raises(Refused, match="have yet to show") as refusal:
+        export(desk, out)
+    assert "--trust-backup" in refusal.value.next_step
+    order = requests.Rebuild(generation=desk.world.state.signed, backup="b", parts=1, trust=True)
+    desk.commit(entries.Begin("trust", "operator", order))
+    export(desk, out)

@@ -19,6 +19,7 @@ TABLES = (*(table for table in COLUMNS if table not in LIVE_ONLY), "scopes")
 MANIFEST = "manifest.json"
 MEMBERS = frozenset((*(f"{table}.csv" for table in TABLES), "epoch.txt", MANIFEST))
 _COPY_BYTES = 1 << 20
+_UNCHECKED = "from another backup, and the reports have yet to show that this store's is of this cloud"
 
 
 class Recent(msgspec.Struct):
@@ -39,7 +40,7 @@ class Manifest(msgspec.Struct):
     hosts_whole: bool = False  # Every rack was accounted for, by its cables or by a roster.
     store: str = ""
     backup: str = ""  # The one that the store was rebuilt from.
-    backup_unchecked: bool = False  # The reports may yet show that it is of another cloud.
+    backup_unchecked: bool = False  # No report ties it to this cloud.
     terms: list[tuple[int, str]] = []  # The log's: each one's first index, and a mark that no other history has.
     recent: dict[str, Recent] = {}
 
@@ -103,7 +104,8 @@ def replacing(directory: Path, archive: Archive) -> Iterator[Path]:
         yield staged
         if (path := directory / MANIFEST).exists() and (why := _why_poorer(archive.manifest, path.read_bytes())):
             message = f"{directory} holds an export {why}. Nothing was changed."
-            raise Refused(message, code="poorer-export", next_step="Export to a new or empty folder.")
+            trust = " If the backup is right, rebuild from it again with --trust-backup." * (why == _UNCHECKED)
+            raise Refused(message, code="poorer-export", next_step=f"Export to a new or empty folder.{trust}")
 
 
 def _why_poorer(new: Manifest, earlier_text: bytes) -> str:
@@ -117,7 +119,7 @@ def _why_poorer(new: Manifest, earlier_text: bytes) -> str:
     if is_same_store and earlier.terms and not _continues(new, earlier):
         return "with changes that this store has lost, by a restore or an override"
     if new.backup_unchecked and new.backup != earlier.backup:
-        return "from another backup, and the reports have yet to show that this store's is of this cloud"
+        return _UNCHECKED
     return "" if is_same_store or new.backup else "of another store, and this one was rebuilt with no backup"
 
 

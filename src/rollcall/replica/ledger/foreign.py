@@ -36,9 +36,10 @@ def once_reported(world: World) -> list[str]:
 
 
 def is_unchecked(world: World) -> bool:
-    """Nothing ties the backup to this cloud yet, and the reports that could show it to be foreign are still to come."""
+    """Nothing ties the backup to this cloud. Reports are still to come, or it has VMs or subnets and none is here."""
     is_early = world.cover.awaits_reports() or not world.topology.sources or bool(world.cover.everyone().unheard)
-    return is_early and _is_in_question(world) and _unlisted_vms(world) is not None
+    says_more = bool(world.state.map.backup_subnets or len(world.backup.columns.keys["vms"]))
+    return (is_early or says_more) and _is_in_question(world) and _unlisted_vms(world) is not None
 
 
 def _is_in_question(world: World) -> bool:
