@@ -8,10 +8,10 @@ from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Approval, contents, sign
-from rollcall.replica.ledger import proofs
+from rollcall.replica.ledger import entries, proofs
 from rollcall.replica.queries import plans
 from rollcall.replica.queries.queue import queue
-from tests.ledger.desk import KEY, new_id, rows, vm
+from tests.ledger.desk import KEY, Desk, host_row, new_id, rows, vm
 from tests.ledger.test_second_thoughts import BINDING, CONFLICTS, EXPORT, cloud
 from tests.sim.truth import merged
 
@@ -379,3 +379,27 @@ def test_nor_is_it_removed_if_the_address_is_taken_up_there_after_the_draft():
     start(desk, file)
     answer(desk)
     assert not sent(desk) and "a uses" in ending(desk, file)
+
+
+@pytest.mark.parametrize(
+    ("subnet", "aware", "steps"), [("t", True, []), ("s", True, []), ("s", False, [("sw", "unbind")])]
+)
+def test_a_binding_stays_if_its_port_has_the_address_again_under_any_id(subnet, aware, steps):
+    """A log that is not `aware` keeps its meaning."""
+    subnets = [{"subnet": name, "network": "n", "cidr": "10.0.0.0/24"} for name in "st"]
+    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "sw")], subnets=subnets))
+    loser = vm("w", "b", ip="10.0.0.5", subnet=subnet)
+    bound = [{"subnet": "t", "ip": "10.0.0.5", "port": "w-port", "host": "sw"}]
+    desk.join("a", vm("v", "a", ip="10.0.0.5", subnet=subnet))
+    desk.join("b", loser)
+    desk.join("sw", rows(subnets=[subnets[1] | {"registrar": "sw"}], ips=bound))
+    desk.settle()
+    file = approved(desk, resolving(replace(ADDRESS, within=subnet), "v-port"))
+    decision = requests.Decision(id="apply", what=requests.Apply(approvals=file.approvals))
+    desk.commit(entries.Decide("operator", decision, wary=True, across=aware))
+    answer(desk)
+    assert sent(desk) == [("b", "unassign")]
+    finish(desk, "b")
+    desk.report("b", {"ips": loser["ips"]})
+    answer(desk)
+    assert sent(desk) == steps

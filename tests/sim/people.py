@@ -185,7 +185,9 @@ class Operator(Caller):
                 then(decided)
 
         asked, deferred = requests.Decision(id=id, what=what), isinstance(what, requests.Release)
-        self.write(id, entries.Decide("operator", asked, id.encode(), wary=True, deferred=deferred), answered)
+        self.write(
+            id, entries.Decide("operator", asked, id.encode(), wary=True, deferred=deferred, across=True), answered
+        )
         return id
 
     def roster(self):

@@ -130,6 +130,7 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.Decide(who, decision):
             world.decisions_at.append((state.index, state.at))
             _grow_wary(world, entry.wary)
+            world.claims.notes.across |= entry.across
             act = partial(decisions.act, world, decision)
             if decision.id not in state.decided and decision.id not in state.decided_terms:
                 terms.keep(state, state.decided_terms, decision.id, terms.digest(decision), decisions.MAX_DECIDED)

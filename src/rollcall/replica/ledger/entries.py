@@ -39,6 +39,7 @@ class Decide(Message, frozen=True):
     wary: bool = False  # and so is this.
     deferred: bool = False  # Even the first slice of its chore waits for a `Continue`.
     thorough: bool = False  # As in `Begin`.
+    across: bool = False  # Likewise for `Notes.across`.
 
 
 class Ask(Message, frozen=True):

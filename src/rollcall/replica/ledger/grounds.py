@@ -143,6 +143,8 @@ class Grounds:
             return "the conflict is over"
         for subnet, ip, port, *_ in _rows(step.rows, "ips") if step.action == "unbind" else ():
             claims = world.claims.current("ips", (subnet, ip))
+            if world.claims.notes.across:
+                claims = claims + world.spaces.elsewhere((subnet, ip))
             if any(c.role == "claim" and c.row[2] == port for c in claims) or self._trouble("ports", (port,)):
                 return f"port {port} has the address, or may be on its way to a host with it"
         return ""

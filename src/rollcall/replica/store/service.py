@@ -260,7 +260,7 @@ class StoreService:
             decision = await self._dated(decision, since)
         deferred = isinstance(decision.what, requests.Release)  # See `chores.prepare`.
         secret = secrets.token_bytes(entries.SECRET_BYTES)
-        entry = entries.Decide(who, decision, secret, wary=True, deferred=deferred, thorough=True)
+        entry = entries.Decide(who, decision, secret, wary=True, deferred=deferred, thorough=True, across=True)
         return await self._decide(decision.id, entry, serial)
 
     async def _dated(self, decision: requests.Decision, since: float) -> requests.Decision:
