@@ -1,9 +1,12 @@
 """A row of the backup that leaves out an optional column holds back as much as the other rows show."""
 
+from random import Random
+
 import pytest
 
 from rollcall.model import requests
-from tests.ledger.desk import Desk, host_row, merged, rows, vm
+from rollcall.replica.control.placement import Placement
+from tests.ledger.desk import Desk, host_row, merged, new_id, rows, vm
 
 IP = "10.0.0.5"
 BARE = {"subnet": "s", "cidr": "10.0.0.0/24"}
@@ -115,3 +118,68 @@ def test_a_range_of_mapped_addresses_has_none_to_give():
     desk.join("a")
     desk.settle()
     assert desk.provision("new").problem.code == "subnet-full"
+
+
+def beside_a_dark_rack(ours, theirs, listed=None, cidr="10.0.0.0/25"):
+    """The subnets s and far, on these networks by their agent. Only far reaches the dark host."""
+    near = BARE | {"network": ours, "racks": "r1"}
+    far = {"subnet": "far", "cidr": cidr, "network": theirs, "racks": "r2"}
+    desk = Desk(listed)
+    desk.decide(requests.Roster(hosts=[host_row("a"), host_row("dark", "r2")]))
+    desk.join("a", rows(subnets=[near, far]))
+    desk.settle()
+    return desk
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        ("", "n"),
+        ("n", ""),
+        ("", ""),
+        ("n", "", rows(subnets=[{"subnet": "far", "cidr": "10.0.0.0/25", "network": "n"}])),
+        ("", "", on("n", "old", "a", "10.0.0.9", "s")),
+    ],
+)
+def test_a_subnet_that_may_share_the_network_must_be_proven_too(story):
+    desk = beside_a_dark_rack(*story)
+    desk.restart()
+    assert desk.provision("early", ip=IP).problem.code == "subnet-blocked"
+    assert desk.read("ip", IP, "s") == "unknown unconfirmed"
+    assert desk.read("scope", "subnet:s") != "complete"
+    assert int(desk.provision("beyond").ip.rpartition(".")[2]) >= 128
+    desk.join("dark", rack="r2")
+    desk.settle()
+    assert desk.read("ip", IP, "s") == "absent"
+    assert desk.provision("new", ip=IP).outcome == "created"
+
+
+def test_no_choice_made_beforehand_spares_that_subnets_hosts_the_call():
+    desk = beside_a_dark_rack("n", "")
+    desk.join("dark", rack="r2")
+    desk.settle()
+    request = requests.Provision(request="r", vm=new_id("new"), vcpus=1, ram_mb=1, subnet="s", ip=IP)
+    assert not Placement(Random(1)).choose(desk.world, request)
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        ("n", "", on("other", "old", "a", "10.0.0.9", "far")),
+        ("", "n", on("other", "old", "a", "10.0.0.9", "s")),
+        ("", "", None, "10.0.1.0/24"),
+    ],
+)
+def test_one_that_is_shown_to_be_apart_need_not(story):
+    assert beside_a_dark_rack(*story).provision("new", ip=IP).outcome == "created"
+
+
+def test_a_subnet_that_nobody_describes_may_overlap_one_that_is_on_any_network():
+    desk = beside_a_dark_rack("", "n", on("m", "old", "a", "10.0.0.9", "new"), "10.0.1.0/24")
+    assert desk.provision("new", ip=IP).outcome == "refused"
+
+
+def test_nothing_is_bound_at_a_registrar_that_may_be_another_tenants():
+    desk = overlapping("")
+    assert desk.provision("new", ip="10.0.0.77").outcome == "created"
+    assert not desk.world.claims.current("ips", ("t", "10.0.0.77"))

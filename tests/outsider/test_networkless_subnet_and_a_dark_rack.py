@@ -7,7 +7,6 @@ from tests.outsider.small_cloud import CONTROL, SUBNET, guest, provision, rebuil
 IP = "10.1.0.77"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-networkless-subnet-and-a-dark-rack.md")
 @pytest.mark.parametrize("bare", ["s", "far"])
 def test_an_address_of_a_dark_host_is_not_given_out(tmp_path, bare):
     """Both subnets are on the network n. The dark host's VM is newer than the backup."""

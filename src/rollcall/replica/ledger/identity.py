@@ -10,7 +10,8 @@ def locate(world: World, table: str, key: Key) -> Key:
     subnet = world.topology.subnet(key[0]) if table == "ips" else None
     if not subnet:
         return world.claims.names.own(table, key)
-    others = [(each.name, key[1]) for each in world.spaces.neighbours(subnet) if ranges.holds(each.spans, key[1])]
+    near = world.spaces.possible_neighbours(subnet)
+    others = [(each.name, key[1]) for each in near if ranges.holds(each.spans, key[1])]
     if not others:
         return key
     if holders := [

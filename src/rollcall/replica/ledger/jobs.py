@@ -121,7 +121,7 @@ def reserve(world: World, entry: entries.Reserve) -> None:
         return
     job.tries += 1
     world.state.choices.pop(entry.vm, None)
-    grant = proofs.check_request(world, job)
+    grant = proofs.check_request(world, job, wary=False)
     if isinstance(grant, list):
         return
     if proofs.check_host(world, grant.subnet, entry.host, job) or not ranges.holds(grant.supply.spans, entry.ip):

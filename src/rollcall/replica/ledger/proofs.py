@@ -106,19 +106,21 @@ class Supply(NamedTuple):
 
 def address_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
     """Why some of this subnet's addresses are free if nothing names them."""
-    if not world.spaces.neighbours(subnet):
+    if not world.spaces.possible_neighbours(subnet):
         return _own_proof(world, subnet, after)
     found = supply(world, subnet, after)
     return found if isinstance(found, Obstacle) else found.proof
 
 
-def supply(world: World, subnet: Subnet, after: int, ip: str = "") -> Supply | Obstacle:
-    """An address needs the proof of every subnet that has it. Where one is lacking, the rest of the range may do."""
+def supply(world: World, subnet: Subnet, after: int, ip: str = "", *, wary: bool = True) -> Supply | Obstacle:
+    """An address needs the proof of every subnet that has it. Where one is lacking, the rest of the range may do.
+
+    If `wary`, that goes for those that may be on its network too. They may be other tenants', so none binds it."""
     if isinstance(proof := _own_proof(world, subnet, after), Obstacle) and proof.call == ():
         return proof
     spans, registrars = world.spaces.allocatable(subnet), []
     waits = [proof] if isinstance(proof, Obstacle) else []
-    for name, theirs in world.spaces.neighbours(subnet):
+    for name, theirs, is_sure in (world.spaces.possible_neighbours if wary else world.spaces.neighbours)(subnet):
         if not (ranges.holds(theirs, ip) if ip else ranges.common(spans, theirs)):
             continue
         obstacle, binder = _neighbour_proof(world, name, after)
@@ -128,7 +130,7 @@ def supply(world: World, subnet: Subnet, after: int, ip: str = "") -> Supply | O
                 return obstacle._replace(message=f"Subnet {name} may overlap it on its network. {obstacle.message}")
         else:
             waits += filter(None, [obstacle])
-            registrars += [(binder, theirs)] if binder else []
+            registrars += [(binder, theirs)] if binder and is_sure else []
     return waits[0] if waits else Supply(str(proof), spans, registrars)
 
 
@@ -465,8 +467,8 @@ class Grant(NamedTuple):
     shared: bool  # The volume is multi-attach.
 
 
-def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
-    """All that does not depend on the choice of host and address."""
+def check_request(world: World, job: Job, *, wary: bool = True) -> Grant | list[Obstacle]:
+    """All that does not depend on the choice of host and address. Only `apply` is not `wary`: see `supply`."""
     request = job.request
     if obstacle := open_for_business(world) or check_vm_id(world, request.vm):
         return [obstacle]
@@ -480,7 +482,7 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
         check_host(world, subnet, request.host, job) if request.host else None,
         storage := storage_node(world, job) if request.volume else "",
         answering(world, storage, "storage node", job.asked) if storage and isinstance(storage, str) else None,
-        free := supply(world, subnet, job.asked, request.ip),
+        free := supply(world, subnet, job.asked, request.ip, wary=wary),
         answering(world, binder, "registrar", job.asked) if binder else None,
         _prove_vm_id(world, job),
     ]

@@ -28,6 +28,10 @@ class Neighbour(NamedTuple):
 
     name: str
     spans: list[range]
+    is_sure: bool = True  # Or else it only may be on the same network.
+
+
+Extent = tuple[range, ...]
 
 
 class Spaces:
@@ -42,6 +46,11 @@ class Spaces:
         self._listed_names: set[str] = set()
         self._once_on = defaultdict[str, set[str]](set)  # By subnet: the networks under which either has ever had it.
         self._screened = 0  # How many addresses have been looked at.
+        self._ranged_at = self._sorted_at = -1
+        self._ranged: dict[Extent, list[str]] = {}  # The described subnets, if one of them is loose.
+        self._meeting: dict[Extent, set[Extent]] = {}  # Each of those ranges, and all that overlap it.
+        self._sorted: dict[Extent, dict[str, list[str]]] = {}  # The loose ones by network, or under "" if none shows.
+        self._undescribed: list[str] = []
         self._start()
 
     def _start(self) -> None:
@@ -52,6 +61,7 @@ class Spaces:
         self._partners: dict[str, set[str]] = {}
         self._mates: dict[tuple[str, ...], tuple[str, ...]] = {}
         self._gateways: dict[tuple[str, str], frozenset[str]] = {}
+        self._ranged_at = -1
         self._named = 0  # How many subnets have been looked at.
 
     def refresh(self) -> None:
@@ -244,7 +254,9 @@ class Spaces:
         """The one that its row states, or else those that its ports and its other rows show. With none, it is any."""
         if subnet.row.network or not self._claims.notes.thorough:
             return (subnet.row.network,)
-        name, version = subnet.name, ranges.version(subnet.row.cidr)
+        return self._shown_networks(subnet.name, ranges.version(subnet.row.cidr))
+
+    def _shown_networks(self, name: str, version: int) -> tuple[str, ...]:
         found = {row.network for rows in self.descriptions(name) for row in rows}
         for network in self._once_on.get(name, ()):
             if (name, version) in self._listed.get(network, ()) or self._has_port_on(name, (network, version)):
@@ -262,6 +274,51 @@ class Spaces:
                 if each.name != subnet.name and ranges.common(each.spans, ranges.extent(subnet.row)):
                     found[each.name] = each
         return [found[name] for name in sorted(found)]
+
+    def possible_neighbours(self, subnet: Subnet) -> list[Neighbour]:
+        """Also those that may be neighbours, since one of the two states no network. Not for `apply`: stored logs
+        were written without them."""
+        found = self.neighbours(subnet)
+        if not (self._loose and subnet.name and self._index_ranges()):
+            return found
+        version = ranges.version(subnet.row.cidr)
+        ours = (subnet.row.network,) if subnet.row.network else self._shown_networks(subnet.name, version)
+        others: dict[str, Extent] = {}
+        for extent in self._meeting.get(tuple(ranges.extent(subnet.row)), ()):
+            names = [n for on in ("", *ours) for n in self._loose_on(extent, on)] if ours else self._ranged[extent]
+            others |= dict.fromkeys(names, extent)
+        for name in () if ours else self._undescribed:
+            if self._shown_networks(name, version):
+                others[name] = (ranges.WHOLE[version],)
+        unsure = others.keys() - {subnet.name, *(each.name for each in found)}
+        return found + [Neighbour(name, list(others[name]), False) for name in sorted(unsure)]
+
+    def _index_ranges(self) -> bool:
+        """Returns whether a subnet has a row, but no network in it."""
+        topology = self._topology
+        if self._ranged_at != topology.reach_changes:
+            self._ranged_at, self._sorted_at, self._ranged = topology.reach_changes, -1, {}
+            subnets = list(filter(None, map(topology.subnet, topology.subnet_names())))
+            for each in () if all(each.row.network for each in subnets) else subnets:
+                self._ranged.setdefault(tuple(ranges.extent(each.row)), []).append(each.name)
+            extents = {names[0]: extent for extent, names in self._ranged.items()}
+            self._meeting = {extent: {extent} for extent in self._ranged}
+            for one, other in ranges.overlapping({name: list(extent) for name, extent in extents.items()}):
+                self._meeting[extents[one]].add(extents[other])
+                self._meeting[extents[other]].add(extents[one])
+        if self._ranged and self._sorted_at != self._state.index:
+            self._sorted_at, self._sorted = self._state.index, {}
+            self._undescribed = [name for name in self._loose if not topology.subnet(name)]
+        return bool(self._ranged)
+
+    def _loose_on(self, extent: Extent, network: str) -> list[str]:
+        if extent not in self._sorted:
+            found = self._sorted[extent] = {}
+            for each in filter(None, map(self._topology.subnet, self._ranged[extent])):
+                if not each.row.network:
+                    for shown in self._shown_networks(each.name, ranges.version(each.row.cidr)) or ("",):
+                        found.setdefault(shown, []).append(each.name)
+        return self._sorted[extent].get(network, [])
 
     def _neighbours_on(self, network: str, subnet: Subnet, others: Iterable[str]) -> list[Neighbour]:
         """Among these, and those that only the backup's ports put there."""

@@ -189,7 +189,7 @@ class Scopes:
         if not doubt and self._world.state.map.unsure_vms and self._hides_addresses(subnet):
             doubt = UNSURE_GUEST
         # Its addresses may also be held under the id of a subnet that overlaps it.
-        others = [each.name for each in self._world.spaces.neighbours(subnet)]
+        others = [each.name for each in self._world.spaces.possible_neighbours(subnet)]
         if not doubt and any(self._is_tainted(f"subnet:{n}") or self._is_traced(f"subnet:{n}") for n in others):
             doubt = UNFOLLOWED if self.gave_up else "something in a subnet that overlaps it is in conflict or moving"
         windows = self._reach(subnet.name)

@@ -29,7 +29,7 @@ def scopes(world: World) -> list[ScopeView]:
     held, hosts = set[str](), world.topology.hosts
     for name, _ in _unshown(world, "ips"):
         subnet = world.topology.subnet(name)
-        overlapping = [each.name for each in world.spaces.neighbours(subnet)] if subnet else []
+        overlapping = [each.name for each in world.spaces.possible_neighbours(subnet)] if subnet else []
         held |= {"cloud", *(f"subnet:{each}" for each in (name, *overlapping))}
     for volume, _ in _unshown(world, "attachments"):
         held |= {"cloud", *(f"storage:{each.source.host}" for each in world.claims.current("volumes", (volume,)))}
