@@ -5,8 +5,9 @@ from itertools import permutations
 import pytest
 
 from rollcall.model.requests import Filter
+from rollcall.replica.ledger import history
 from rollcall.replica.queries import diff, lists
-from tests.ledger.desk import Desk, host_row, merged, rows
+from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
 HOSTS = rows(hosts=map(host_row, "ab"), subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}])
 
@@ -48,3 +49,16 @@ def test_a_column_that_the_agent_cannot_see_has_not_changed():
     changes = diff.diff(settled(rows(vms=old), rows(vms=new), {}).world, "", 9)
     assert {each.id: each.after for each in changes.differences} == {"y": {"name": "new"}, "z": {"project": ""}}
     assert changes.projects == {"shop": {"vm changed": 2}}
+
+
+@pytest.mark.parametrize("restless", "wxyz")
+def test_the_order_is_the_same_on_a_replica_that_has_compacted_its_rows(restless):
+    desk = settled({}, *(merged(*(vm(name, host) for name in "wxyz")) for host in "ab"))
+    for turn in range(30):
+        old, new = (vm(restless, "b", ("running", "paused")[n % 2])["vms"] for n in (turn, turn + 1))
+        desk.report("b", {"vms": new}, {"vms": old})
+    desk.settle()
+    history.forget(desk.world, desk.world.state.index, short=True)
+    before = diff.diff(desk.world, "", 100)
+    desk.world.claims.compact()
+    assert diff.diff(desk.world, "", 100) == before

@@ -163,7 +163,10 @@ def _find(world: World, table: str, grounds: Grounds, project: str) -> _Found:
     wanted = changes >= 0
     if project:
         wanted &= owners == projects.numbers.get(project, -1)
-    return _Found(found.only(wanted), changes[wanted], owners[wanted], list(projects.numbers))
+    at = np.flatnonzero(wanted)
+    # The census's order depends on when a replica compacted. The order of the rows does not, so pages go by that.
+    at = at[np.lexsort((found.backup[at], found.claim[at], found.claim[at] < 0))]
+    return _Found(found.only(at), changes[at], owners[at], list(projects.numbers))
 
 
 def _find_all(world: World, project: str) -> dict[str, _Found]:
