@@ -10,7 +10,5 @@ None has a test or a known cause. All were noted by models, in the project's own
 | A store's memory rose 36 to 58 MiB in an hour | The hour of churn |
 | Four provisions that the evidence allowed were refused | 0.3.0 at ten times Larkspur |
 | A process whose stderr is a file on a hung disk waits for it | Read in the code |
-| A replica whose clock was decades ahead answered 403 `expired`, and the client did not try another | Once, under load |
-| One replica gave `diff`'s 331 rows in another order, at the same log position | Once, under load |
 | A lab's three neutron switch agents logged "Switch connection timeout" at set-up | Once, on an overloaded machine |
 | test_bulk.py's churn test ran out of its 600 s, in the middle of its reads | Once, at a load of over 100 on 32 cores |

@@ -10,7 +10,7 @@ from rollcall.client.enrolment import make_token, read_token
 from rollcall.common import config
 from rollcall.common.net import pki
 from rollcall.common.net.revocations import Revocations
-from rollcall.model.errors import Unavailable
+from rollcall.model.errors import Forbidden, Unavailable
 from rollcall.model.signed import Revocation, sign
 from rollcall.replica.server import enrolment
 from tests.api.scripted import eventually
@@ -63,6 +63,22 @@ def test_a_bad_token_gives_nothing(replicas, cli, token, change, signer, code, c
     Path("token").write_text(make_token(ticket, authority.operator_key))
     ran = cli("enroll join --token-file token --out agent --host h1")
     assert ran.code == code and cause in ran.err and not Path("agent").exists()
+
+
+def test_a_replica_whose_clock_is_ahead_does_not_end_an_enrolment(replicas, cli, token, monkeypatch):
+    """The ticket names the one replica twice, and its clock is ahead when it is first asked."""
+    ticket, asked = read_token(token, None), []
+    ticket = msgspec.structs.replace(ticket, servers=[ticket.servers[1]] * 2)
+    Path("token").write_text(make_token(ticket, replicas.site.authority.operator_key))
+
+    def judge(*arguments):
+        asked.append(arguments)
+        if len(asked) == 1:
+            raise Forbidden("the join token has expired", code="expired-token")
+        return read_token(*arguments)
+
+    monkeypatch.setattr(enrolment, "read_token", judge)
+    assert cli("enroll join --token-file token --out agent --host h1").code == 0
 
 
 def test_a_cut_off_token_is_named_as_such(cli, token):

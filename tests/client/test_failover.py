@@ -150,6 +150,17 @@ def test_an_expired_certificate_is_named_as_the_cause(replicas, ask):
         ask(READ)
 
 
+def test_a_call_passes_replicas_that_call_a_good_certificate_expired_unless_all_do(replicas, ask):
+    expired = Forbidden("certificate 1 has expired", code="expired")
+    for service in replicas.services[:2]:
+        service.script["read"] = service.script["provision"] = expired
+    assert ask(READ).state == "live"
+    assert ask(PROVISION).outcome == "created"
+    replicas.script(read=expired)
+    with pytest.raises(Forbidden, match="has expired"):
+        ask(READ)
+
+
 def test_the_client_stays_with_the_replica_that_answered(replicas):
     replicas.services[0].script["read"] = hang
     client = replicas.client()

@@ -111,7 +111,7 @@ def _apply(ticket: Ticket, application: Application, credentials: Path) -> Enrol
     revocations = Revocations(credentials)  # Those of a host that renews its certificate.
     context = ssl.create_default_context(cadata=ticket.root)
     context.check_hostname = False
-    troubles = []
+    troubles, expired = [], 0
     for server in random.sample(ticket.servers, len(ticket.servers)):
         try:
             with closing(HTTPSConnection(*split_address(server), timeout=TIMEOUT_S, context=context)) as connection:
@@ -127,7 +127,12 @@ def _apply(ticket: Ticket, application: Application, credentials: Path) -> Enrol
             continue
         if reply.status == 200:
             return msgspec.json.decode(reply.body, type=Enrolled)
-        if not isinstance(refusal := reply.error(), Unavailable):
+        refusal = reply.error()
+        if refusal.code == "expired-token" and time.time() <= ticket.expires_at:  # Its clock may be wrong.
+            expired += 1
+            if expired == len(ticket.servers):
+                raise refusal
+        elif not isinstance(refusal, Unavailable):
             raise refusal
         troubles.append(f"{server}: {refusal.message}")
     raise Unavailable("no replica could enrol this host", evidence=troubles)

@@ -137,10 +137,13 @@ class Failover(Generic[T]):
         elif self._pending == {server}:
             self._next_at = now
 
+    def _has_expired(self) -> bool:
+        return self._client.certificate_expires_at < time.time()
+
     def _failed(self, server: str, failure: Failure) -> None:
         self._maybe_received |= failure.sent
         self._troubles[server] = str(failure.error) or "no answer"
-        if self._client.certificate_expires_at < time.time():  # A replica just hangs up on it, with no reason given.
+        if self._has_expired():  # A replica just hangs up on it, with no reason given.
             next_step = "Get a new one with `rollcall enroll client`."
             self._error = Forbidden("this client's certificate has expired", code="expired", next_step=next_step)
         elif isinstance(failure.error, ssl.SSLCertVerificationError):
@@ -177,8 +180,9 @@ class Failover(Generic[T]):
             return
         self._broken.add(server)
         self._idle[server] += BROKEN_FOR_S
-        # A replica's own failure says nothing of the others: its process may be ending.
-        if reply.status < 500 or self._broken.issuperset(self._client.config.servers):
+        # A replica's own failure says nothing of the others: its process may be ending, or its clock may be wrong.
+        is_its_own = reply.status >= 500 or (error.code == "expired" and not self._has_expired())
+        if not is_its_own or self._broken.issuperset(self._client.config.servers):
             self._error = error
 
     def _evidence(self) -> list[str]:
