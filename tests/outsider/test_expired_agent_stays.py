@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from rollcall.common.net import pki
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, SUBNET, provision, rebuilt, roll_call, setting_up
@@ -11,7 +9,6 @@ from tests.outsider.small_cloud import CONTROL, SUBNET, provision, rebuilt, roll
 LIFE_S = 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-expired-agent-stays.md")
 def test_an_expired_agent_gets_no_work(tmp_path):
     """The control makes the link again after the expiry."""
     with setting_up(), rebuilt(tmp_path, {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud:

@@ -387,8 +387,9 @@ class Agent:
         self._core.saved(_now(), "" if result is None else str(result) or repr(result))
 
     def _log_outage(self, connection: Connection, reason: str) -> None:
-        """Once for each outage, not for each dial."""
-        if connection.link not in self._troubles:
+        """Once for each outage, not for each dial. A gateway tells of an expired certificate only at a later one."""
+        told = self._troubles.get(connection.link)
+        if told is None or ("expired" in reason and "expired" not in told):
             self._troubles[connection.link] = reason
             log.info("no gateway", host=self._config.host, gateway=connection.address, reason=reason)
 

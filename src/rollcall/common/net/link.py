@@ -1,12 +1,16 @@
 """Typed messages over a stream. A frame is a wire version byte, a 4-byte big-endian length, and MessagePack."""
 
 import asyncio
+import math
 import struct
+import time
 from collections.abc import Callable
 from functools import cache
 from typing import Any, Generic, TypeVar, cast
 
 import msgspec
+
+from rollcall.common.net import tls
 
 WIRE_VERSION = 2
 UPGRADE_STEP = "Install one version of Rollcall on every replica, gateway and agent, and restart them"
@@ -31,7 +35,10 @@ def frame(message: msgspec.Struct) -> bytearray:
 
 
 class Link(asyncio.Protocol, Generic[In]):
-    """`kinds` is the union of messages to accept. A frame that is too large or malformed closes the link."""
+    """`kinds` is the union of messages to accept. A frame that is too large or malformed closes the link.
+
+    So do the first bytes that come after the peer's certificate has expired. Every link with TLS has heartbeats.
+    """
 
     def __init__(
         self,
@@ -50,10 +57,11 @@ class Link(asyncio.Protocol, Generic[In]):
         self._decode = _decoder(kinds).decode
         self._on_message, self._on_open, self._on_close = on_message, on_open, on_close
         self._buffer = bytearray()
+        self._expires_at = math.inf
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self.open = True
+        self.open, self._expires_at = True, tls.expires_at(transport)
         self._on_open(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -61,6 +69,8 @@ class Link(asyncio.Protocol, Generic[In]):
         self._on_close(self)
 
     def data_received(self, data: bytes) -> None:
+        if self._expires_at < time.time():
+            return self.close(tls.expiry_reason(self.transport))
         buffer = self._buffer
         size = len(data) - HEADER.size
         alone = not buffer and 0 < size <= SMALL_BYTES and HEADER.unpack_from(data) == (WIRE_VERSION, size)

@@ -1,5 +1,7 @@
 """Mutual TLS. A certificate names its holder in one URI, rollcall://ROLE/NAME; host names play no part."""
 
+import math
+import socket
 import ssl
 import time
 from functools import lru_cache
@@ -59,8 +61,19 @@ def peer(transport: "asyncio.BaseTransport") -> Identity:
 
 def has_expired(transport: "asyncio.BaseTransport") -> bool:
     """The peer's certificate, which may have been good at the handshake."""
+    return expires_at(transport) < time.time()
+
+
+def expires_at(transport: "asyncio.BaseTransport") -> float:
+    """The end of the peer's certificate, in Unix time. A link without TLS has none."""
     end = (transport.get_extra_info("peercert") or {}).get("notAfter")
-    return bool(end) and _seconds(end) < time.time()
+    return _seconds(end) if isinstance(end, str) else math.inf
+
+
+def expiry_reason(transport: "asyncio.BaseTransport") -> str:
+    """It names the machine that judged, since that one's clock may be the fault."""
+    who, end = peer(transport), time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(expires_at(transport)))
+    return f"certificate {who.serial} of {who.uri} expired at {end}, by the clock of {socket.gethostname()}"
 
 
 _seconds = lru_cache(maxsize=1024)(ssl.cert_time_to_seconds)
