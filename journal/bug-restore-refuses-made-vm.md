@@ -38,11 +38,16 @@ require `history-lost`, that reason in its evidence, and that nothing is made.
 such hypervisors (`State.never_heard`), and after an advance they count like the others. Only the leader's proposals read that, so a stored log keeps its answers.
 The cost is the one above, now also with a rack that has been dark since the rebuild. The test is `test_nor_if_the_copy_had_never_heard_from_that_host`.
 
+**A host that the copy lacks** was not awaited even when a switch then named it, as a developer (a model) found. The request was `refused`, and once that host was attested, nothing
+stood in its way. After a loss that an agent has proved, a silent host now counts if it is expected by the time the store has settled (`made.note_named_since_a_loss`). One that is named later
+is taken for new, or every new cable would close its subnets for good. The cost is again the one above. The test is `test_a_host_that_the_copy_lacks_is_awaited_once_a_witness_names_it`
+in `tests/ledger/test_lost_request.py`.
+
 **Still open** (`tests/ledger/test_beyond_evidence.py`, expected to fail), and no fix is possible. Compare two runs, with a host H silent in both.
 
 1. A power cut. Then a new request comes that the evidence rules out, say for an address behind H. Promise 4 requires `refused`.
 2. The store is copied just before that cut. It goes on, and the same request makes its VM on H, which then falls silent. The copy is restored, and the request repeated.
 
 Suppose that no other agent has saved a later position. Then the disks, the agents' words and the request are the same in both, so the answer is too, and
-in the second run `refused` is wrong. An advance helps only because it is a word that the first run lacks. If the copy knows nothing of H, even that fails:
+in the second run `refused` is wrong. An advance helps only because it is a word that the first run lacks. If neither the copy nor a witness names H, even that fails:
 no list could say whom to wait for, so no request could ever be refused after an advance.

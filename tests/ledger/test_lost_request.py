@@ -9,7 +9,7 @@ from rollcall.model.signed import Generation, sign
 from rollcall.replica.control.placement import Placement
 from rollcall.replica.ledger.proofs import port_id
 from tests.ledger.desk import KEY, Desk, host_row, new_id, rows
-from tests.ledger.test_grants import IP, advance, come_back, decline, new_term
+from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term
 from tests.sim.truth import merged
 
 LOST = "uncertain history-lost"
@@ -148,3 +148,36 @@ def test_nor_is_it_made_again_where_the_store_has_no_sign(story):
     add(desk)
     subnet = {"its binding is gone": "s", "its range is added again": "t", "it names another subnet": "far"}[story]
     assert ending(desk, subnet=subnet) != "created"
+
+
+def cabled_after(events, *, is_late=False):
+    """`x` was put in during the history that is lost, and is silent."""
+    desk = cloud()
+    new_term(desk, "cold")
+    if "objection" in events:
+        decline(desk, "b", "continuity", 100)
+    advance(desk)
+    come_back(desk, "a", "b", "sw", "st")
+    if is_late:
+        desk.run(12)
+    desk.report("sw", rows(links=[{"host": "sw", "peer": peer} for peer in "abx"]))
+    desk.run(12)
+    desk.restart()
+    return desk
+
+
+def test_a_host_that_the_copy_lacks_is_awaited_once_a_witness_names_it():
+    desk = cabled_after("objection")
+    assert ending(desk) == LOST
+    desk.decide(requests.Attest(hosts=["x"]))
+    assert ending(desk) == LOST
+    desk.decide(requests.Retire(hosts=["x"]))
+    assert ending(desk) == "created"
+
+
+@pytest.mark.parametrize(("events", "is_late"), [("", False), ("objection", True)])
+def test_but_not_after_a_power_cut_or_if_it_is_put_in_later(events, is_late):
+    desk = cabled_after(events, is_late=is_late)
+    assert ending(desk) == "refused subnet-blocked"
+    desk.decide(requests.Attest(hosts=["x"]))
+    assert ending(desk) == "created"
