@@ -18,7 +18,17 @@ MAC and no port. The ledger judges each address by its own rows, so the two neve
 
 Holding the metadata's addresses instead of claiming them is no fix either: every such port's true address would read `reserved`.
 
-**Left to try.** An index of DHCP's entries by MAC that is kept as rows arrive, and a reading of `unknown` for both addresses that holds up no scope. The repair
-would have to learn that reading, since it takes an unknown entry of DHCP's for an unseen guest.
+**Tried: an index of DHCP's entries by MAC, kept as rows arrive,** with a reading of `unknown` (`unconfirmed`) for both addresses that holds up no scope.
+In a prototype both tests below passed, and `cloud` stayed `complete`. It was dropped too.
+
+- Lists and exports became wrong. They judge one plain claim for all that share a standing. With the renumbered port first, a healthy address was listed `unknown`.
+  With it second, the old address was listed `live`, while `get` said `unknown`. Only a trouble or a role takes a row out of that, and a trouble holds up its scope.
+- The index took 1.6 s of processor time and 83 MiB for 200,000 entries, on the thread that applies the log. Only the native kernel could keep it within a step's 50 ms.
+- No snapshot has it, so after a restart both read as before. Building it at each load would cost as much again.
+
+The repair was not taught the reading. It takes an unknown entry of DHCP's for an unseen guest.
+
+**Left to try.** Have the kernel index each entry's MAC, and turn the metadata's claim into a hold, as is done for [a stopped VM's former address](bug-stopped-vm-keeps-old-address.md).
+The old address would read `reserved`. So would the true one still, and the repair would have to learn both.
 
 **Test.** tests/ledger/test_renumbered.py. The two readings are expected to fail, and the refusal of a release passes.

@@ -83,3 +83,14 @@ def test_an_export_has_the_leases_of_a_port_whose_flows_are_only_remembered(powe
     dhcp = merged(test_unshown.witness("sw", "10.0.0.5", mac=port["mac"]), test_unshown.witness("sw", "10.0.0.7"))
     leases = test_unshown.unshown(a=claim, sw=dhcp)["leases"]
     assert [each["ip"] for each in leases] == ["10.0.0.5"] * (power == "stopped")
+
+
+def test_an_heir_without_port_security_gets_the_address_that_the_dump_gives_a_stopped_vm(complete, repair):
+    old, former = ipv4(complete, "dozer"), complete.one("ports", vm=complete.vm("dozer"))
+    heir = complete.one("ports", port=ipv4(complete, "steady")["port"])
+    complete.change("ports", {"port": heir["port"]}, owned_by="metadata")
+    complete.change("ips", {"ip": old["ip"]}, port=heir["port"])
+    shown = {"subnet": old["subnet"], "ip": old["ip"], "state": "live", "source": "agent:hv1"}
+    others = [shown | {"port": former["port"], "outdated": "true"}, shown | {"mac": heir["mac"], "witness": "true"}]
+    unshow(complete, ips=others)
+    assert statements(repair(complete)[0], "UPDATE `neutron`.`ipallocations`", heir["port"], f"'{old['ip']}'")

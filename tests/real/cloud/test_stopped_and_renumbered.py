@@ -51,10 +51,7 @@ def explained(operator, tenant, power):
     return operator.run("explain", *about(tenant, power), "--json")
 
 
-known = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stopped-vm-keeps-old-address.md")
-
-
-@pytest.mark.parametrize("power", ["running", pytest.param("stopped", marks=known)])
+@pytest.mark.parametrize("power", ["running", "stopped"])
 def test_the_former_address_is_the_new_vms_alone(operator, tenant, power):
     reading = operator.ask("get", *about(tenant, power))
     assert (reading["state"], reading["reason"] or "") == ("live", "")

@@ -14,7 +14,8 @@ from rollcall.model.machine import ActionFailed, Blind, Change, Scan
 from rollcall.model.signed import Action
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 
-_LISTS = ("held", "aliases", "known_as", "unsure")  # Attributes of the `hosts` row to which every source may add.
+# Attributes of the `hosts` row to which every source may add.
+_LISTS = ("held", "aliases", "known_as", "unsure", "renumbered")
 _MAX_CHANGES = 100_000
 # What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
 _PLANNED = {

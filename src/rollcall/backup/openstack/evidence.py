@@ -88,6 +88,14 @@ class Evidence:
         self.ports = {fact["port"]: fact for fact in _read(folder, "ports")}
         self.volumes = {fact["volume"]: fact for fact in _read(folder, "volumes")}
         self.addresses = list(map(_address, chain(_read(folder, "ips"), map(Fact, unshown.ips))))
+        # The dump may be older than a renumbering, so DHCP's entry decides between both ports, as in a conflict.
+        if passed_on := {(each["subnet"], each["ip"]) for each in unshown.ips if "outdated" in each}:
+            self.addresses = [
+                msgspec.structs.replace(each, state="unknown", disputed=True)
+                if (each.subnet, each.ip) in passed_on
+                else each
+                for each in self.addresses
+            ]
         self.opened_by = {export["volume"]: export["client"] for export in unshown.exports}  # For no VM there.
         self.pairs = {each["port"]: each["pairs"] for each in unshown.pairs}  # As OVN's northbound database has them.
         self.acls = [each["acls"] for each in unshown.acls if self.hosts.get(each["host"], Fact()).live]

@@ -10,7 +10,7 @@ from rollcall.model.machine import Why
 from rollcall.model.protocol.agent import Report
 from rollcall.model.tables import COLUMNS, Row, Tables, row_key
 from rollcall.model.travellers import Traveller, travellers
-from rollcall.replica.ledger import cards, removals, stays
+from rollcall.replica.ledger import cards, removals, renumbered, stays
 from rollcall.replica.ledger.absences import NO_PROOF
 from rollcall.replica.ledger.state import Ending, SavedReport, Source
 from rollcall.replica.ledger.world import World
@@ -41,6 +41,7 @@ def change_rows(world: World, saved: SavedReport) -> None:
     world.claims.recast_guests(source)
     if world.claims.may_bind(source):
         _end_guests_claims(world, source, saved)
+    renumbered.recast(world)
 
 
 def _note_own_exports(world: World, source: Source, saved: SavedReport) -> None:

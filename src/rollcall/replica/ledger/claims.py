@@ -314,6 +314,16 @@ class Claims(Reported):
                 self.note_claims(rows[:1])
             self.touch_rows("ips", rows)
 
+    def recast_claim(self, claim: Claim, role: int) -> None:
+        """A current claim on an address becomes a hold, or a claim again."""
+        rows = np.array([claim.number])
+        view(self.role)[rows] = role
+        if role == CLAIM:
+            self.note_claims(rows)
+        else:
+            self.unclaimed.add((self.subnet[claim.number], claim.source.id))
+        self.touch_rows("ips", rows)
+
     def may_bind(self, source: Source) -> bool:
         return source.id in self._registrars
 

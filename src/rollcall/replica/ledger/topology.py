@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import chain, filterfalse
 
-from rollcall.model.tables import KINDS, Row, gathered, make_row, row_fields, unpack_attributes
+from rollcall.model.tables import KINDS, MAX_RENUMBERED, Row, gathered, make_row, row_fields, unpack_attributes
 from rollcall.replica.ledger import ranges
 from rollcall.replica.ledger.catalogue import Catalogue, describe
 from rollcall.replica.ledger.catalogue import Subnet as Subnet
@@ -73,6 +73,8 @@ class Topology:
         self.unsure: dict[str, list[str]] = {}  # By host: the tables of which it may hold more than it reports.
         self.needs_witness: dict[str, str] = {}  # By host: a port that may have addresses which it cannot see.
         self.on_bases = Pairs()  # By id: the hosts where a VM rests on an image that may have it.
+        self.renumbered = Pairs()  # By `SUBNET,IP`: the MACs that a DHCP server has moved from there.
+        self.no_longer_renumbered: set[str] = set()  # For `renumbered.recast`, which empties it.
         self.unsure_guests = Pairs()  # By host: the tables of which one of its VMs may have more.
         self.reach_changes = 0  # Rises whenever `empty_racks` or `needs_witness` may have changed.
         self._names = Names()
@@ -95,7 +97,7 @@ class Topology:
         for row in self.map.reported_hosts.values():
             self._names.count(row, 1)
         for source in chain.from_iterable(self.sources.values()):
-            self._count_bases(self.map.reported_hosts.get(source.id), 1)
+            self._count_lists(self.map.reported_hosts.get(source.id), 1)
         for vm in chain.from_iterable(self.map.unsure_vms.values()):
             self._count_guest(vm, 1)
         self._spaced_racks.update(filter(_is_spaced, self.map.retired_racks))
@@ -152,7 +154,7 @@ class Topology:
         (peers := self.sources[source.host]).remove(source)
         if not peers:
             del self.sources[source.host]
-        self._count_bases(self.map.reported_hosts.get(source.id), -1)
+        self._count_lists(self.map.reported_hosts.get(source.id), -1)
 
     def touch(self, name: str) -> None:
         """Something that cover depends on has changed for this host."""
@@ -230,17 +232,23 @@ class Topology:
         if not (row.attributes or (old and old.attributes)):
             self._locate_with_aliases(host)
             return
-        self._count_bases(old, -1)
-        self._count_bases(row, 1)
+        self._count_lists(old, -1)
+        self._count_lists(row, 1)
         names = (self._names.count(old, -1) if old else []) + self._names.count(row, 1)
         self._locate_with_aliases(host)
         for name in filter(self.map.named_hosts.__contains__, names):
             self._locate(self.record(name))
 
-    def _count_bases(self, row: HostRow | None, change: int) -> None:
+    def _count_lists(self, row: HostRow | None, change: int) -> None:
         if row and "bases" in row.attributes:
             for id in gathered(unpack_attributes(row.attributes), "bases"):
                 self.on_bases.count(id, row.host, change)
+        if row and "renumbered" in row.attributes:
+            for word in unpack_attributes(row.attributes).get("renumbered", "").split()[:MAX_RENUMBERED]:
+                address, _, mac = word.rpartition(",")
+                self.renumbered.count(address, mac, change)
+                if not self.renumbered[address]:
+                    self.no_longer_renumbered.add(address)
 
     def locate(self, name: str) -> None:
         """Call after any change to what is known of a host."""

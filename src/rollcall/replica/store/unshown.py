@@ -5,7 +5,7 @@ import re
 import numpy as np
 
 from rollcall.model.tables import COLUMNS, Key, gathered, row_fields
-from rollcall.replica.ledger import verdicts
+from rollcall.replica.ledger import renumbered, verdicts
 from rollcall.replica.ledger.column import view
 from rollcall.replica.ledger.reported import BINDING, CURRENT, WITNESS
 from rollcall.replica.ledger.world import World
@@ -41,6 +41,7 @@ def _other_words(world: World) -> Rows:
             about = {"state": verdict.state, "reason": verdict.reason}
             for claim in (each for each in current if each not in verdict.shown):
                 role = {"witness": "true"} if claim.role != "claim" else {}
+                role = {"outdated": "true"} if renumbered.is_outdated(claim) else role
                 rows.append(row_fields("ips", claim.row) | about | role | {"source": f"agent:{claim.source.host}"})
     return rows
 

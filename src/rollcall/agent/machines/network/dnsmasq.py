@@ -20,7 +20,7 @@ from rollcall.common import disk
 from rollcall.model.ids import UUID, subnet_id
 from rollcall.model.machine import ActionFailed
 from rollcall.model.signed import Action
-from rollcall.model.tables import Tables
+from rollcall.model.tables import MAX_RENUMBERED, Tables
 
 # Our own bindings, in dnsmasq's syntax. They cannot go in `host`, which neutron rewrites.
 BINDINGS = "rollcall-hosts"
@@ -29,6 +29,8 @@ _MAC = re.compile(r"([0-9a-f]{2}:){5}[0-9a-f]{2}", re.IGNORECASE)
 _RANGE = re.compile(r"--dhcp-range=set:(?P<tag>[^,]+),(?P<start>[^,]+),[a-z-]+,(?P<mask>[\d.]+),")
 _HOST_FILE = re.compile(r"--dhcp-hostsfile=(?P<folder>.*/(?P<network>[^/]+))/host")
 _ROUTER = re.compile(r"^tag:(?P<tag>[^,]+),option:router,(?P<gateway>[\d.]+)$", re.MULTILINE)
+
+_Entries = dict[Path, list[tuple[str, Fields]]]  # Of each folder's `host` file.
 
 
 class Dnsmasq(Source):
@@ -39,6 +41,7 @@ class Dnsmasq(Source):
         self._directory = Path(described.directory)
         # Only the command line has a network's ranges, and neutron restarts dnsmasq at will.
         self._commands: dict[Path, list[str]] = {}
+        self._given: set[tuple[str, str, str]] = set()  # Network, address and MAC: the cards' present and former ones.
 
     def read(self) -> Reading:
         reading, folders = Reading(self._host), sorted(_folders(self._directory))
@@ -51,13 +54,27 @@ class Dnsmasq(Source):
             reading.doubt("ips", f"A dnsmasq serves {path}, which is not under `directory` ({self._directory}).")
         for folder in folders:
             _check_server(reading, folder, servers.get(folder))
+        entries = {folder: list(host_entries(_text(folder / "host"))) for folder in folders}
         for network, own in groupby(sorted(folders, key=attrgetter("name")), attrgetter("name")):
-            self._read_network(reading, network, list(own), servers)
+            self._read_network(reading, network, {folder: entries[folder] for folder in own}, servers)
+        reading.say("renumbered", *self._renumbered(entries))
         reading.about_host["omits"] = "service-ports"
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
         return reading
 
-    def _read_network(self, reading: Reading, network: str, folders: list[Path], servers: dict[Path, Process]) -> None:
+    def _renumbered(self, folders: _Entries) -> list[str]:
+        """As `SUBNET,IP,MAC`: an address that has passed to another card, while this one has a different one there."""
+        now = {(each.name, ip, about["mac"]) for each in folders for ip, about in folders[each] if about["mac"]}
+        gone, self._given = self._given - now, now
+        if not gone:
+            return []
+        cards, taken = {(network, ":" in ip, mac) for network, ip, mac in now}, {each[:2] for each in now}
+        former = {(network, ip, mac) for network, ip, mac in gone if (network, ":" in ip, mac) in cards}
+        self._given |= former
+        words = (f"{subnet_id(network, ip)},{ip},{mac}" for network, ip, mac in former if (network, ip) in taken)
+        return sorted(words)[:MAX_RENUMBERED]
+
+    def _read_network(self, reading: Reading, network: str, folders: _Entries, servers: dict[Path, Process]) -> None:
         ranges, held, mtu = set[Range](), defaultdict[str, Fields](dict), ""
         for folder in folders:
             command, options = self._commands[folder], _ROUTER.findall(_text(folder / "opts"))
@@ -68,7 +85,7 @@ class Dnsmasq(Source):
             served = (ip for ip in _own_addresses(servers.get(folder)) if any(ip in each for each in ranges))
             for ip, role in (dict.fromkeys(gateways.values(), "gateway") | dict.fromkeys(served, "dhcp")).items():
                 held[ip]["role"] = role
-            for ip, about in _entries(folder).items():
+            for ip, about in dict(folders[folder]).items():
                 held[ip] |= about
             for ip, port in _bindings(folder).items():
                 held[ip]["port"] = port

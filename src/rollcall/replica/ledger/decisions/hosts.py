@@ -2,7 +2,7 @@
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
-from rollcall.replica.ledger import displaced, jobs, sessions, stays
+from rollcall.replica.ledger import displaced, jobs, renumbered, sessions, stays
 from rollcall.replica.ledger.absences import NO_PROOF
 from rollcall.replica.ledger.decisions.common import Result, name_some
 from rollcall.replica.ledger.hashing import among, hash_text
@@ -167,3 +167,4 @@ def _retire_source(world: World, source: Source) -> None:
     jobs.abandon_tasks(world, source)
     proven = state.proofs.get("vms", NO_PROOF).round
     claims.retire(source, Ending(state.index, "retired", source.round, state.at, proven))
+    renumbered.recast(world)
