@@ -1,0 +1,24 @@
+# After a restore, a VM between hosts reads `absent`, or is made twice
+
+**Found by** an independent tester (a model), part: clients' records under load and faults.
+
+**How it shows.** Copy the store. A VM leaves its host by migration, with a cause and an id, and the store saves that. The host's agent restarts, with its disk.
+The copy is restored and the epoch advanced, while the VM has yet to arrive. Every host answers.
+
+1. If a request made that VM after the copy, the same `provision --request` answers `created` again and makes a second VM, although the registrar
+   still binds the first one's port.
+2. If the VM is in the copy, and has no binding or export, it reads `absent`, its address `reserved` and the cloud `complete`.
+
+By reading, no restart is needed if the restore comes over a minute after the departure (`KEEP_ACKNOWLEDGED_S`).
+
+**The promise.** 5, no VM id is given out twice, and 4, what is moving reads `unknown`. Both hold through a restore. The fault table gives the cost of a lost
+arrival or end, but not of a lost departure.
+
+**Cause.** An agent keeps a departure on disk only until a store has saved it, and then in memory for a minute. So the restored store never hears of the flight.
+In 1, `inherited.possible_holders` takes a whole roll call for proof that the binding's VM was never made, although rule 4 counts a binding as the trace of a VM between hosts.
+In 2, the VM is missing from a baseline with no cause, which passes for a deletion even in a store that knows that it has lost history.
+
+**A fix to try.** For 1, end the request as `history-lost` whenever its port has a binding that this history did not order. For 2, keep saved departures on disk
+for longer, which only moves the line; or doubt what has vanished across a proved loss, at the cost of an `abandon`.
+
+**Test.** `tests/outsider/test_restore_loses_a_departure.py`.
