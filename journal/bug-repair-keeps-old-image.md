@@ -23,7 +23,9 @@ If the domain and the record differ and no image fits, or an older agent names n
 
 **What no machine tells.** A disk in RBD, in LVM or in a raw file shows no base, nor does a stopped VM's on a file server. A rebuild and an unshelving then
 look alike. The record keeps its image and the report names both. By reading, no move fills such a disk from the image, but a rescue or an evacuation may use it.
-To lock these would lock every VM on Ceph that was ever unshelved and not restarted since.
+To lock them all would lock every VM on Ceph that was ever unshelved and not restarted since. So only one whose domain nova wrote after the dump's `launched_at`
+is locked, and not put in `ERROR`: it has changed since the dump. One that names the snapshot under which the dump has it shelved is not.
+The cost is a needless lock on a VM that was both shelved and unshelved since. The test is in tests/openstack/test_former_image.py.
 
 **Test.** tests/real/cloud/test_five_days.py, and tests/openstack/test_as_it_runs.py.
 Unshelved VMs are also in tests/real/cloud/test_newer_images.py.

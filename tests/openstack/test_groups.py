@@ -8,7 +8,7 @@ from rollcall.agent.machines.network import acls
 from rollcall.agent.machines.network.firewall import listed, remote_group
 from tests.openstack.samples import Export, dump_text, locked
 from tests.openstack.test_differences import ipv4, unshow
-from tests.openstack.test_kept_from_the_dump import DEFAULT, add_rule, held, lost, rules_written, with_rows
+from tests.openstack.test_kept_from_the_dump import DEFAULT, add_rule, held, lost, rules_written, tcp_rule, with_rows
 from tests.openstack.test_understood import OTHER, groups_of, port_of, statements
 
 LOW = [f"10.0.0.{n}" for n in range(1, 40)]  # Of ports that no host has.
@@ -131,6 +131,19 @@ def test_members_on_a_silent_host_are_not_admitted_anew_unannounced(tmp_path, co
     assert (f"{mover} is unseen, and stays in security group web" in lost(report)) == ("steady" in names)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unseen-port-stays-in-its-group.md")
+def test_a_former_member_on_a_silent_host_is_not_admitted_again(tmp_path, complete, repair):
+    dark = without_default(Export("dark", tmp_path / "dark"))
+    dark.isolate("@unrestored")
+    port = add_rule(
+        dark, "steady", f"ingress,4,6,22,22,@{'+'.join(ipv4(complete, n)['ip'] for n in ('holder', 'steady'))}"
+    )
+    script, report = repair(dark, scene(dark, {"web": "holder mover steady"}, [(22, "web")]))
+    assert port in held(report) or any(
+        each in left(script) for each in ([port_of(complete, "mover"), "web"], [port, "own"])
+    )
+
+
 def test_the_hybrid_firewalls_reading_of_an_address_group_becomes_no_rule(complete, repair):
     complete.change("ports", {"port": add_rule(complete, "steady", "ingress,4,6,22,22,")}, exact_pairs="true")
     script, _ = repair(complete, scene(complete, {}, [(22, "trusted")], ["10.1.0.0/24"]))
@@ -151,6 +164,25 @@ def test_without_ipsets_a_port_need_not_admit_itself(complete, repair):
 def test_rules_that_no_agent_has_read_are_listed(complete, repair):
     complete.change("ports", {"port": (port := port_of(complete, "steady"))}, firewall="")
     assert f"Port {port} of VM {complete.vm('steady')} gets the firewall rules of the dump" in lost(repair(complete)[1])
+
+
+def with_a_deleted_rule(export, repair):
+    """The dump's default group admits anyone to port 22, which no host does any more. Returns steady's port."""
+    export.isolate("@unrestored")
+    return port_of(export, "steady"), *repair(export, with_rows(securitygrouprules=tcp_rule(DEFAULT, 22, 22)))
+
+
+def test_an_unread_port_is_held_if_other_members_show_that_a_rule_has_gone(complete, repair):
+    complete.change("ports", {"vm": complete.vm("steady")}, firewall="")
+    port, _, report = with_a_deleted_rule(complete, repair)
+    assert port in held(report) and complete.vm("steady") in locked(report)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unread-firewall-reopens.md")
+def test_a_deleted_rule_does_not_return_to_a_group_whose_ports_are_all_unread(complete, repair):
+    complete.change("ports", {"owner": ""}, firewall="")
+    port, script, report = with_a_deleted_rule(complete, repair)
+    assert port in held(report) or [port, DEFAULT] in left(script)
 
 
 def under_ovn(export, *reports):

@@ -47,14 +47,18 @@ def test_a_vm_that_was_being_built_gets_what_nova_writes_at_its_launch(complete,
     assert statements(script, vm, "`instance_info_caches`", port_of(complete, "steady"))
 
 
-def test_a_rebuilt_vm_keeps_its_hardware(complete, repair):
-    vm = rest_on(complete, "steady", "")
+@pytest.mark.parametrize("base", ["", OTHER], ids=["raw", "qcow2"])
+def test_a_rebuilt_vm_keeps_its_hardware(complete, repair, base):
+    vm = rest_on(complete, "steady", base)
     complete.change("vms", {"vm": vm}, image=OTHER, firmware="uefi", machine_type="pc-q35-7.2")
     complete.change("ports", {"vm": vm}, model="e1000")
     script, report = repair(complete)
     written = [line.split("'")[3:6:2] for line in statements(script, vm, "INTO `nova`.`instance_system_metadata`")]
-    wanted = {"vif_model": "e1000", "firmware_type": "uefi", "machine_type": "pc-q35-7.2"}
-    assert dict(written) == {f"image_hw_{key}": value for key, value in wanted.items()} and vm not in locked(report)
+    wanted = {"hw_vif_model": "e1000", "hw_firmware_type": "uefi", "hw_machine_type": "pc-q35-7.2"}
+    if base:
+        wanted |= {"base_image_ref": OTHER, "min_disk": "1", "disk_format": "raw", "container_format": "bare"}
+    assert dict(written) == {f"image_{key}": value for key, value in wanted.items()} and vm not in locked(report)
+    assert statements(script, vm, "DELETE", "'image_hw_cdrom_bus'")
 
 
 def test_a_vm_that_was_rebuilt_with_hardware_that_is_not_restored_is_locked(complete, repair):

@@ -62,9 +62,10 @@ class Flavors:
         return Flavor(name, vcpus, memory, root, ephemeral, swap, vm["flavor_id"] or derived_id("flavor", name))
 
 
-def request_spec(vm: Fact, flavor: Flavor, project: str, user: str) -> dict[str, object]:
+def request_spec(vm: Fact, flavor: Flavor, project: str, user: str, hardware: dict[str, str]) -> dict[str, object]:
     """A request with no constraints: the zone, hints and server group that the owner asked for are lost."""
-    image = {"properties": _versioned("ImageMetaProps", "1.34", {})} | ({"id": vm["image"]} if vm["image"] else {})
+    properties = _versioned("ImageMetaProps", "1.34", {key.removeprefix("image_"): hardware[key] for key in hardware})
+    image = {"properties": properties} | ({"id": vm["image"]} if vm["image"] else {})
     unset = ("numa_topology", "availability_zone", "ignore_hosts", "force_hosts", "force_nodes", "retry")
     fields = dict.fromkeys((*unset, "requested_destination", "instance_group"))
     limits = dict.fromkeys(("numa_topology", "vcpu", "disk_gb", "memory_mb"))

@@ -25,6 +25,11 @@ def has_base(vm: Fact) -> bool:
     return bool(vm["image"] and _own_disk(vm).base)
 
 
+def is_newer_than(vm: Fact, launched_at: str) -> bool:
+    """Whether nova wrote the domain after that launch. A rebuild and an unshelving both end with a new launch."""
+    return bool(launched_at) and vm["created"] > launched_at
+
+
 def may_have_base(vm: Fact) -> bool:
     """An older agent does not say."""
     disk = _own_disk(vm)

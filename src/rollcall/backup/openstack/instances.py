@@ -1,5 +1,6 @@
 """The rows that nova needs for a VM that the dump does not have."""
 
+import json
 import re
 from contextlib import suppress
 from datetime import datetime
@@ -27,6 +28,7 @@ USUAL_HARDWARE = {
     "image_hw_scsi_model": "lsilogic",
     "image_hw_vif_model": "virtio",
 }
+_REQUESTED_IMAGE = ("nova_object.data", "image", "nova_object.data")
 # The names of the files in which nova keeps a VM's local disks.
 _BESIDE_THE_ROOT = re.compile(r"disk\.(?:config|swap|local|eph\d+)$")
 _MAPPED_EPHEMERAL = re.compile(r"disk\.eph(\d+)$")  # nova opens disk.local only if no mapping names such a disk.
@@ -52,6 +54,10 @@ def root_disk(vm: Fact) -> Disk | None:
     fitting = (disk for disk in disks(vm) if not (vm["image"] and disk.volume))
     firsts = [disk for disk in fitting if disk.device[2:] == "a" and not _BESIDE_THE_ROOT.search(disk.source)]
     return firsts[0] if len(firsts) == 1 else None
+
+
+def config_drive(vm: Fact) -> Disk | None:
+    return next((disk for disk in disks(vm) if disk.source.endswith("disk.config")), None)
 
 
 def instance_id(vm: Fact) -> int | None:
@@ -91,7 +97,7 @@ def insert_instance(
 def launch_columns(server: Server) -> Columns:
     """What nova fills in as it builds a VM. It refuses most requests for one that has no `launched_at`."""
     vm = server.fact
-    drive = "True" if any(disk.source.endswith("disk.config") for disk in disks(vm)) else ""
+    drive = "True" if config_drive(vm) else ""
     launch = {"launched_at": _created(vm), "launched_on": server.host}
     return launch | {"root_device_name": f"/dev/{_root(vm).device}", "config_drive": drive}
 
@@ -104,9 +110,10 @@ def insert_local_devices(sql: Writer, vm: Fact, flavor: Flavor) -> None:
 
 def changed_hardware(vm: Fact, ports: list[Fact], recorded: dict[str, str]) -> dict[str, str]:
     """Where a hard reboot would build another machine than the domain, as after a rebuild from another image."""
-    seen, recorded = _hardware(vm, ports), USUAL_HARDWARE | recorded
+    usual = USUAL_HARDWARE | ({"image_hw_cdrom_bus": "sata"} if "q35" in vm["machine_type"] else {})
+    seen, recorded = hardware_of(vm, ports), usual | recorded
     if not vm["image"]:  # A volume's bus is in its own mapping.
-        seen = {key: value for key, value in seen.items() if not key.endswith("_bus")}
+        seen = {key: value for key, value in seen.items() if not key.endswith("_bus")} | _drive_bus(vm)
     if vm["machine_type"]:
         seen.setdefault("image_hw_firmware_type", "bios")
     if ("q35" in vm["machine_type"]) == ("q35" in recorded["image_hw_machine_type"]):
@@ -132,12 +139,32 @@ def restore_instance(sql: Writer, instance: schema.Instance) -> None:
     sql.update("block_device_mapping", {"instance_uuid": instance.uuid, "destination_type": "local"}, back)
 
 
-def map_instance(api: Writer, server: Server, flavor: Flavor, cell_id: int) -> None:
+def set_properties(sql: Writer, api: Writer, uuid: str, changes: dict[str, str]) -> None:
+    """An empty value removes one. A hard reboot goes by the system metadata, and a resize by the request spec."""
+    vm = {"instance_uuid": uuid}
+    for key, value in changes.items():
+        entry = {**vm, "key": key, "deleted": 0}
+        sql.delete("instance_system_metadata", entry)
+        path = (*_REQUESTED_IMAGE, "properties", "nova_object.data", key.removeprefix("image_"))
+        if not value:
+            api.remove_json("request_specs", vm, "spec", path)
+            continue
+        sql.insert("instance_system_metadata", {**NEW, **entry, "value": label(value)})
+        if key in USUAL_HARDWARE:
+            api.merge_json("request_specs", vm, "spec", path, json.dumps(value))
+
+
+def request_image(api: Writer, vm: Fact) -> None:
+    key = {"instance_uuid": vm["vm"]}
+    api.merge_json("request_specs", key, "spec", (*_REQUESTED_IMAGE, "id"), json.dumps(vm["image"]))
+
+
+def map_instance(api: Writer, server: Server, flavor: Flavor, cell_id: int, ports: list[Fact]) -> None:
     key = {"instance_uuid": server.fact["vm"]}
     api.delete("instance_mappings", key)
     owner = {"project_id": server.project, "user_id": server.user}
     api.insert("instance_mappings", {"created_at": NOW, **key, **owner, "cell_id": cell_id, "queued_for_delete": 0})
-    spec = request_spec(server.fact, flavor, server.project, server.user)
+    spec = request_spec(server.fact, flavor, server.project, server.user, hardware_of(server.fact, ports))
     api.insert("request_specs", {"created_at": NOW, **key, "spec": spec}, unless=key)
 
 
@@ -156,15 +183,21 @@ def _root(vm: Fact) -> Disk:
 
 
 def _system_metadata(vm: Fact, ports: list[Fact]) -> dict[str, str]:
-    entries = image_metadata(vm) | _hardware(vm, ports)
+    entries = image_metadata(vm) | hardware_of(vm, ports)
     entries |= {"owner_user_name": vm["user_name"], "owner_project_name": vm["project_name"]}
     return {key: value for key, value in entries.items() if value}
 
 
-def _hardware(vm: Fact, ports: list[Fact]) -> dict[str, str]:
+def _drive_bus(vm: Fact) -> dict[str, str]:
+    """A config drive has no mapping, so its bus is always that of the image's property."""
+    drive = config_drive(vm)
+    return {f"image_hw_{drive.kind}_bus": drive.bus} if drive and drive.bus else {}
+
+
+def hardware_of(vm: Fact, ports: list[Fact]) -> dict[str, str]:
     """nova rebuilds the domain from these at a hard reboot."""
     root = _root(vm)
-    entries = {f"image_hw_{root.kind}_bus": root.bus}
+    entries = _drive_bus(vm) | {f"image_hw_{root.kind}_bus": root.bus}
     entries |= {"image_hw_machine_type": vm["machine_type"], "image_hw_firmware_type": vm["firmware"]}
     models = {port["model"] for port in ports} - {""}
     entries |= {"image_hw_scsi_model": vm["scsi_model"], "image_hw_vif_model": models.pop() if len(models) == 1 else ""}

@@ -78,6 +78,7 @@ class Instance(SoftDeleted, frozen=True):
     availability_zone: str = ""
     locked_by: str = ""
     launched_at: str = ""
+    config_drive: str = ""
     updated_at: str = ""
 
 

@@ -303,7 +303,8 @@ class Security:
     def compare(self, stand_ins: list[str]) -> None:
         """Comes when every port has its groups and addresses, since a rule that names a group admits those."""
         self._enlist(stand_ins)
-        self._follow_ovn()
+        unread = self._follow_ovn()
+        unenforced: set[str] = set()  # The groups that have a rule which some member's host lacks.
         self._shown |= {port: self._in_use(port) for port, fact in self.work.evidence.ports.items() if fact.reported}
         self._sure_of.clear()
         self._group_of.cache_clear()
@@ -313,6 +314,7 @@ class Security:
             view, own, about = self._view(fact, server), self._groups[port], f"Port {port} of VM {fact['vm']}"
             for group, rule in wider(view, frozenset(own)):
                 why = f"security group {group} has a rule that its host does not enforce ({','.join(rule)})"
+                unenforced |= {group} if view.is_current else set()
                 if not view.is_current:  # The rule may be the newer of the two.
                     self.work.note(Topic.LOST, f"{about} will pass more than it was seen to: {why}.")
                 elif group in self._named:  # Other ports' rules would lose a member.
@@ -340,6 +342,10 @@ class Security:
                     self._hold(port, fact, server, f"{why}, and a newer port may be among the rest")
                 else:
                     self.work.note(Topic.LOST, f"{about} {why}. The rest stay as in the dump.")
+        for port, fact, server, groups in unread:
+            if doubted := sorted(groups & unenforced):
+                why = f"has unread rules, and security group {doubted[0]} has one that another member lacks"
+                self._hold(port, fact, server, why)
 
     def _check_tracking(self, port: str, fact: Fact, server: Server, view: View) -> None:
         """Neutron goes by the rules of a port's groups, so an empty group says nothing."""
@@ -357,8 +363,12 @@ class Security:
             else:
                 self._hold(port, fact, server, why)
 
-    def _follow_ovn(self) -> None:
-        """It has each group's rules under their ids. A rule is never edited, so the ids show every change."""
+    def _follow_ovn(self) -> list[tuple[str, Fact, Server, set[str]]]:
+        """It has each group's rules under their ids. A rule is never edited, so the ids show every change.
+
+        Returns the running ports whose rules are still unread, each with those groups.
+        """
+        unread = []
         read = _in_ovn(self.work.evidence.acls)
         lacking = {group for group in sorted(read.keys() & self._projects) if not self._rewrite(group, read[group])}
         for port, fact, server in self._unread:
@@ -368,6 +378,8 @@ class Security:
             elif self.work.evidence.is_in_use(fact) and not self._groups[port] <= read.keys():
                 why = "gets the firewall rules of the dump, which may be older: no agent has read those in force"
                 self.work.note(Topic.LOST, f"Port {port} of VM {fact['vm']} {why}.")
+                unread.append((port, fact, server, self._groups[port] - read.keys()))
+        return unread
 
     def _rewrite(self, group: str, rules: dict[str, Rule | None]) -> bool:
         """Returns whether the group now has all of those rules."""

@@ -1,18 +1,17 @@
 """Decides what becomes of each of nova's VMs: added, corrected, locked, deleted or left alone."""
 
-import json
 import re
 from collections import Counter, defaultdict
 
-from rollcall.backup.openstack import images, instances, schema, understood
+from rollcall.backup.openstack import images, instances, properties, schema, understood
 from rollcall.backup.openstack.databases import Database, is_deleted
 from rollcall.backup.openstack.evidence import Fact
 from rollcall.backup.openstack.flavors import Flavors
 from rollcall.backup.openstack.hosts import Hypervisor, Hypervisors
-from rollcall.backup.openstack.instances import GONE, NEW
+from rollcall.backup.openstack.instances import GONE
 from rollcall.backup.openstack.locks import HARMLESS_TASKS, Locks
 from rollcall.backup.openstack.placement import Placement
-from rollcall.backup.openstack.sql import NOW, Columns, label
+from rollcall.backup.openstack.sql import NOW, Columns
 from rollcall.backup.openstack.work import Doubt, Server, Topic, Work
 from rollcall.model.errors import BadInput
 
@@ -44,11 +43,15 @@ class Servers:
         recorded = [row.image_ref for _, row in self.rows.values()]
         self.images = images.Images(recorded + [fact["image"] for fact in work.evidence.vms.values()])
         self.hardware: dict[str, dict[str, str]] = defaultdict(dict)
+        self.snapshots: dict[str, str] = {}  # Of shelved VMs.
         self.own_devices: dict[str, list[int]] = defaultdict(list)  # The mappings that name no volume.
         for cell in self.cell_ids:
             for note in cell.current(schema.SystemMetadata):
-                if instances.USUAL_HARDWARE.get(note.key, note.value) != note.value:
+                is_hardware = note.key in instances.USUAL_HARDWARE and note.value
+                if is_hardware or properties.adds_something(note.key, note.value):
                     self.hardware[note.instance_uuid][note.key] = note.value
+                elif note.key == "shelved_image_id":
+                    self.snapshots[note.instance_uuid] = note.value
             for device in cell.rows(schema.BlockDevice):
                 if not device.volume_id:
                     self.own_devices[device.instance_uuid].append(int(device.id))
@@ -105,6 +108,9 @@ class Servers:
         if images.may_have_base(fact):
             why = _UNKNOWN_BASE if images.has_base(fact) else "Upgrade its host's agent, which can then tell"
             self.work.doubt(row.uuid, Doubt.UNKNOWN, f"its image may not be {row.image_ref}, so do not move it. {why}")
+        elif images.is_newer_than(fact, row.launched_at) and fact["image"] != self.snapshots.get(row.uuid):
+            why = f"If it was rebuilt, set image_ref to {fact['image']}. If it was unshelved, only unlock it"
+            self.work.doubt(row.uuid, Doubt.LEFTOVER, f"its image may not be {row.image_ref}. {why}")
         self.work.note(
             Topic.LOST,
             f"{_describe(fact)} keeps image {row.image_ref}. Its domain names {fact['image']}: either it was "
@@ -175,7 +181,7 @@ class Servers:
         instances.insert_instance(self.work.writer(server.cell), server, flavor, number, state, ports)
         self._check_features(server)
         self._check_root(fact)
-        instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell])
+        instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell], ports)
         self.placement.put(server, hypervisor.provider, flavor.resources(from_volume=not fact["image"]), resized=True)
 
     def _correct(self, server: Server, hypervisor: Hypervisor, row: schema.Instance) -> None:
@@ -213,6 +219,12 @@ class Servers:
         if row.image_ref and fact["image"] not in ("", row.image_ref):
             changes |= {"image_ref": fact["image"], "kernel_id": "", "ramdisk_id": ""}
             hardware |= instances.image_metadata(fact)
+        if is_rebuilt and not is_rescued:
+            hardware |= self._former_properties(fact, "image_ref" in changes or "image_hw_machine_type" in hardware)
+        if "image_os_type" in hardware:
+            changes["os_type"] = None
+        if instances.config_drive(fact) and not row.config_drive:  # A new image may have demanded one.
+            changes["config_drive"] = "True"
         is_placed = self.placement.is_on(row.uuid, hypervisor.provider)
         needs_mapping = server.is_new or row.uuid not in self.mapped
         if not changes and not hardware and is_placed and not needs_mapping:
@@ -222,10 +234,7 @@ class Servers:
         if server.is_new:
             self._restore(server.cell, row)
         sql.update("instances", {"uuid": row.uuid}, {**changes, "updated_at": NOW})
-        for key, value in hardware.items():
-            entry = {"instance_uuid": row.uuid, "key": key, "deleted": 0}
-            sql.delete("instance_system_metadata", entry)
-            sql.insert("instance_system_metadata", {**NEW, **entry, "value": label(value)})
+        instances.set_properties(sql, self.work.writer(self.api), row.uuid, hardware)
         if server.is_half_built:  # Its mappings may lack their devices' names, and the volumes that nova made for it.
             for device in self.own_devices.get(row.uuid, ()):
                 sql.update("block_device_mapping", {"id": device, "deleted": 0}, GONE)
@@ -237,15 +246,22 @@ class Servers:
             sql.update("instance_extra", {"instance_uuid": row.uuid}, instances.flavor_column(flavor))
             self._resize_request(server)
         if "image_ref" in changes:
-            path = ("nova_object.data", "image", "nova_object.data", "id")
-            self.work.writer(self.api).merge_json(
-                "request_specs", {"instance_uuid": row.uuid}, "spec", path, json.dumps(fact["image"])
-            )
+            instances.request_image(self.work.writer(self.api), fact)
         if needs_mapping:
-            instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell])
+            instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell], ports)
         if resized or not is_placed:
             resources = flavor.resources(from_volume=not fact["image"])
             self.placement.put(server, hypervisor.provider, resources, resized=resized)
+
+    def _former_properties(self, fact: Fact, is_sure: bool) -> dict[str, str]:
+        """Those to remove, with empty values. Unless `is_sure`, the VM may not have been rebuilt at all."""
+        recorded, ports = self.hardware.get(fact["vm"], {}), self.work.evidence.ports_by_vm.get(fact["vm"], [])
+        if is_sure:
+            doubts = [f"whether its new image has {each}" for each in properties.unproven(fact, recorded)]
+            doubts += properties.added_to_cards(ports, recorded)
+            if doubts:
+                self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: {', '.join(doubts)}")
+        return dict.fromkeys(properties.disproved(fact, ports, recorded, instances.hardware_of(fact, ports)), "")
 
     def _resize_request(self, server: Server) -> None:
         """Keeps the rest of the request, which has the owner's zone and server group."""

@@ -53,6 +53,10 @@ def condition(where: Columns) -> str:
     return " AND ".join(test(column, value) for column, value in where.items())
 
 
+def _member(path: Sequence[str]) -> str:
+    return literal("$" + "".join(f'."{step}"' for step in path))
+
+
 class Script:
     def __init__(self) -> None:
         self.lines: list[str] = []
@@ -101,10 +105,13 @@ class Writer:
 
     def merge_json(self, table: str, where: Columns, column: str, path: Sequence[str], value: object) -> None:
         """Replace one member of a JSON document."""
-        member = literal("$" + "".join(f'."{step}"' for step in path))
+        member = _member(path)
         self.update(
             table, where, {column: Raw(f"JSON_SET({name(column)}, {member}, JSON_EXTRACT({literal(value)}, '$'))")}
         )
+
+    def remove_json(self, table: str, where: Columns, column: str, path: Sequence[str]) -> None:
+        self.update(table, where, {column: Raw(f"JSON_REMOVE({name(column)}, {_member(path)})")})
 
     def reorder(self, table: str, where: Columns, column: str, values: list[str]) -> None:
         """The rows with these values exchange their ids, so that those rise in this order. Some may be missing."""

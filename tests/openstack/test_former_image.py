@@ -1,0 +1,97 @@
+"""A rebuilt VM's record keeps nothing of its former image from which nova would build another machine."""
+
+import json
+
+import pytest
+
+from tests.openstack.samples import locked
+from tests.openstack.test_as_it_runs import rest_on
+from tests.openstack.test_kept_from_the_dump import with_rows
+from tests.openstack.test_understood import OTHER, statements
+
+METADATA = "`nova`.`instance_system_metadata`"
+Q35, LATER = "pc-q35-7.2", "2027-01-06 00:00:00"
+
+
+def with_notes(vm, **notes):
+    rows = (f"(NULL,NULL,NULL,{9000 + n},'{vm}','{key}','{notes[key]}',0)" for n, key in enumerate(notes))
+    return with_rows(instance_system_metadata=",\n".join(rows))
+
+
+def add_drive(export, name, bus):
+    drive = {"device": "sda", "bus": bus, "kind": "cdrom", "source": f"vms/{export.vm(name)}_disk.config"}
+    export.change("vms", {"name": name}, disks=json.dumps([*json.loads(export.one("vms", name=name)["disks"]), drive]))
+    return export.vm(name)
+
+
+def removed(script, vm):
+    keys = [{line.split("'")[3] for line in statements(script, vm, f"{verb} {METADATA}")} for verb in ("FROM", "INTO")]
+    return keys[0] - keys[1]
+
+
+@pytest.mark.parametrize("name", ["steady", "holder", "pioneer"])
+@pytest.mark.parametrize("boots_from_volume", [False, True])
+def test_a_config_drive_keeps_its_bus(complete, repair, name, boots_from_volume):
+    vm = add_drive(complete, name, "scsi")
+    complete.change("vms", {"vm": vm}, machine_type=Q35, **{"image": ""} if boots_from_volume else {})
+    script, report = repair(complete)
+    assert statements(script, vm, "'image_hw_cdrom_bus', 'scsi'") and vm not in locked(report)
+    assert statements(script, vm, "`instances`", "`config_drive`", "'True'")
+
+
+@pytest.mark.parametrize("name", ["steady", "pioneer"])
+def test_a_resize_builds_the_same_machine(complete, repair, name):
+    complete.change("vms", {"name": name}, machine_type=Q35, firmware="uefi")
+    script, _ = repair(complete)
+    for key, value in (("hw_machine_type", Q35), ("hw_firmware_type", "uefi")):
+        assert statements(script, complete.vm(name), "`request_specs`", key, value)
+
+
+@pytest.mark.parametrize("base", ["", OTHER], ids=["raw", "qcow2"])
+def test_what_the_domain_lacks_is_removed(complete, repair, base):
+    vm = rest_on(complete, "steady", base, image=OTHER, vcpus="2")
+    complete.change("ports", {"vm": vm}, model="virtio")
+    former = {"image_os_secure_boot": "required", "image_hw_tpm_version": "2.0", "image_os_type": "windows"}
+    former |= {"image_hw_scsi_model": "virtio-scsi", "image_hw_vif_multiqueue_enabled": "true"}
+    script, report = repair(complete, with_notes(vm, **former, image_hw_watchdog_action="disabled"))
+    assert removed(script, vm) == former.keys() and vm not in locked(report)
+    assert statements(script, vm, "`os_type` = NULL") and statements(script, vm, "JSON_REMOVE", "os_secure_boot")
+
+
+def test_what_it_still_has_stays(complete, repair):
+    vm = rest_on(complete, "steady", OTHER, image=OTHER, features="devices/channel", scsi_model="virtio-scsi")
+    text = with_notes(vm, image_hw_qemu_guest_agent="yes", image_hw_scsi_model="virtio-scsi")
+    assert not removed(repair(complete, text)[0], vm)
+
+
+@pytest.mark.parametrize(("base", "is_rebuilt"), [(OTHER, True), ("", False)], ids=["rebuilt", "unshelved"])
+def test_what_no_agent_reports_locks_a_rebuilt_vm(complete, repair, base, is_rebuilt):
+    vm = rest_on(complete, "steady", base, image=OTHER)
+    _, report = repair(complete, with_notes(vm, image_hw_cpu_sockets="2"))
+    assert (vm in locked(report)) == ("hw_cpu_sockets=2" in report) == is_rebuilt
+
+
+def test_so_do_queues_that_its_record_lacks(complete, repair):
+    vm = rest_on(complete, "steady", OTHER, image=OTHER)
+    complete.change("ports", {"vm": vm}, features="driver/queues")
+    assert vm in locked(repair(complete)[1])
+
+
+def test_an_older_agents_silence_disproves_nothing(complete, repair):
+    complete.change("vms", {"vm": (vm := complete.vm("steady"))}, machine_type=Q35)
+    script, report = repair(complete, with_notes(vm, image_hw_tpm_version="2.0"))
+    assert removed(script, vm) == {"image_hw_cdrom_bus"} and vm in locked(report)
+
+
+def test_a_vm_that_was_not_rebuilt_keeps_everything(complete, repair):
+    vm = rest_on(complete, "steady", "")
+    text = with_notes(vm, image_os_secure_boot="optional", image_hw_cpu_sockets="2")
+    assert not statements(repair(complete, text)[0], vm)
+
+
+@pytest.mark.parametrize(("since_the_dump", "snapshot"), [(True, "other"), (True, OTHER), (False, "other")])
+def test_a_disk_with_no_base_locks_a_vm_that_may_have_been_rebuilt(complete, repair, since_the_dump, snapshot):
+    vm = rest_on(complete, "steady", "", image=OTHER, **{"created": LATER} if since_the_dump else {})
+    script, report = repair(complete, with_notes(vm, shelved_image_id=snapshot))
+    assert (vm in locked(report)) == (since_the_dump and snapshot != OTHER)
+    assert not statements(script, vm, "'error'")
