@@ -41,19 +41,27 @@ A sender that still waits asks again, which is then fresh, so programs written f
 gets the present index as its `after`, so it cannot land late from inside a replica that is cut off either. The test is `tests/outsider/test_late_raw_decision.py`.
 It costs one read for each such decision, and a 429 on an idle connection after someone else's word on the same subject.
 
-**Within 2 s.** The replica allowed 2 s, because its store may not yet have applied what the sender has just decided at another. So a decision
-that was countermanded within those 2 s could still land last. Now a word that was applied in them passes for the older one only if it was proposed before
-the connection was last heard, by the time of day in its entry. That time can only add a 429, and no entry's meaning rests on it.
-`test_so_is_one_that_was_countermanded_at_once` shows this on real processes. All four of its cases failed before.
+**Within 2 s.** The replica first allowed 2 s, because its store may not yet have applied what the sender has just decided at another. So a decision
+that was countermanded within those 2 s could still land last (`test_so_is_one_that_was_countermanded_at_once`). The next attempt asked whether the newer word had been proposed
+before the connection was last heard, by the time of day in its entry. That failed if the other replica's clock was behind. No rule on what the replica then saw could do better:
+a healthy script at a lagging store looked the same.
 
-**Cost.** A connection that lay idle while its subject was decided on another gets the 429 at once, where it had 2 s of grace. A script that waits for each answer, on
-one connection or on a new one each time, gets none, unless its replica lags and the other's clock is ahead.
+**So the replica now catches up first.** Before a TLS handshake of the API, its store does a linearizable read. Nothing can be sent before the handshake, so whatever the sender had
+decided elsewhere is applied by then, and any word that is applied later sheds the request. No clock is compared. The wait is at most 2 s, and is skipped while the replica
+is not serving. Giving up on it can only add a 429.
 
-**Still open** (`tests/ledger/test_late_limits.py`, expected to fail). The newer decision went to another replica, whose clock is behind. The gap is as wide as that
-error, and 2 s at most. The late copy's replica then sees what it sees of a healthy script while its own store lags: the same entry with the same time, applied at the
-same moment, and the same request. So no rule on what it sees can pass one and shed the other. Two ways to change what it sees were not tried:
+**Tests.** `test_also_at_a_replica_whose_clock_is_behind` on real processes, `tests/ledger/test_late_limits.py` and `tests/api/test_catching_up.py`.
 
-| Way | Price |
-| --- | --- |
-| Shed whenever the word was applied after the connection was heard | A script with no retry, as 0.3.0 allowed, fails whenever a follower is some milliseconds behind |
-| Hold each TLS handshake until the store has caught up with a quorum | The role is not known by then, so every client and stranger costs a read, and waits when there is no quorum |
+**Cost.** One read for each new connection, a stranger's too. Single runs on an overloaded machine, with one replica's clock a minute behind:
+
+| | Before | After |
+| --- | --- | --- |
+| The late copy | 200, and it undid the newer decision | 429 |
+| 429s in 60 raw decisions in a row, each on a new connection to the next replica | 2 | 0 |
+| A raw decision at a replica whose store or log is stopped for 1 s | 200 | 200 |
+| Connecting and `GET replica`, median of 31 | 28 ms | 30 ms |
+| Connecting and `GET machine`, just after the store or the log is stopped | 0.1 s | 2.1 s or 1.7 s |
+
+A connection that lay idle while its subject was decided on another gets a 429. So may one whose last answer needed no quorum, such as `replica`, if its store lagged.
+
+**Not tried.** Holding each decision's answer for 2 s would do the same with no cost to readers, but would slow every script.

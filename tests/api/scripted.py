@@ -91,6 +91,9 @@ class Scripted:
     def replica(self):
         return msgspec.structs.replace(status().replica, serving=self.serving)
 
+    async def catch_up(self):
+        pass
+
     def revocations(self):
         return self.revoked_serials
 

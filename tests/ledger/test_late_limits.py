@@ -48,20 +48,14 @@ def is_shed(operator, monkeypatch, *, proposed_s, applied_s, arrives_s):
     return False
 
 
-BEHIND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-request-undoes-newer.md")
-
-
-@pytest.mark.parametrize(
-    ("proposed_s", "applied_s"), [(0.01, 0.02), (1, 1), (3600, 1), (-3600, 3), pytest.param(-3600, 1, marks=BEHIND)]
-)
+@pytest.mark.parametrize(("proposed_s", "applied_s"), [(0.01, 0.02), (1, 1), (3600, 1), (-3600, 3), (-3600, 1)])
 def test_a_late_decision_with_no_after_does_not_undo_a_newer_one(operator, monkeypatch, proposed_s, applied_s):
     assert is_shed(operator, monkeypatch, proposed_s=proposed_s, applied_s=applied_s, arrives_s=applied_s + 0.1)
 
 
-@pytest.mark.parametrize(("proposed_s", "applied_s"), [(-0.02, -0.01), (-0.02, 1.5), (3600, -0.01), (-3600, 1.5)])
-def test_one_that_followed_it_passes_although_the_store_lags_or_a_clock_is_wrong(
-    operator, monkeypatch, proposed_s, applied_s
-):
+@pytest.mark.parametrize(("proposed_s", "applied_s"), [(-0.02, -0.01), (3600, -0.01), (-3600, -0.01)])
+def test_one_that_followed_it_passes_although_a_clock_is_wrong(operator, monkeypatch, proposed_s, applied_s):
+    """If the store lags, the connection counts from when it has caught up: see tests/api/test_catching_up.py."""
     assert not is_shed(operator, monkeypatch, proposed_s=proposed_s, applied_s=applied_s, arrives_s=1.6)
 
 

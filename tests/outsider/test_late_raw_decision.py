@@ -5,9 +5,10 @@ import time
 
 import pytest
 
-from rollcall.replica.store.service import PROMPT_S
+from rollcall.replica.api.server import CATCH_UP_S
 from tests.outsider.cloud import ask, until
 from tests.outsider.small_cloud import SUBNET, rebuilt, setting_up
+from tests.outsider.test_expiry_ends_links import clocked
 
 ATTEST, READMIT = ({"act": act, "hosts": ["b"]} for act in ("attest", "readmit"))
 
@@ -35,7 +36,7 @@ def test_a_late_copy_is_shed_and_its_sender_may_ask_again(tmp_path, connection_i
             with setting_up():
                 slow.connect()
                 assert connection_is == "new" or ask(slow, "/v1/status")[0] == 200
-                time.sleep(2 * PROMPT_S)  # At least: its sender gives up, while a link holds the request.
+                time.sleep(2 * CATCH_UP_S)  # At least: its sender gives up, while a link holds the request.
                 decide(cloud, "the second try", ATTEST)
                 decide(cloud, "readmitted", READMIT)
             first_try = {"id": "first", "what": ATTEST, "why": "the first try"}
@@ -57,5 +58,18 @@ def test_so_is_one_that_was_countermanded_at_once(tmp_path, elsewhere, is_repeat
             if is_repeated:
                 decide(cloud, "the second try", ATTEST, elsewhere)
             decide(cloud, "readmitted", READMIT, elsewhere)
+        status, _ = ask(slow, "/v1/decide", {"id": "first", "what": ATTEST, "why": "the first try"})
+        assert (status, last_word(cloud)) == (429, "readmitted")
+
+
+def test_also_at_a_replica_whose_clock_is_behind(tmp_path):
+    with clocked(tmp_path) as cloud, contextlib.closing(cloud.connect(0)) as slow:
+        with setting_up():
+            cloud.kill("b")
+            until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("covered") == 1)
+            cloud.set_clocks(-60, 1)
+            decide(cloud, "at first", ATTEST)
+            assert ask(slow, "/v1/status")[0] == 200
+            decide(cloud, "readmitted", READMIT)
         status, _ = ask(slow, "/v1/decide", {"id": "first", "what": ATTEST, "why": "the first try"})
         assert (status, last_word(cloud)) == (429, "readmitted")

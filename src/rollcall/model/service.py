@@ -20,6 +20,9 @@ class Service(Protocol):
     def turned_away(self, peer: str, reason: str) -> None:
         """Add a refused caller to the audit log, at a bounded rate."""
 
+    async def catch_up(self) -> None:
+        """Wait until this store has applied what is committed, if a quorum says how much that is."""
+
     async def status(self) -> views.Status: ...
     async def hosts(self) -> list[views.HostView]: ...
     async def scopes(self) -> list[views.ScopeView]: ...

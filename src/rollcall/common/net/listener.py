@@ -8,7 +8,8 @@ import asyncio
 import socket
 import ssl
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack
 from dataclasses import dataclass
 
 import structlog
@@ -35,6 +36,7 @@ class Policy:
     shares_port: bool = True
     has_room: Callable[[], bool] = lambda: True  # If not, new connections are closed at once.
     on_refusal: Callable[[str, ssl.SSLError], None] = _log_refusal
+    before_handshake: Callable[[], Awaitable[None]] | None = None  # Only a `Listener` waits for it.
 
 
 class Acceptor(ABC):
@@ -160,6 +162,11 @@ class Listener(Acceptor):
         timeout_s = self._policy.handshake_timeout_s if self._context else None
         try:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if self._policy.before_handshake:
+                with ExitStack() as if_cancelled:
+                    if_cancelled.enter_context(plain)
+                    await self._policy.before_handshake()
+                    if_cancelled.pop_all()
             await self._loop.connect_accepted_socket(
                 self._protocol, plain, ssl=self._context, ssl_handshake_timeout=timeout_s
             )

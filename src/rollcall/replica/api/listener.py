@@ -4,7 +4,7 @@ import asyncio
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import cast
 
 from aiohttp import web
@@ -42,7 +42,9 @@ class Listener:
         tls: ssl.SSLContext | None,
         on_refusal: Callable[[str, str], None] | None = None,
         shares_port: bool = False,
+        before_handshake: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
+        self._before_handshake = before_handshake
         self._runner = web.AppRunner(app, shutdown_timeout=0.1)
         self._tls, self._on_refusal, self._shares_port = tls, on_refusal, shares_port
 
@@ -57,6 +59,7 @@ class Listener:
             shares_port=self._shares_port,
             has_room=lambda: len(server.connections) < MAX_CONNECTIONS,
             on_refusal=self._refused,
+            before_handshake=self._before_handshake,
         )
         self._listener = listener.Listener(address, self._tls, lambda: Connection(server), policy)
         self._listener.open()

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from typing import cast
@@ -31,6 +32,7 @@ SHED_PER_S = 250
 LONGEST_SHED_S = {"read": 2.0, "write": 8.0}  # Within what a client allows for one attempt.
 STREAM_STALL_S = 60
 RELOAD_REVOCATIONS_S = 1
+CATCH_UP_S = 2.0  # How long a handshake waits for the store. Less than a client does for the handshake.
 _ROLES = {route.path: route.role for route in ROUTES}
 _CALLER = web.RequestKey("caller", tls.Identity)
 log = structlog.get_logger()
@@ -60,6 +62,12 @@ class Api:
             self._reload_at = now + RELOAD_REVOCATIONS_S
             self._revocations.load()
         return self._revocations.documents
+
+    async def catch_up(self) -> None:
+        """So that what a caller decided at another replica before it dialled counts as older than this connection."""
+        if self.standing.replica().serving:
+            with suppress(TimeoutError, RollcallError):
+                await asyncio.wait_for(self._service.catch_up(), CATCH_UP_S)
 
     def turn_away(self, peer: str, reason: str) -> None:
         self.monitoring.turned_away()
@@ -179,7 +187,7 @@ async def serve(service: Service, link: StoreLink, board: Board, config: ServerC
     """
     api = Api(service, link, board, config, first)
     context = tls.context(config.credentials, server=True)
-    secure = Listener(api.application(), context, api.turn_away, shares_port=True)
+    secure = Listener(api.application(), context, api.turn_away, shares_port=True, before_handshake=api.catch_up)
     listeners = [await secure.start(config.listen_api)]
     if config.listen_health:
         health = web.Application(middlewares=[http.problems])

@@ -245,7 +245,8 @@ class Driver:
                     weight, began = credit.weight(next(iter(self.node.world.expected), None)), time.monotonic()
                     self.node.on_log(message)
                     self._credit.note(weight, time.monotonic() - began)
-            if (decisions := self.node.world.decisions_at) and decisions[-1][0] > self._indexes[-1][1]:
+            decisions, spoken = self.node.world.decisions_at, self.node.world.state.spoken
+            if max(decisions[-1][0] if decisions else 0, next(reversed(spoken.values()), 0)) > self._indexes[-1][1]:
                 self._note_index()
 
     def _migrates(self, message: log.ToStore) -> bool:

@@ -33,7 +33,6 @@ MAX_WRITES = 256  # Waiting at one replica. More would only lengthen the wait, s
 MAX_JOBS = 20_000
 MAX_SCOPES_LISTED_HERE = 1000  # About 30 ms.
 TURNED_EVERY_S = 0.2
-PROMPT_S = 2.0  # A store may apply a decision this long after another has answered it.
 COMPARED_AT_ONCE = 2000
 
 
@@ -76,6 +75,9 @@ class StoreService:
 
     async def _confirmed(self) -> bool:
         return await self._wait(lambda done: self._node.read(done, time.monotonic()))
+
+    async def catch_up(self) -> None:
+        await self._confirmed()
 
     async def _world(self) -> World:
         if not await self._confirmed():
@@ -265,26 +267,18 @@ class StoreService:
 
     async def _dated(self, decision: requests.Decision, since: float) -> requests.Decision:
         """It does not say what its sender had seen. If it may be older than a word on its subject, it is shed: a sender
-        that still waits asks again, and one that has given up does not."""
+        that still waits asks again, and one that has given up does not. The API has this store `catch_up` before a
+        handshake, so what the sender decided at another replica before it dialled has been applied by `since`."""
         deadline = time.monotonic() + WRITE_S
         while not await self._confirmed():
             if time.monotonic() > deadline:
                 raise self._no_quorum()
         world = self._node.world
         is_repeat = decision.id in world.state.decided_terms
-        if not is_repeat and lateness.is_overtaken(world, decision, self._index_known_by(since)):
+        if not is_repeat and lateness.is_overtaken(world, decision, self._driver.index_by(since)):
             message = "Another decision on the same matter may be newer than this one. Nothing was changed."
             raise Unavailable(message, code="overloaded", next_step="If you still mean it, send it again.")
         return msgspec.structs.replace(decision, after=world.state.index)
-
-    def _index_known_by(self, since: float) -> int:
-        """How far the log may have come by then. What this store applied just afterwards may have been answered before,
-        at another, unless it had not even been proposed."""
-        world, index_by, now = self._node.world, self._driver.index_by, time.monotonic()
-        applied, time_of_day = index_by(since), time.time() - (now - since)
-        later = (index - 1 for index, at in world.decisions_at if index > applied and at > time_of_day)
-        at_most = index_by(since + PROMPT_S) if since + PROMPT_S < now else world.state.index
-        return min(next(later, at_most), at_most)
 
     async def _call_for_seal(self) -> None:
         index, deadline, again_at = (await self._world()).state.index, time.monotonic() + WRITE_S, 0.0
