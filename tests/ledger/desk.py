@@ -47,10 +47,10 @@ def new_id(name):
 
 
 class Desk:
-    def __init__(self, backup=None, order=True, roster=True, thorough=True):
+    def __init__(self, backup=None, order=True, roster=True, thorough=True, across=True):
         """Few tests cable their fleet. So with `roster`, the operator confirms a backup's list of hosts.
-        Without `thorough`, the order is as 0.4.0 wrote it."""
-        self._roster, self._thorough = roster, thorough
+        Without `thorough`, the order is as 0.4.0 wrote it, and without `across` so are the decisions."""
+        self._roster, self._thorough, self._across = roster, thorough, across
         self.world, self.log, self.now = World(), [], 0.0
         self._listed_at = 0.0
         self.connections, self._numbers = {}, count(1)
@@ -128,7 +128,7 @@ class Desk:
 
     def decide(self, what):
         id = f"decision-{next(self._numbers)}"
-        self.commit(entries.Decide("operator", requests.Decision(id=id, what=what), wary=True))
+        self.commit(entries.Decide("operator", requests.Decision(id=id, what=what), wary=True, across=self._across))
         decided, problem = self.world.state.decided[id]
         return decided or problem
 

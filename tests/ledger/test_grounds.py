@@ -387,7 +387,7 @@ def test_nor_is_it_removed_if_the_address_is_taken_up_there_after_the_draft():
 def test_a_binding_stays_if_its_port_has_the_address_again_under_any_id(subnet, aware, steps):
     """A log that is not `aware` keeps its meaning."""
     subnets = [{"subnet": name, "network": "n", "cidr": "10.0.0.0/24"} for name in "st"]
-    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "sw")], subnets=subnets))
+    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "sw")], subnets=subnets), across=aware)
     loser = vm("w", "b", ip="10.0.0.5", subnet=subnet)
     bound = [{"subnet": "t", "ip": "10.0.0.5", "port": "w-port", "host": "sw"}]
     desk.join("a", vm("v", "a", ip="10.0.0.5", subnet=subnet))

@@ -6,9 +6,6 @@ from tests.outsider.estate import row
 from tests.outsider.scripted import change, rebuilt
 from tests.outsider.small_cloud import CONTROL, guest, roll_call, setting_up
 
-pytestmark = pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-leftovers-miss-a-holder.md"
-)
 SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
 WIDE = row("subnets", "wide", "n", "10.1.0.0/23", "", "")
 BINDING = row("ips", "s", "10.1.0.5", "vip-port", "sw", "false")

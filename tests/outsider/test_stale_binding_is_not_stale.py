@@ -8,9 +8,6 @@ from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, guest, rebuilt, setting_up
 
-is_open = pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-stale-binding-is-not-stale.md"
-)
 IP = "10.1.0.5"
 SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
 BINDING = row("ips", "s", IP, "port-web", "sw", "false")
@@ -24,9 +21,7 @@ OWNERS = {
 }
 
 
-@pytest.mark.parametrize(
-    "owner", [pytest.param(name, marks=[is_open] * (name != "under any subnet")) for name in OWNERS]
-)
+@pytest.mark.parametrize("owner", OWNERS)
 def test_the_class_leaves_out_a_binding_whose_port_may_have_the_address(tmp_path, owner):
     machines = {
         "a": ("hypervisor", WEB if CONTROL else OWNERS[owner]),

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from rollcall.model.signed import Approval, contents
 from rollcall.model.tables import COLUMNS, Key, Row, row_key, unpack_attributes
-from rollcall.replica.ledger import absences, proofs, traces, unsure, verdicts
+from rollcall.replica.ledger import absences, proofs, traces, unbinding, unsure, verdicts
 from rollcall.replica.ledger.cover import Windows, join
 from rollcall.replica.ledger.reported import JUDGED, Claim
 from rollcall.replica.ledger.state import Job
@@ -128,6 +128,8 @@ class Grounds:
                 return f"{user} what it would {step.action}"
             if (self._tidies or table == "exports") and (blind := unsure.unseen_users(self._world, table, row)):
                 return f"{blind[0]} cannot see whether it uses what it would {step.action}"
+            if table == "ips" and (reason := self._to_any_unbind(step, row)):
+                return reason
         return ""
 
     def _to_duplicate(self, step: Approval, repeated: bool) -> str:
@@ -141,13 +143,26 @@ class Grounds:
             is_over = is_over and self._trouble(table, key) != "conflict"  # Its binding may be in another subnet.
         if is_over:
             return "the conflict is over"
-        for subnet, ip, port, *_ in _rows(step.rows, "ips") if step.action == "unbind" else ():
-            claims = world.claims.current("ips", (subnet, ip))
-            if world.claims.notes.across:
-                claims = claims + world.spaces.elsewhere((subnet, ip))
+        for row in _rows(step.rows, "ips") if step.action == "unbind" else ():
+            claims, port = world.claims.current("ips", row[:2]), row[2]
             if any(c.role == "claim" and c.row[2] == port for c in claims) or self._trouble("ports", (port,)):
                 return f"port {port} has the address, or may be on its way to a host with it"
+            if reason := self._to_any_unbind(step, row):
+                return reason
         return ""
+
+    def _to_any_unbind(self, step: Approval, row: Row) -> str:
+        """A log from before `across` knows only the other checks."""
+        world = self._world
+        if not world.claims.notes.across:
+            return ""
+        if step.kept:
+            reason, port = unbinding.against_duplicate(world, row, _rows(step.kept, "ips")), row[2:3]
+            former = [] if world.claims.current("ports", port) else world.claims.find("ports", port)
+        else:
+            reason, former = unbinding.against_leftover(world, row), unbinding.mentions(world, row)
+        hosts = [claim.source.host for claim in former if _is_lost_since(step, claim)]
+        return reason or (f"a port that may need {row[1]} has left {hosts[0]} since the draft" if hosts else "")
 
     def _may_yet_go(self, table: str, row: Row) -> bool:
         """A step that has begun outlasts its approval. It is over only once the row has left its host."""
@@ -190,9 +205,7 @@ class Grounds:
         return "a provision under way needs" * any(job.host in clients for job in jobs)
 
     def _has_left_since(self, step: Approval, claim: Claim) -> bool:
-        """With no proof that it is gone. The operator has given up only on what had left by the draft."""
-        end = claim.ending
-        return bool(self._tidies and end and end.log_index > step.drafted and traces.is_in_doubt(end))
+        return self._tidies and _is_lost_since(step, claim)
 
     def _attachments(self, export: Row) -> list[Claim]:
         return self._world.claims.find("attachments", export[:1])
@@ -200,6 +213,12 @@ class Grounds:
     def _trouble(self, table: str, key: Key) -> str:
         found = self._world.troubles_of(table, key).found[table].get(key)
         return found.reason if found else ""
+
+
+def _is_lost_since(step: Approval, claim: Claim) -> bool:
+    """With no proof that it is gone. The operator has given up only on what had left by the draft."""
+    end = claim.ending
+    return bool(end and end.log_index > step.drafted and traces.is_in_doubt(end))
 
 
 def _among(row: Row, rows: list[Row]) -> bool:

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.model.tables import Row
-from rollcall.replica.ledger import absences, left_out, traced, traces, unplaced, unsure, verdicts
+from rollcall.replica.ledger import absences, left_out, traced, traces, unbinding, unplaced, unsure, verdicts
 from rollcall.replica.ledger.chains import within
 from rollcall.replica.ledger.column import Numbers, view
 from rollcall.replica.ledger.grounds import Promised, blind_to_guests, is_open_to_all
@@ -50,8 +50,7 @@ def bindings(world: World, addresses: census.Census) -> list[Claim]:
 
 def _is_held(world: World, binding: Claim) -> bool:
     """As a virtual IP is, with no port, under this subnet's id or another."""
-    key = binding.row[:2]
-    return any(claim.role != "binding" for claim in world.claims.current("ips", key) + world.spaces.elsewhere(key))
+    return bool(unbinding.against_leftover(world, binding.row))
 
 
 def _to_absent_ports(world: World, bindings: Numbers) -> Numbers:

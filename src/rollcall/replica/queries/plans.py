@@ -20,6 +20,7 @@ from rollcall.replica.queries.steps import Move, Steps
 MAX_STEPS = 10_000
 _MAX_NAMED = 100
 _THE_REST = f" (the first {MAX_STEPS:,} steps: apply it, and draft again for the rest)"
+_LEFT_OUT = {"no-holder": "no host has the side to keep", "may-be-held": "the binding that would go may be in use"}
 
 
 def _plan(world: World, title: str, steps: list[Step]) -> Plan:
@@ -99,9 +100,7 @@ def _obstacle(world: World, steps: Steps, cause: conflicts.Cause, keep: str | No
         if any(verdicts.judge(world, "ports", (port,)).state == "unknown" for port in bare):
             return "the port that the registrar binds it to is unknown"
     if refusal := steps.why_not(cause.table, cause.key, cause.sides, keep):
-        return (
-            "no host has the side to keep" if refusal.code == "no-holder" else "a host has no way to carry out its step"
-        )
+        return _LEFT_OUT.get(refusal.code, "a host has no way to carry out its step")
     return ""
 
 

@@ -8,7 +8,7 @@ from rollcall.model.errors import Refused
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.model.views import Step
-from rollcall.replica.ledger import unsure, verdicts
+from rollcall.replica.ledger import unbinding, unsure, verdicts
 from rollcall.replica.ledger.columns import PARENT_COLUMN
 from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.state import Source
@@ -134,13 +134,19 @@ class Steps:
             if hosts := verdicts.judge(self._world, "ports", (port,)).waiting_for:
                 message = f"The registrar binds it to port {port}, which may have it on {hosts[0]}."
                 raise Refused(message, code="host-unreachable", next_step="See what `rollcall queue` says of that.")
+        kept, unassigned = [claim.row for claim in sides[keep]], [claim for claim in losers if claim.role == "claim"]
+        for row in (claim.row for claim in losers if claim.role == "binding"):
+            if reason := unbinding.against_duplicate(self._world, row, kept, unassigned):
+                next_step = "Clear that up first. If two guests have the address, change it in one, or delete one."
+                message = f"The binding to port {row[2]} may be in use: {reason}."
+                raise Refused(message, code="may-be-held", next_step=next_step)
         losers.sort(key=lambda claim: claim.role != "claim")  # A port is unbound only once it has lost the address.
         return [("unassign" if claim.role == "claim" else "unbind", claim) for claim in losers]
 
     def _check_kept(self, sides: conflicts.Sides, keep: str) -> None:
         """Removing the other sides must leave something that is known to be there."""
         if not (users := [claim.source for claim in sides[keep] if claim.role == "claim"]):
-            message = f"No host has it on {keep}, so keeping that would leave it with nobody."
+            message = f"No host is known to have it on {keep}, so keeping that could leave it with nobody."
             raise Refused(message, code="no-holder", next_step="Keep a port that has the address.")
         for source in users:
             self._check_answers(source)
