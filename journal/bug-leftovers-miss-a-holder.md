@@ -18,4 +18,7 @@ describes "overlaps everything on its ports' network", and a VM in flight keeps 
 `_port_networks` reads only claims, and `Spaces.networks` is not asked. It also takes only current rows, and neither `leftovers._is_held` nor `Grounds._to_unbind` asks
 whether the address is in trouble under another id. Under `*` a flight does protect it, through `verdicts.in_any_subnet`.
 
-**Test.** `tests/outsider/test_leftovers_miss_a_holder.py`. It passes if both subnets state their network, and the VM stays.
+**Fix.** [One rule for every plan that unbinds](bug-stale-binding-is-not-stale.md), where the cost is too. It finds other subnets as a provision does, by `Spaces.namers` and
+`may_share`, and reads ended rows as well. Writing it showed one more case: a host that became `unsure` of its addresses after the draft did not stop the step.
+
+**Tests.** `tests/outsider/test_leftovers_miss_a_holder.py` and `tests/ledger/test_unbinding.py`.

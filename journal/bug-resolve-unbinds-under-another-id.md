@@ -8,6 +8,7 @@
 **Cause.** `Grounds._to_duplicate` sought the port's claim only under the binding's own key.
 
 **Fix.** It also asks `Spaces.elsewhere`, as the check of a leftover does. This is in `apply`, so it hangs on `across`, a new field of decisions.
+[A wider rule](bug-stale-binding-is-not-stale.md) has since taken its place, under the same field.
 
 **Cost.** One more field in a log entry and in a snapshot.
 
