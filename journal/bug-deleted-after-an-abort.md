@@ -1,0 +1,14 @@
+# After an aborted migration, a VM that was seen to be deleted reads `unknown`
+
+**Found by** an independent tester (a model), part: clients' records under load and faults.
+
+**How it shows.** A live migration is aborted, and the destination's agent sees its `migrating-in` copy go with no cause, as libvirt's does. The VM runs on, and reads
+`live`. Later it is deleted, with a cause, and its binding stays, as it does after `plan delete`. It reads `unknown` (`unconfirmed`) and the cloud `open`, until
+`plan leftovers` or `abandon`. No fault is needed. Under load, an unused export of its volume had the same effect.
+
+**The promise.** 6. By rule 4 of the evidence, a VM with no open flight that was seen to be deleted is `absent`, and a copy that was only `migrating-in` needs no arrival.
+
+**Cause.** `flights.rival_flights` leaves out an `ABORTED` stay, but `flights.unexplained` does not, since `NO_CAUSE` includes it. So the copy counts as a VM that left
+unseen, and `traces.of` takes the binding for its trace. A stay that was seen to begin, with no id, hides this by passing for the copy's arrival.
+
+**Test.** `tests/outsider/test_deleted_after_an_abort.py`.
