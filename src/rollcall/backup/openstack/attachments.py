@@ -26,6 +26,7 @@ class Attachments:
         self._devices = {(row.volume_id, row.instance_uuid): row for row in devices if row.volume_id}
         self._vms = {row.uuid for cell in work.databases.all("nova") for row in cell.current(schema.Instance)}
         self.attached: set[str] = set()  # The volumes that have an attachment after the repair.
+        self.users: dict[str, set[str]] = defaultdict(set)  # By volume, the VMs that have it after the repair.
         self.changed: set[str] = set()
         self.held: set[str] = set()  # The volumes whose record may not be true after the repair.
 
@@ -39,8 +40,11 @@ class Attachments:
                 self.attached.add(volume)
             elif key not in facts and self._has_ended(volume, vm):
                 self._detach(volume, vm)
+                continue
             else:
                 self._keep(volume, vm, is_seen=key in facts)
+            if key in facts or key in self._devices:
+                self.users[volume].add(vm)
 
     def _keep(self, volume: str, vm: str, *, is_seen: bool) -> None:
         if any(record.attach_status == "attached" for record in self._records.get((volume, vm), ())):

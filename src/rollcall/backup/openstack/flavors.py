@@ -41,13 +41,19 @@ class Flavors:
         for spec in api.rows(schema.ExtraSpec):
             self._specs[spec.flavor_id][spec.key] = spec.value
 
-    def has_changed(self, row: schema.Instance, vm: Fact) -> bool:
-        """Whether the domain names another flavor than the record does. Sizes alone do not show its extra specs."""
+    def lacks(self, row: schema.Instance) -> bool:
+        return row.instance_type_id not in self._by_id
+
+    def has_changed(self, row: schema.Instance, vm: Fact, own_name: str) -> bool:
+        """Whether the domain names another flavor than the record does. Sizes alone do not show its extra specs.
+
+        `own_name` is that of the record's flavor, if that has been deleted.
+        """
         if not vm["flavor"]:
             return False
         sizes = {"vcpus": row.vcpus, "ram_mb": row.memory_mb, "root_gb": row.root_gb, "ephemeral_gb": row.ephemeral_gb}
         old = self._by_id.get(row.instance_type_id)
-        is_renamed = old is not None and old.name != vm["flavor"]
+        is_renamed = (old.name if old else own_name) not in ("", vm["flavor"])
         return is_renamed or any(vm[name] and int(vm[name]) != int(size or 0) for name, size in sizes.items())
 
     def of(self, vm: Fact) -> Flavor:

@@ -41,7 +41,7 @@ def adds_something(key: str, value: str) -> bool:
 def disproved(vm: Fact, ports: list[Fact], recorded: dict[str, str], seen: dict[str, str]) -> list[str]:
     """Those whose effect the domain lacks, or cannot have. `seen` are those that it shows."""
     stale = [key for key, value in recorded.items() if value == "ide" and "q35" in vm["machine_type"]]
-    if _names_features(vm):
+    if names_features(vm):
         features = {word for fact in (vm, *ports) for word in fact["features"].split()}
         stale += [key for key in recorded if key == _SCSI or (key in _SHOWN_AS and _SHOWN_AS[key] not in features)]
     may_show_queues = vm["vcpus"] != "1" and any(port["model"] == "virtio" for port in ports)
@@ -50,7 +50,7 @@ def disproved(vm: Fact, ports: list[Fact], recorded: dict[str, str], seen: dict[
 
 def unproven(vm: Fact, recorded: dict[str, str]) -> list[str]:
     """Those that the new image may have or lack."""
-    unknown = _UNREPORTED if _names_features(vm) else (*_UNREPORTED, *_SHOWN_AS)
+    unknown = _UNREPORTED if names_features(vm) else (*_UNREPORTED, *_SHOWN_AS)
     return [f"{key.removeprefix('image_')}={recorded[key]}" for key in unknown if key in recorded]
 
 
@@ -59,6 +59,6 @@ def added_to_cards(ports: list[Fact], recorded: dict[str, str]) -> list[str]:
     return ["cards with several queues"] * (has_queues and _QUEUES not in recorded)
 
 
-def _names_features(vm: Fact) -> bool:
+def names_features(vm: Fact) -> bool:
     """An agent of 0.3.0 reports neither those nor a disk's base."""
     return any(disk.base is not None for disk in disks(vm))

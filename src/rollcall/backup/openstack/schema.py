@@ -82,6 +82,15 @@ class Instance(SoftDeleted, frozen=True):
     updated_at: str = ""
 
 
+class InstanceExtra(SoftDeleted, frozen=True):
+    table = "instance_extra"
+    instance_uuid: str
+    flavor: str = ""
+    numa_topology: str = ""
+    pci_requests: str = ""
+    resources: str = ""
+
+
 class ComputeNode(SoftDeleted, frozen=True):
     table = "compute_nodes"
     host: str
@@ -425,7 +434,7 @@ class VolumeNote(SoftDeleted, frozen=True):
 
 # What every database of a service has. The first is the one by which it is known.
 OF_SERVICE: dict[str, tuple[type[Record], ...]] = {
-    "nova": (Instance, ComputeNode, BlockDevice, Service, SystemMetadata, InfoCache, Migration),
+    "nova": (Instance, ComputeNode, BlockDevice, Service, SystemMetadata, InfoCache, Migration, InstanceExtra),
     "nova_api": (InstanceMapping, CellMapping, BuildRequest, Flavor, ExtraSpec),
     "placement": (Provider, Allocation),
     "neutron": (

@@ -115,8 +115,10 @@ class Security:
         }
         self._secured = {row.port_id for row in database.rows(schema.PortSecurity)} - self._unsecured
         self._further: dict[str, list[str]] = defaultdict(list)  # A port's pairs, and an address group's ranges.
+        self._pairs: dict[str, list[str]] = defaultdict(list)  # By port, as in the dump.
         for pair in database.rows(schema.AddressPair):
             self._further[pair.port_id].append(pair.ip_address)
+            self._pairs[pair.port_id].append(pair.ip_address)
         for entry in database.rows(schema.GroupAddress):
             self._further[entry.address_group_id].append(entry.address)
         self._groups: dict[str, set[str]] = defaultdict(set)  # By port.
@@ -153,7 +155,7 @@ class Security:
         }
         self._lists = self._lists_in(views)
         self._drop_former_members()
-        self._drop_gone_members(database.rows(schema.AddressPair))
+        self._drop_gone_members(database.rows(schema.AddressPair), views)
         # A port's own flows do not show a group that only other ports' rules name. Theirs list its members.
         self._group_of, self._wider_of = cache(self._find_group), cache(self._wider)
         self._listed_in: dict[tuple[str, str], set[str]] = defaultdict(set)
@@ -220,7 +222,7 @@ class Security:
                         self._hold(port, fact, server, "has changed its security groups", Doubt.INEXACT)
         self._sure_of.clear()
 
-    def _drop_gone_members(self, pairs: Iterable[schema.AddressPair]) -> None:
+    def _drop_gone_members(self, pairs: Iterable[schema.AddressPair], naming: set[tuple[View, frozenset[str]]]) -> None:
         """A port that seems gone is kept, and its addresses are withheld. Anyone may have those of its pairs by now."""
         unlisted: dict[str, set[tuple[str, str]]] = defaultdict(set)  # By group, its ports and their pairs.
         for pair in pairs:
@@ -234,13 +236,18 @@ class Security:
             if fact.reported and fact["firewall"] not in ("", "off") and (server := self.work.servers.get(fact["vm"]))
             for group in self._groups.get(port, ())
         }
+        rules = [(view, rule) for view, holder in views if view.is_current for rule in self._rules_of(holder, view)]
+        rules += [  # A host's rule that the dump lacks will name its group too.
+            (view, seen._replace(remote=f"@{self._find_group(seen, view, own)}"))
+            for view, own in (naming if unlisted else ())
+            for seen in _parse(view.firewall)
+            if view.is_current and seen.members
+        ]
         shut_out = {
             (port, rule.group, text)
-            for view, holder in views
-            for rule in (self._rules_of(holder, view) if view.is_current else ())
+            for view, rule in rules
             for port, text in unlisted.get(rule.group, ())
-            if str((pair_range := _network(_as_listed(text))).version) == rule.version
-            and not rule.is_within(each for each in _parse(view.firewall) if _admitted(each).may_have(pair_range))
+            if _shuts_out(view, rule, text)
         }
         for port, group, text in sorted(shut_out):
             if group in self._groups[port]:
@@ -487,8 +494,12 @@ class Security:
         for rule in _parse(view.firewall):
             listed = _admitted(rule).ranges
             rest = {remote for remote in listed if not rule.is_within(each for each, its in given if its.has(remote))}
-            if rest and (group := self._group_of(rule, view, groups)):
-                if not rule.is_within(each for each, _ in given if each.group == group):
+            group = self._group_of(rule, view, groups) if rest else ""
+            is_named = bool(group) and rule.is_within(each for each, _ in given if each.group == group)
+            if group and not is_named and self._has_pair_beyond(group, rule, view):
+                group = ""  # Each listed member gets a rule of its own.
+            if group:
+                if not is_named:
                     needed.add(rule._replace(remote=f"@{group}"))
                 rest = set(filterfalse(self._members(group, is_hybrid=view.is_hybrid).has, rest))
             elif rest and "more" in rule.members:
@@ -498,6 +509,11 @@ class Security:
                 rest -= forwarded
             needed |= {rule._replace(remote=_range(str(remote))) for remote in rest}
         return sorted(needed), is_whole
+
+    def _has_pair_beyond(self, group: str, rule: Rule, view: View) -> bool:
+        """Whether a rule for the group would admit a member's pair that the host does not."""
+        ports = self._ports.get(group, set()) & self._pairs.keys()
+        return any(_shuts_out(view, rule, text) for port in ports for text in self._pairs[port])
 
     def _given(self, view: View, groups: Iterable[str]) -> list[tuple[Rule, Members]]:
         """The groups' rules, each with whom the host will admit for it."""
@@ -564,6 +580,15 @@ class Security:
         columns |= {"port_range_min": rule.first, "port_range_max": rule.last}
         filled = {name: value for name, value in columns.items() if value}
         insert_resource(self.sql, "securitygrouprules", filled, self.revision)
+
+
+def _shuts_out(view: View, rule: Rule, pair: str) -> bool:
+    """Whether the host refuses a pair some of the rule's kind of traffic."""
+    wanted = _network(_as_listed(pair))
+    passing = (
+        each for each in _parse(view.firewall) if each.version == rule.version and _admitted(each).may_have(wanted)
+    )
+    return str(wanted.version) == rule.version and not rule.is_within(passing)
 
 
 def _in_ovn(reports: list[str]) -> dict[str, dict[str, Rule | None]]:

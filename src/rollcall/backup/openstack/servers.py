@@ -11,6 +11,7 @@ from rollcall.backup.openstack.hosts import Hypervisor, Hypervisors
 from rollcall.backup.openstack.instances import GONE
 from rollcall.backup.openstack.locks import HARMLESS_TASKS, Locks
 from rollcall.backup.openstack.placement import Placement
+from rollcall.backup.openstack.resizes import Derived, flavor_name
 from rollcall.backup.openstack.sql import NOW, Columns
 from rollcall.backup.openstack.work import Doubt, Server, Topic, Work
 from rollcall.model.errors import BadInput
@@ -45,7 +46,15 @@ class Servers:
         self.hardware: dict[str, dict[str, str]] = defaultdict(dict)
         self.snapshots: dict[str, str] = {}  # Of shelved VMs.
         self.own_devices: dict[str, list[int]] = defaultdict(list)  # The mappings that name no volume.
+        self.derived: dict[str, Derived] = {}
+        self.deleted_flavors: dict[str, str] = {}  # Their names, by VM.
         for cell in self.cell_ids:
+            for extra in cell.rows(schema.InstanceExtra):
+                if (vm := extra.instance_uuid) in self.rows and vm in work.evidence.vms:
+                    if any(derived := Derived.of(extra)):
+                        self.derived[vm] = derived
+                    if self.flavors.lacks(self.rows[vm][1]):
+                        self.deleted_flavors[vm] = flavor_name(extra)
             for note in cell.current(schema.SystemMetadata):
                 is_hardware = note.key in instances.USUAL_HARDWARE and note.value
                 if is_hardware or properties.adds_something(note.key, note.value):
@@ -197,7 +206,8 @@ class Servers:
         changes: dict[str, object] = {
             name: value or None for name, value in wanted.items() if getattr(row, name) != value
         }
-        resized = self.flavors.has_changed(row, fact)
+        resized = self.flavors.has_changed(row, fact, self.deleted_flavors.get(row.uuid, ""))
+        resized |= bool(fact["flavor"]) and self.derived.get(row.uuid, Derived()).has_lost_numa(fact)
         if resized:
             changes |= instances.size_columns(flavor)
         if server.is_half_built:
@@ -245,6 +255,7 @@ class Servers:
         if resized:
             sql.update("instance_extra", {"instance_uuid": row.uuid}, instances.flavor_column(flavor))
             self._resize_request(server)
+            self._drop_former_flavor(server)
         if "image_ref" in changes:
             instances.request_image(self.work.writer(self.api), fact)
         if needs_mapping:
@@ -268,6 +279,16 @@ class Servers:
         api, key = self.work.writer(self.api), {"instance_uuid": server.fact["vm"]}
         flavor = self.flavors.of(server.fact)
         api.merge_json("request_specs", key, "spec", ("nova_object.data", "flavor"), flavor.primitive())
+
+    def _drop_former_flavor(self, server: Server) -> None:
+        fact, key = server.fact, {"instance_uuid": server.fact["vm"]}
+        derived = self.derived.get(fact["vm"], Derived())
+        if derived.has_lost_numa(fact):
+            self.work.writer(server.cell).update("instance_extra", key, {"numa_topology": None})
+            path = ("nova_object.data", "numa_topology")
+            self.work.writer(self.api).merge_json("request_specs", key, "spec", path, "null")
+        if kept := derived.unrestored(fact):
+            self.work.doubt(fact["vm"], Doubt.INEXACT, f"its record keeps its former flavor's {' and '.join(kept)}")
 
     def _unreported(self, cell: Database, row: schema.Instance, fact: Fact) -> None:
         is_in_sight = not row.host or self.hypervisors.is_in_sight(row.host)

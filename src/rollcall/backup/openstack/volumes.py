@@ -10,7 +10,7 @@ from rollcall.backup.openstack.databases import is_deleted
 from rollcall.backup.openstack.evidence import Fact
 from rollcall.backup.openstack.instances import NEW
 from rollcall.backup.openstack.sql import NOW
-from rollcall.backup.openstack.work import MARK, Server, Topic, Work, is_derived
+from rollcall.backup.openstack.work import MARK, Doubt, Server, Topic, Work, is_derived
 from rollcall.model.ids import UUID
 
 # Work on a volume that nobody will now finish, and after which its contents are sound.
@@ -66,7 +66,11 @@ class Volumes:
             elif why := self._why_unfit(row):
                 self.work.note(Topic.LOST, f"Volume {row.id} {why}.")
                 is_held = True
+            is_held = is_held or self._may_be_held_unseen(row, self._fact(row)) or self._may_lack_its_key(row)
             self._settle(row, is_attached, row.id in attachments.changed, is_held)
+            # For a resize, nova stops the guest, and only then finds that cinder refuses it a new attachment.
+            for vm in attachments.users.get(row.id, ()) if is_held else ():
+                self.work.doubt(vm, Doubt.LEFTOVER, f"volume {row.id} is in maintenance, so do not resize or move it")
         if self.cinder.name:
             self.work.script.about("Drop cinder's unfinished work, and have it count each project's usage again")
             self.work.script.add(f"DELETE FROM {self.sql.table('workers')} WHERE resource_type <> 'SENTINEL'")
@@ -155,7 +159,7 @@ class Volumes:
         if fact.live and fact["size_gb"]:
             wanted["size"] = str(max(_size(fact), int(row.size or 0)))  # Volumes only grow.
         note = {"volume_id": row.id, "key": MARK, "deleted": 0}
-        if is_held or self._may_be_held_unseen(row, fact) or self._may_lack_its_key(row):
+        if is_held:
             self.work.change(Topic.HELD_VOLUMES, row.id)
             wanted["status"] = "maintenance"
             self.sql.delete("volume_admin_metadata", note)
