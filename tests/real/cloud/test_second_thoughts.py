@@ -109,18 +109,11 @@ def repaired(cloud, operator):
     return SimpleNamespace(days=days, shapes=shapes, doors=doors)
 
 
-def cases(what, bug):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bug-{bug}.md")
-    return [f"{what}-earlier", pytest.param(f"{what}-later", marks=mark)]
+def cases(what):
+    return [f"{what}-{time}" for time in TIMES]
 
 
-@pytest.mark.parametrize(
-    "label",
-    [
-        *cases("numa", "resized-vm-keeps-numa"),
-        *(f"rebuilt-{time}" for time in TIMES),
-    ],
-)
+@pytest.mark.parametrize("label", [*cases("numa"), *cases("rebuilt")])
 def test_a_guest_has_the_same_memory_and_disks_after_a_hard_reboot(repaired, label):
     """A repair may also lock the VM, and then nobody reboots it."""
     days = repaired.days
@@ -134,7 +127,7 @@ def test_a_guest_has_the_same_memory_and_disks_after_a_hard_reboot(repaired, lab
     assert days.shape(label) == repaired.shapes[label]
 
 
-@pytest.mark.parametrize("label", cases("taker", "held-volume-fails-a-resize"))
+@pytest.mark.parametrize("label", cases("taker"))
 def test_a_guest_with_a_transferred_volume_survives_a_resize(repaired, label):
     """The resize may be refused, or the VM be locked."""
     other = repaired.days.other
@@ -147,7 +140,7 @@ def test_a_guest_with_a_transferred_volume_survives_a_resize(repaired, label):
     assert server["status"] in ("ACTIVE", "VERIFY_RESIZE"), server.get("fault", {}).get("message")
 
 
-@pytest.mark.parametrize("label", cases("db", "newer-rule-admits-a-deleted-range"))
+@pytest.mark.parametrize("label", cases("db"))
 def test_a_guest_admits_whom_it_did(repaired, label):
     with setting_up():
         doors = repaired.days.doors()
