@@ -145,3 +145,9 @@ def test_a_guest_admits_whom_it_did(repaired, label):
     with setting_up():
         doors = repaired.days.doors()
     assert doors[label] == repaired.doors[label] or repaired.days.is_locked(label)
+
+
+def test_only_the_guest_with_a_transferred_volume_needs_an_operator(repaired):
+    days = repaired.days
+    assert not [label for label in (*cases("numa"), *cases("rebuilt"), *cases("db")) if days.is_locked(label)]
+    assert [days.other.server(label)["locked"] for label in cases("taker")] == [False, True]
