@@ -1,0 +1,40 @@
+"""See journal/bug-detach-beside-a-dark-node.md. In the control, the storage node answers."""
+
+import json
+
+import pytest
+
+from tests.outsider.cloud import until
+from tests.outsider.estate import row
+from tests.outsider.small_cloud import CONTROL, SUBNET, guest, in_backup, rebuilt, setting_up
+
+pytestmark = pytest.mark.xfail(
+    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-detach-beside-a-dark-node.md"
+)
+SHARED = row("volumes", "v", "st", 1, "p", "true")
+ONE, TWO = guest("one", "a", "10.1.0.5", volume="v"), guest("two", "b", "10.1.0.6", volume="v")
+MACHINES = {
+    "a": ("hypervisor", ONE),
+    "b": ("hypervisor", TWO),
+    "st": ("storage", {"volumes": [SHARED], "exports": [row("exports", "v", "st", host) for host in "ab"]}),
+}
+BEFORE_ITS_RETYPE = in_backup(ONE) | {"volumes": [SHARED | {"multiattach": "false"}]}
+
+
+@pytest.mark.parametrize(
+    ("backup", "command"),
+    [
+        pytest.param({}, "resolve volume v --keep one", id="newer than the backup"),
+        pytest.param(BEFORE_ITS_RETYPE, "plan conflicts double-attachments --keep backup", id="retyped since"),
+    ],
+)
+def test_a_multiattach_volume_stays_with_both_its_vms(tmp_path, backup, command):
+    with rebuilt(tmp_path, MACHINES, {"subnets": [SUBNET]} | backup, dark=[] if CONTROL else ["st"]) as cloud:
+        with setting_up():
+            if cloud.get(0, "read", kind="volume", id="v")[1]["reason"] == "conflict":
+                until(lambda: "conflict:volume" in json.dumps(cloud.get(0, "queue")[1]))
+            cloud.cli(*command.split(), "--out", "plan.json", codes=(0, 3))
+            if (tmp_path / "plan.json").exists():
+                cloud.cli("approve", "plan.json", "--yes")
+                cloud.cli("apply", "plan.json", codes=(0, 1, 3))
+        assert cloud.tables("b")["attachments"] == TWO["attachments"]
