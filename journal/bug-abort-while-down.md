@@ -17,4 +17,4 @@ a retry can land there and leave again, unseen. If a twin is deleted meanwhile, 
 separate processes. A needless `abandon` is the lesser harm. Dropping the need for a mark has the same fault.
 
 **Test.** `tests/outsider/test_abort_while_down.py`, which passes if the destination's agent sees the copy go. `tests/ledger/test_order_of_stays.py` has
-the stories that a fix must leave `moving`.
+the stories that a fix must leave `moving`. It also has an abort whose destination is then retired, which needs `abandon` for the same reason.

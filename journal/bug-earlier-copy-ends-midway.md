@@ -32,7 +32,8 @@ expect `moving`, and `absent` once a roll call lies between the ends.
 **Cost.** `abandon`, for a VM that leaves a source that gives no causes, and is deleted at its destination before both hosts have answered a roll call.
 Logs of releases have no `Opened.timed`, and mean what they did.
 
-**What is left.** A copy whose beginning is told late, and which is deleted a roll call after the midway end, still counts as the arrival. It is
-[a twin that is deleted](bug-passes-for-a-deletion.md) during a move with no id.
+**What is left.** A copy that has run, whose beginning is told late, and which is deleted a roll call after the midway end, still counts as the arrival. It is
+[a twin that is deleted](bug-passes-for-a-deletion.md) during a move with no id. Its log equals that of a true arrival byte for byte, and its test is expected to fail.
+A copy that never ran [no longer counts](bug-lingering-copy-ends-midway.md).
 
 **Test.** `tests/outsider/test_earlier_copy_ends_midway.py` and `tests/ledger/test_order_of_stays.py`.

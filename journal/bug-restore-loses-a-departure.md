@@ -19,7 +19,16 @@ arrival or end, but not of a lost departure.
 In 1, `inherited.possible_holders` takes a whole roll call for proof that the binding's VM was never made, although rule 4 counts a binding as the trace of a VM between hosts.
 In 2, the VM is missing from a baseline with no cause, which passes for a deletion even in a store that knows that it has lost history.
 
-**A fix to try.** For 1, end the request as `history-lost` whenever its port has a binding that this history did not order. For 2, keep saved departures on disk
-for longer, which only moves the line; or doubt what has vanished across a proved loss, at the cost of an `abandon`.
+**Fix.** For 1, the planner ends a request as `history-lost` if no host has told of its VM, and its port has a binding from before a restore or from a
+baseline since (`inherited.may_be_between_hosts`). For 2, a VM that is missing with no word from its host's first report since a restore is in flight,
+like one that vanished midway (`stays._spans_a_loss`). A cold start that an advance followed counts as a restore, as it does elsewhere. The second rule hangs on
+`Opened.wary`, so older logs mean what they did. Keeping saved departures on disk for longer was rejected: a copy may be of any age.
 
-**Test.** `tests/outsider/test_restore_loses_a_departure.py`.
+**Cost.** A VM of the copy that was deleted in the lost history needs `abandon`, if no agent remembers that. So does one that went with no cause, while its agent
+was down, across a power cut and an early advance. Hosts whose migrations `overlap`, as under libvirt, are exempt. A lost request that bound its port and made nothing needs a new id.
+
+**What is left.** If the lost history made the VM and no registrar binds its port, nothing shows it while it is between hosts, or once it is deleted. The
+log is then that of a new request, and a repeat makes it again. A new store, as opposed to a restored one, still takes a whole roll call for proof that
+a bound port has no VM. `test_lost_history.py` expects that, so that a rebuild can finish what the old store had only begun.
+
+**Tests.** `tests/outsider/test_restore_loses_a_departure.py` and `tests/ledger/test_lost_departures.py`.

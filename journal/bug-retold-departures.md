@@ -15,4 +15,9 @@ That is a wrong `absent`.
 
 **Cost.** Six bytes for each migration with an id, for good. A departure that an earlier version saved has no mark. One with no id cannot be told from a new one.
 
+**Open: the VM is back on that host.** Found by reading, and reproduced by a developer (a model) on the ledger with the agent's real inventory. The host's
+rows have the VM, so the retold departure opens a flight. The VM reads `live`, and `moving` once it is deleted, until `abandon`. Dropping the departure whenever
+the baseline still has the VM was weighed and rejected. The id may have been used again while the agent was down, and what is there may be a twin.
+Its deletion would then make a living VM `absent`. Both stories have a test, and the first is expected to fail.
+
 **Test.** `tests/ledger/test_order_of_stays.py`.

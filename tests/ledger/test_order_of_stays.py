@@ -10,18 +10,19 @@ from rollcall.model.protocol import gateway
 from rollcall.replica.ledger import stays
 from tests.ledger.desk import Desk
 from tests.ledger.racks import GONE, LIVE, MOVING
-from tests.ledger.test_moves import after, by_todays_rules, retire
+from tests.ledger.test_moves import after, by_todays_rules, items, retire
 
 
 @pytest.fixture
 def timed():
-    """As a gateway opens connections."""
+    """As a gateway opens connections. A test may change the further fields."""
+    more = {"wary": True}
 
     def send(desk, item, send=Desk.send):
-        send(desk, replace(item, by_machine=True, timed=True) if isinstance(item, gateway.Opened) else item)
+        send(desk, replace(item, by_machine=True, timed=True, **more) if isinstance(item, gateway.Opened) else item)
 
     with patch.object(Desk, "send", send):
-        yield
+        yield more
 
 
 MIDWAY = "b=migrating-out b?"
@@ -35,6 +36,10 @@ EARLIER = {
     "and the definition that it left behind": ("a", f"a=stopped +b call {MIDWAY} call a!"),
     "an aborted copy is told late": ("b", f"slow:a b=migrating-out +a=migrating-in a! b=running {MIDWAY} call tell:a"),
     "its retry is told late": ("b", f"slow:b b=migrating-out +a=migrating-in a! b=running {MIDWAY} call tell:b"),
+    "an aborted copy is removed late": ("b", f"b=migrating-out +a=migrating-in b=running {MIDWAY} call a!"),
+    "or may have been aborted": ("b", "b=migrating-out call +a=migrating-in call b? call a!"),
+    "or is told late as well": ("b", f"slow:a b=migrating-out +a=migrating-in b=running {MIDWAY} call tell:a call a!"),
+    "a definition is told late": ("b", f"slow:a +a=stopped {MIDWAY} call tell:a call a!"),
     "it came back while no agent ran": ("b", f"slow:a kill:b b? +a a? +b start:b {MIDWAY} call tell:a"),
     "a long itinerary is told late": ("b", "slow:a b? " + "+a a? +c c? " * 40 + f"+b {MIDWAY} call tell:a"),
 }
@@ -64,13 +69,35 @@ def test_an_older_log_keeps_its_meaning():
     assert by_todays_rules(f"{story} call", holders).readings() == GONE
 
 
+def test_so_does_one_that_took_a_copy_for_the_arrival(timed):
+    timed["wary"] = False
+    holders, story = EARLIER["an aborted copy is removed late"]
+    assert after(f"{story} call", holders).readings() == GONE
+
+
+LATE_TWIN = f"slow:a +a {MIDWAY} call tell:a call a! call"
+
+
+@pytest.mark.usefixtures("timed")
+def test_a_twin_that_ran_and_is_told_late_gives_the_log_of_an_arrival():
+    arrived = after(f"slow:a {MIDWAY} +a call tell:a call a! call", "b")
+    assert after(LATE_TWIN, "b").desk.log == arrived.desk.log
+    assert arrived.readings() == GONE
+
+
+@pytest.mark.usefixtures("timed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-earlier-copy-ends-midway.md")
+def test_a_twin_that_ran_and_is_told_late_does_not_end_a_midway_flight():
+    assert after(LATE_TWIN, "b").readings() == MOVING
+
+
 UNORDERED = [
     ("b", f"{MIDWAY} +a", "a?"),
     ("b", f"slow:b {MIDWAY} +a", "a! call tell:b"),
     ("b", f"slow:a {MIDWAY} +a", "a? call tell:a"),
     ("b", f"{MIDWAY} kill:a +a start:a", "a?"),
     ("b", "b=migrating-out +a=migrating-in a=running call b?", "a?"),
-    ("b", "b=migrating-out call +a=migrating-in call b?", "a!"),
+    ("b", "b=migrating-out call +a=migrating-in call b? a=running", "a!"),
     ("b", f"+a=stopped call {MIDWAY} a=running", "a!"),
     ("a", f"a? +b call slow:b {MIDWAY} +c", "c? call tell:b"),
 ]
@@ -126,6 +153,29 @@ def test_a_copy_that_nobody_saw_go_may_have_landed_and_left(story):
     assert after(f"{story} call", journal="none").readings() == MOVING
 
 
+def aborted_at_a_retired_host(start):
+    racks = after(f"{start} b=migrating-out +c=migrating-in call slow:c b=running call", journal="none")
+    retire(racks, "c")
+    assert racks.readings() == LIVE
+    return racks.play("b! call")
+
+
+@pytest.mark.usefixtures("timed")
+def test_an_aborted_migration_whose_destination_is_retired_needs_abandon_after_a_move_with_no_id():
+    """A retry may have landed there and left unseen, and what was deleted may be a twin."""
+    racks = aborted_at_a_retired_host("a> +b call")
+    assert racks.readings() == racks.play("trim").readings() == MOVING
+    racks.desk.now += 400
+    assert {item.commands[-1] for item in items(racks.play("call"))} == {"rollcall abandon v"}
+    racks.desk.decide(requests.Abandon(vm="v"))
+    assert racks.readings() == GONE
+
+
+@pytest.mark.usefixtures("timed")
+def test_but_not_after_one_with_an_id():
+    assert aborted_at_a_retired_host("a>#m1 +b#m1 call").readings() == GONE
+
+
 FORGOTTEN = "a>#m1 +b#m1 call b>#m2 +c#m2 call c! call"
 
 
@@ -150,6 +200,17 @@ def test_a_departure_whose_id_is_retold_does_not_bring_back_a_forgotten_vm(hosts
 @pytest.mark.parametrize("story", ["kill:a +a a>#m3 start:a", "+a a>#m1", "+a kill:a a>#m1 start:a", "+d d>#m1"])
 def test_but_a_departure_that_may_be_new_is_new(story):
     assert forgotten().play(f"{story} call").readings() == MOVING
+
+
+@pytest.mark.usefixtures("timed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retold-departures.md")
+def test_nor_does_it_keep_a_vm_moving_that_was_back_on_that_host():
+    assert forgotten().play("+a call kill:a start:a call a! call").readings() == GONE
+
+
+@pytest.mark.usefixtures("timed")
+def test_but_what_is_back_may_be_a_twin_of_a_vm_that_left_under_the_same_id():
+    assert forgotten().play("+a call kill:a a>#m1 +a start:a call a! call").readings() == MOVING
 
 
 @pytest.mark.usefixtures("timed")

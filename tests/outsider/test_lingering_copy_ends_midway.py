@@ -1,13 +1,10 @@
 """See journal/bug-lingering-copy-ends-midway.md. In the control, a roll call lies between the two attempts."""
 
-import pytest
-
 from tests.outsider.scripted import change, rebuilt
 from tests.outsider.small_cloud import CONTROL, SUBNET, roll_call, setting_up
 from tests.outsider.test_midway_is_lost import fate, web
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-lingering-copy-ends-midway.md")
 def test_an_aborted_copy_that_is_removed_during_the_retry_is_not_its_arrival(tmp_path):
     machines = {"a": ("hypervisor", web("a")), "b": ("hypervisor", {})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:

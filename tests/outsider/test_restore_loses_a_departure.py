@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up
@@ -27,7 +25,6 @@ def lose_a_departure(cloud, host, vm, hosts):
     settle(cloud, hosts)
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="a known issue")
 def test_a_repeat_makes_no_second_vm_while_the_first_is_between_hosts_and_its_port_is_bound(tmp_path):
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [BOUND]})}
     with rebuilt(tmp_path, machines, {"subnets": [BOUND]}) as cloud:
@@ -41,7 +38,6 @@ def test_a_repeat_makes_no_second_vm_while_the_first_is_between_hosts_and_its_po
         assert not [host for host in "ab" if cloud.tables(host).get("vms")], (first, second)
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="a known issue")
 def test_a_vm_whose_departure_was_lost_in_a_restore_is_not_absent(tmp_path):
     machines = {"a": ("hypervisor", guest("web", "a", "10.1.0.5")), "b": ("hypervisor", {})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:

@@ -33,6 +33,20 @@ def _may_be_bound_by_another(world: World, port: str) -> bool:
     return any(each.sequence == 1 or each.log_index < state.cold for each in told)
 
 
+def may_be_between_hosts(world: World, job: Job) -> bool:
+    """No host has told of its VM, but its port has a binding from before a restore. The departure may be lost too, so
+    no roll call shows that the VM was never made."""
+    claims, state, vm = world.claims, world.state, job.request.vm
+    cold = state.cold_before_advance
+    if job.ip or not cold or not (state.cold_before_loss or cold > state.terms[0][0]) or claims.find("vms", (vm,)):
+        return False
+    told = (claims.provenance("ips", binding) for binding in claims.bindings_to(proofs.port_id(vm), since=cold))
+    return any(each.sequence == 1 or each.log_index < cold for each in told)
+
+
+BETWEEN_HOSTS = "No host reports its VM, which may be between two."
+
+
 def evidence(holders: tuple[str, ...]) -> list[str]:
     return ["A registrar has bound its port already.", *(f"no answer from {host}" for host in holders[:10])]
 

@@ -160,6 +160,8 @@ class Placement:
         job = Job(request, [], 0, state.generation)
         if inherited.possible_holders(world, job) is not None or proofs.may_no_longer_be_shared(world, request):
             return None
+        if inherited.may_be_between_hosts(world, job):
+            return None
         if proofs.foreign_backup(world) or isinstance(grant := proofs.check_request(world, job), list):
             return None
         if inherited.is_any_unheard(world):  # The registrar's answer may yet bring a binding to its port.

@@ -108,6 +108,9 @@ class Planner:
                 return entries.Refuse(entry.vm, entry.asked, entry.tries, problem)
             if holders is not None:
                 return None
+            if inherited.may_be_between_hosts(world, state.jobs[entry.vm]):
+                problem = jobs.history_lost(entry.vm, [*inherited.evidence(()), inherited.BETWEEN_HOSTS])
+                return entries.Refuse(entry.vm, entry.asked, entry.tries, problem)
         if isinstance(entry, entries.Reserve):
             if not (unheard := inherited.unheard_in_reach(world, state.jobs[entry.vm])):
                 return entry

@@ -79,6 +79,7 @@ def open_connection(world: World, gateway: str, opened: Opened) -> None:
     connection = Connection(
         gateway, opened.connection, hello, opened.serial, by_machine=opened.by_machine, timed=opened.timed
     )
+    connection.wary = opened.wary
     state.gateways[gateway].connections[opened.connection] = connection
     if opened.serial in state.revoked:
         world.effects.barred.append(hello.host)  # The gateway misses the notice if it is changing stores.

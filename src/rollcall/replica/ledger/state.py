@@ -65,6 +65,8 @@ class Stay(msgspec.Struct, array_like=True, gc=False):
     destination: str = ""
     came: int = 0  # The report with this index showed that it had come, or had been started. 0: not recorded.
     came_after: int = 0  # That was after the call with this index. If it ended midway: its migration began after it.
+    wary: bool = False  # It ended midway, and only a stay in which the VM has run can be its arrival.
+    in_a_loss: bool = False  # It counts as ended midway, since a lost history may have been told of a migration.
 
 
 class Itinerary(msgspec.Struct, array_like=True):
@@ -103,7 +105,8 @@ class Connection(msgspec.Struct, array_like=True):
     challenge: int = 0
     proved: int = 0
     by_machine: bool = False  # As in `Opened`.
-    timed: bool = False  # Likewise.
+    timed: bool = False  # Likewise,
+    wary: bool = False  # and so is this.
 
 
 class Gateway(msgspec.Struct):

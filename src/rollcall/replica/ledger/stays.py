@@ -73,7 +73,19 @@ def take_untold(
                 why, saved.displaces.travellers[thing] = "migrated", power
             elif saved.displaces and not why and _has_stopped(power, after.get(thing)):
                 saved.displaces.stopped[thing] = power or ""
-            _follow_untold(world, source, saved, Passage(*thing, power, after.get(thing), why))
+            is_lost = thing[0] == "vms" and not why and thing not in after and _spans_a_loss(world, source)
+            _follow_untold(world, source, saved, Passage(*thing, power, after.get(thing), why, midway=is_lost))
+
+
+def _spans_a_loss(world: World, source: Source) -> bool:
+    """This is its first report since what may have been a restore. An agent forgets a departure once it is saved, so
+    only the lost history may have had the cause. If a destination has each VM first, a roll call finds it anyway."""
+    state, last = world.state, source.last_report
+    cold = state.cold if state.rolled_back else state.cold_before_advance
+    if not (last and last.generation and last.log_index < cold):
+        return False
+    is_wary = state.gateways[source.gateway].connections[source.connection].wary
+    return is_wary and "overlap" not in _about(world, source, "migrations")
 
 
 def _has_stopped(before: str | None, after: str | None) -> bool:
@@ -149,13 +161,14 @@ def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, 
     elif after is not None and not arriving:
         return  # What nobody saw begin matters only once it ends.
     if not stay or before is None:
-        stay = Stay(source.host, seen=arriving, aliases=tuple(passage.aliases or _aliases(world, source)))
+        stay = Stay(source.host, seen=arriving, aliases=tuple(passage.aliases or _about(world, source, "aliases")))
     powers = {before, after} - {None, "migrating-in"}
     stay.landed |= bool(powers) or passage.why == "migrated"
     stay.ran |= bool(powers - {"stopped"}) or before == "migrating-in"
     if after is None:
         stay.left, stay.after = saved.origin.log_index, saved.origin.after
         stay.why = flights.MIDWAY if passage.midway else passage.why
+        stay.wary, stay.in_a_loss = passage.midway and connection.wary, passage.midway and not mark
         stay.left_by, stay.destination = passage.migration, passage.destination
         if is_aborted and connection.by_machine:
             stay.why = flights.ABORTED
@@ -233,9 +246,9 @@ def _is_retold(world: World, source: Source, saved: SavedReport, passage: Passag
     return is_known and saved.origin.sequence == 1 and all(claim.ending for claim in _own_rows(world, source, passage))
 
 
-def _aliases(world: World, source: Source) -> list[str]:
+def _about(world: World, source: Source, attribute: str) -> list[str]:
     row = world.state.map.reported_hosts.get(source.id)
-    return unpack_attributes(row.attributes).get("aliases", "").split() if row else []
+    return unpack_attributes(row.attributes).get(attribute, "").split() if row else []
 
 
 def take_returns(world: World, source: Source, saved: SavedReport, removed: Tables, came: dict[Traveller, str]) -> None:

@@ -163,7 +163,8 @@ def _between_hosts(world: World, table: str, key: Key) -> list[str]:
         hosts = sorted({stay.host for stay in stays if stay.why not in ("migrated", "deleted")})
         return [f"It migrated with no id, and what seems to be its arrival may have come from {some(hosts)} instead."]
     if not lines and not holders:
-        lines = [f"It vanished from {stay.host} while it was migrating out." for stay in flights.midway(stays)[-3:]]
+        when = {False: "while it was migrating out", True: "in a time whose history the store may have lost"}
+        lines = [f"It vanished from {stay.host} {when[stay.in_a_loss]}." for stay in flights.midway(stays)[-3:]]
     if retired := sorted({claim.source.host for claim in history if claim.ending and claim.ending.why == "retired"}):
         lines.append(f"The retired {some(retired)} had it. Nothing shows whether it was lost there or is on its way.")
     if holders:

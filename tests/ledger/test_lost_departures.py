@@ -1,0 +1,101 @@
+"""A departure that only a lost history was told of. See journal/bug-restore-loses-a-departure.md."""
+
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.replica.control.placement import Placement
+from rollcall.replica.ledger.proofs import port_id
+from tests.ledger.desk import host_row, new_id, rows, vm
+from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term
+from tests.ledger.test_lost_history import TOO_LARGE, ending
+from tests.ledger.test_moves import items
+from tests.ledger.test_order_of_stays import timed  # noqa: F401
+
+pytestmark = pytest.mark.usefixtures("timed")
+RESTORES = ["cold objection advance report", "cold objection report advance", "cold advance report"]
+
+
+def through(desk, events, host, **report):
+    """`host` gives this report as its first since the cold start."""
+    for event in events.split():
+        if event == "cold":
+            new_term(desk, "cold")
+        elif event == "objection":
+            decline(desk, "b", "continuity", 100)
+        elif event == "advance":
+            advance(desk)
+        else:
+            desk.connect(host)
+            desk.report(host, **report)
+    come_back(desk, "a", "b", "sw", "st")
+    desk.run(12)
+    return desk
+
+
+def vanished(events, **about):
+    desk = cloud()
+    if about:
+        desk.report("a", rows(hosts=[host_row("a") | about]), rows(hosts=[host_row("a")]))
+    desk.report("a", vm("v", "a"))
+    desk.roll_call()
+    return through(desk, events, "a", removed=vm("v", "a"))
+
+
+@pytest.mark.parametrize("events", RESTORES)
+@pytest.mark.parametrize("then", ["it arrives", "it is abandoned"])
+def test_a_vm_that_has_vanished_across_a_restore_is_moving(events, then):
+    desk = vanished(events)
+    desk.restart()
+    assert desk.read("vm", "v") == "unknown moving"
+    if then == "it arrives":
+        desk.report("b", vm("v", "b"))
+        desk.roll_call()
+        assert desk.read("vm", "v") == "live"
+        desk.report("b", removed=vm("v", "b"))
+    else:
+        desk.now += 400
+        desk.roll_call()
+        (item,) = items(SimpleNamespace(desk=desk))
+        assert item.commands[-1] == "rollcall abandon v" and "may have lost" in repr(item)
+        desk.decide(requests.Abandon(vm="v"))
+    desk.roll_call()
+    assert desk.read("vm", "v") == "absent"
+
+
+@pytest.mark.parametrize("events", ["cold report", "cold report advance", "advance cold report"])
+def test_but_not_across_a_power_cut(events):
+    assert vanished(events).read("vm", "v") == "absent"
+
+
+def test_nor_if_a_destination_has_each_vm_first():
+    assert vanished(RESTORES[0], migrations="overlap").read("vm", "v") == "absent"
+
+
+def test_nor_in_an_older_log(timed):  # noqa: F811
+    timed["wary"] = False
+    assert vanished(RESTORES[0]).read("vm", "v") == "absent"
+
+
+BINDING = rows(ips=[{"subnet": "s", "ip": IP, "port": port_id(new_id("web")), "host": "sw"}])
+
+
+@pytest.mark.parametrize("events", RESTORES)
+@pytest.mark.parametrize("terms", [{}, TOO_LARGE])
+def test_a_request_whose_port_a_lost_history_bound_is_neither_made_nor_refused(events, terms):
+    desk = cloud("sw")
+    new_term(desk, "cold")  # The store's first.
+    come_back(desk, "a", "b", "sw", "st")
+    through(desk, events, "sw", added=BINDING)
+    request = requests.Provision(request="r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1)
+    assert not Placement(Random(1)).choose(desk.world, request)
+    assert ending(desk, **terms) == ("uncertain", "history-lost") and not desk.world.state.created
+    assert desk.provision("other").outcome == "created"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-loses-a-departure.md")
+def test_nor_is_one_whose_vm_is_between_hosts_and_has_no_binding():
+    """The lost history made it, and nothing reports it or its port. So the log is that of a new request."""
+    assert through(cloud("sw"), RESTORES[0], "sw").provision("web").outcome != "created"
