@@ -11,4 +11,7 @@
 **Cause.** `flights.rival_flights` leaves out an `ABORTED` stay, but `flights.unexplained` does not, since `NO_CAUSE` includes it. So the copy counts as a VM that left
 unseen, and `traces.of` takes the binding for its trace. A stay that was seen to begin, with no id, hides this by passing for the copy's arrival.
 
+**Open.** No fix was built, for want of time to show one safe. Leaving `ABORTED` out of `flights.unexplained` is the obvious one. But that copy may be the only sign of a VM
+whose source never told of it, and the deleted one may be a twin. The binding would then be no trace, and a living VM would read `absent`.
+
 **Test.** `tests/outsider/test_deleted_after_an_abort.py`.

@@ -10,7 +10,7 @@ The copy is restored and the epoch advanced, while the VM has yet to arrive. Eve
 2. If the VM is in the copy, and has no binding or export, it reads `absent`, its address `reserved` and the cloud `complete`.
 
 No restart is needed if the restore comes over a minute after the departure (`KEEP_ACKNOWLEDGED_S`). Both showed so, once each, with a wait of 70 s.
-Once, under load, a VM that a lost history had made and that was then deleted was made again by a repeat. Nothing was left to show it, and there is no test of that.
+Once, under load, a VM that a lost history had made and that was then deleted was made again by a repeat. Nothing was left to show it.
 
 **The promise.** 5, no VM id is given out twice, and 4, what is moving reads `unknown`. Both hold through a restore. The fault table gives the cost of a lost
 arrival or end, but not of a lost departure.

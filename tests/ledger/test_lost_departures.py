@@ -99,3 +99,10 @@ def test_a_request_whose_port_a_lost_history_bound_is_neither_made_nor_refused(e
 def test_nor_is_one_whose_vm_is_between_hosts_and_has_no_binding():
     """The lost history made it, and nothing reports it or its port. So the log is that of a new request."""
     assert through(cloud("sw"), RESTORES[0], "sw").provision("web").outcome != "created"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-loses-a-departure.md")
+def test_nor_is_one_whose_vm_the_lost_history_made_and_saw_deleted():
+    """Its binding went with it, and no agent remembers either."""
+    lost, restored = cloud("sw"), through(cloud("sw"), RESTORES[0], "sw")
+    assert [desk.provision("web").outcome for desk in (lost, restored)].count("created") == 1
