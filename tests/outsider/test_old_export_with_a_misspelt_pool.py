@@ -11,7 +11,7 @@ ADDED = {"state": "reserved", "reason": "", "source": "backup", "report": "", "f
 
 
 @pytest.mark.parametrize("case", POOLS)
-def test_the_pool_is_read_or_refused(tmp_path, case):
+def test_the_pool_is_read(tmp_path, case):
     """The file is the subnets.csv that 0.3.0 exports."""
     subnet = SUBNET | ({} if CONTROL else ADDED) | {"allocation_pools": POOLS[case]}
     with setting_up(), Cloud(tmp_path) as cloud:
@@ -20,9 +20,7 @@ def test_the_pool_is_read_or_refused(tmp_path, case):
         cloud.add_agents({"a": ("hypervisor", {})})
         cloud.ready()
         until(lambda: cloud.hosts_are("connected"))
-        if "Settled" not in cloud.cli("rebuild", "--backup", "backup/subnets.csv", *ORDER[2:], codes=(0, 2)):
-            assert "allocation_pools" in cloud.log("cli")
-            return
+        cloud.cli("rebuild", "--backup", "backup/subnets.csv", *ORDER[2:])
         roll_call(cloud)
         outcomes = [provision(cloud)["outcome"] for _ in range(3)]
     assert outcomes == ["created"] * 3

@@ -1,5 +1,6 @@
 """Rollcall's own exports as backups: whether a copy is whole, and the column into which SQL packs the attributes."""
 
+import re
 from pathlib import Path
 
 import msgspec
@@ -31,7 +32,7 @@ def is_exported(sheet: Sheet) -> bool:
 
 def check_files(folder: Path, sheets: list[Sheet]) -> None:
     """An export has every table, so here a missing file is no empty table. It may be given beside the folder."""
-    own = [sheet for sheet in sheets if sheet.path.parent == folder]
+    own = [sheet for sheet in sheets if sheet.path.parent == folder and not _may_end_in_its_header(sheet)]
     found = {*map(table_of, folder.iterdir()), *(sheet.table for sheet in sheets)}
     if not (own and all(map(is_exported, own))):
         return
@@ -45,6 +46,11 @@ def check_files(folder: Path, sheets: list[Sheet]) -> None:
             f"{folder} is a part of an export: it lacks {MANIFEST}, which would show whether its tables are whole",
             next_step="Copy the export again. If they are whole, give each table and epoch.txt its own --backup.",
         )
+
+
+def _may_end_in_its_header(sheet: Sheet) -> bool:
+    """Then its columns do not say whether it is an export's."""
+    return not is_exported(sheet) and not re.search(rb"[\r\n]", sheet.data)
 
 
 def _is_from_sql(sheet: Sheet) -> bool:
