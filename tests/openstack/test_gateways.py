@@ -3,10 +3,13 @@
 import pytest
 
 from tests.openstack.samples import dump_text, locked
+from tests.openstack.test_differences import ipv4
+from tests.openstack.test_groups import scene, without_default
 from tests.openstack.test_routers import complaints, with_row
 from tests.openstack.test_understood import port_of, statements
 
 RULES = "INTO `neutron`.`securitygrouprules`"
+RULE_ROWS = "INSERT INTO `securitygrouprules` VALUES"
 
 
 def add_rules(export, port, words, **more):
@@ -44,3 +47,35 @@ def test_an_unchanged_gateway_needs_no_word(complete, repair):
     complete.change("ports", {"port": gateway["port"]}, allowed_ranges=f"0.0.0.0/0,{gateway['mac']}")
     text = with_row(dump_text(), "allowedaddresspairs", f"'{gateway['port']}','{gateway['mac']}','0.0.0.0/0'")
     assert not statements(repair(complete, text)[0], RULES)
+
+
+def two_gateways(export, rules, has_second_list):
+    """steady admits its whole subnet to port 22, and what holder forwards. The second list is for what mover does."""
+    without_default(export)
+    ips = [ipv4(export, name)["ip"] for name in ("holder", "mover")]
+    lists = [f"ingress,4,6,22,22,@0.0.0.0/0+{ip}" for ip in ips][: 1 + has_second_list]
+    add_rules(export, port_of(export, "steady"), " ".join(["ingress,4,6,22,22,198.51.100.0/27", *lists]))
+    text = scene(export, {"first": "holder"} | ({"second": "mover"} if rules else {}), [(22, "first")])
+    rows = ["NULL,'ingress','IPv4','tcp',22,22,'198.51.100.0/27',9,NULL", *rules]
+    text = text.replace(f"{RULE_ROWS}\n", RULE_ROWS + "".join(f"\n('p','r{len(r)}','own',{r})," for r in rows) + "\n")
+    for name in ("holder", "mover"):
+        port = export.one("ports", vm=export.vm(name))
+        export.change("ports", {"port": port["port"]}, allowed_ranges=f"0.0.0.0/0,{port['mac']}")
+        text = with_row(text, "allowedaddresspairs", f"'{port['port']}','{port['mac']}','0.0.0.0/0'")
+    for row in export.rows("ports", owner=""):
+        export.change(
+            "ports", {"port": row["port"]}, firewall=row["firewall"].replace("4,,,,@self", "4,,,,@self+0.0.0.0/0")
+        )
+    return text
+
+
+@pytest.mark.parametrize("on_the_host", [False, True])
+@pytest.mark.parametrize("in_the_dump", [False, True])
+def test_one_gateway_does_not_pass_for_another(complete, repair, in_the_dump, on_the_host):
+    rules = ["'second','ingress','IPv4','tcp',22,22,NULL,9,NULL"] * in_the_dump
+    text, port = two_gateways(complete, rules, on_the_host), port_of(complete, "steady")
+    complete.isolate("@unrestored", when=on_the_host and not in_the_dump)
+    script, report = repair(complete, text)
+    assert (complete.vm("steady") in locked(report)) == (on_the_host and not in_the_dump)
+    assert bool(statements(script, "DELETE", port, "'own'")) == (in_the_dump and not on_the_host)
+    assert in_the_dump != on_the_host or not statements(script, RULES)

@@ -203,7 +203,6 @@ def test_a_rule_that_was_made_since_the_dump_goes_on_passing(complete, repair, n
 @pytest.mark.parametrize("others_list_it", [False, True])
 def test_a_port_does_not_join_a_group_that_opens_more_than_it_had(complete, repair, others_list_it):
     port = port_of(complete, "pioneer")
-    complete.isolate("@unrestored", when=others_list_it)
     complete.list_members(without="" if others_list_it else port)
     complete.change("ports", {"port": port}, firewall="ingress,4,6,22,22,@self+198.51.100.14")
     script, _ = repair(complete)

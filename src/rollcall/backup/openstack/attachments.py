@@ -116,7 +116,7 @@ class Attachments:
         # A dump taken during a migration has a record for each host.
         kept = next((each for each in records if device and each.id == device.attachment_id), None)
         mode = _mode(fact, server.fact) or (kept.attach_mode.replace("null", "") if kept else "")
-        is_anew = kept is not None and _is_attached_anew(fact, mode, device, kept)
+        is_anew = device is not None and self._is_attached_anew(fact, mode, device)
         is_whole = kept is not None and kept.attach_status == "attached" and not is_anew
         if kept and is_whole and len(records) == 1 and kept.attached_host == server.host:
             return
@@ -135,6 +135,13 @@ class Attachments:
             self.sql.update("volume_attachment", {"id": kept.id}, _on_host(fact, server))
         else:
             self._add(fact, server, device, mode or "rw")
+
+    def _is_attached_anew(self, fact: Fact, mode: str, device: schema.BlockDevice) -> bool:
+        """Whether the domain has the volume in another way than the dump says. What either leaves open is no change."""
+        records = self._records.get((fact["volume"], fact["vm"]), ())
+        pairs = [(device.device_name.removeprefix("/dev/"), fact["device"]), (device.disk_bus, fact["bus"])]
+        pairs += [(each.attach_mode.replace("null", ""), mode) for each in records if each.id == device.attachment_id]
+        return any(old and new and old != new for old, new in pairs)
 
     def _add(self, fact: Fact, server: Server, device: schema.BlockDevice | None, mode: str) -> None:
         volume, vm = fact["volume"], fact["vm"]
@@ -163,6 +170,11 @@ class Attachments:
         nova = self.work.writer(server.cell)
         if device:
             changes = {**link, **drive, "disk_bus": fact["bus"] or None}
+            is_detachable = not is_root(fact, server.fact)
+            if device.delete_on_termination == "1" and is_detachable and self._is_attached_anew(fact, mode, device):
+                changes["delete_on_termination"] = 0
+                why = "so it loses its delete_on_termination, and is kept when the VM is deleted"
+                self.work.note(Topic.LOST, f"Volume {volume} was attached to VM {vm} anew, {why}.")
             nova.update("block_device_mapping", {"id": int(device.id)}, changes)
             return
         size = self.work.evidence.volumes.get(volume, Fact())["size_gb"]
@@ -188,13 +200,6 @@ def _mode(attachment: Fact, vm: Fact) -> str:
     if _is_cdrom(attachment, vm):
         return ""
     return "ro" if attachment["readonly"] == "true" else "rw"
-
-
-def _is_attached_anew(fact: Fact, mode: str, device: schema.BlockDevice | None, record: schema.Attachment) -> bool:
-    """Whether the domain has the volume in another way than the dump says. What either leaves open is no change."""
-    name, bus = (device.device_name.removeprefix("/dev/"), device.disk_bus) if device else ("", "")
-    pairs = (name, fact["device"]), (bus, fact["bus"]), (record.attach_mode.replace("null", ""), mode)
-    return any(old and new and old != new for old, new in pairs)
 
 
 def image_of(attachment: Fact) -> str:

@@ -28,6 +28,8 @@ USUAL_HARDWARE = {
     "image_hw_scsi_model": "lsilogic",
     "image_hw_vif_model": "virtio",
 }
+_CPU_PARTS = ("sockets", "cores", "threads")
+_SHAPE = ("image_hw_video_model", *(f"image_hw_cpu_{part}" for part in _CPU_PARTS))
 _REQUESTED_IMAGE = ("nova_object.data", "image", "nova_object.data")
 # The names of the files in which nova keeps a VM's local disks.
 _BESIDE_THE_ROOT = re.compile(r"disk\.(?:config|swap|local|eph\d+)$")
@@ -89,7 +91,7 @@ def insert_instance(
     child = {**NEW, "instance_uuid": uuid}
     sql.insert("instance_extra", {**child, **flavor_column(flavor), "pci_requests": [], "keypairs": no_key_pairs()})
     sql.insert("instance_info_caches", {**child, "network_info": []})
-    for key, value in _system_metadata(vm, ports).items():
+    for key, value in (_system_metadata(vm, ports) | shape_of(vm, flavor)).items():
         sql.insert("instance_system_metadata", {**child, "key": key, "value": label(value)})
     insert_local_devices(sql, vm, flavor)
 
@@ -150,7 +152,7 @@ def set_properties(sql: Writer, api: Writer, uuid: str, changes: dict[str, str])
             api.remove_json("request_specs", vm, "spec", path)
             continue
         sql.insert("instance_system_metadata", {**NEW, **entry, "value": label(value)})
-        if key in USUAL_HARDWARE:
+        if key in USUAL_HARDWARE or key in _SHAPE:
             api.merge_json("request_specs", vm, "spec", path, json.dumps(value))
 
 
@@ -164,7 +166,8 @@ def map_instance(api: Writer, server: Server, flavor: Flavor, cell_id: int, port
     api.delete("instance_mappings", key)
     owner = {"project_id": server.project, "user_id": server.user}
     api.insert("instance_mappings", {"created_at": NOW, **key, **owner, "cell_id": cell_id, "queued_for_delete": 0})
-    spec = request_spec(server.fact, flavor, server.project, server.user, hardware_of(server.fact, ports))
+    hardware = hardware_of(server.fact, ports) | shape_of(server.fact, flavor)
+    spec = request_spec(server.fact, flavor, server.project, server.user, hardware)
     api.insert("request_specs", {"created_at": NOW, **key, "spec": spec}, unless=key)
 
 
@@ -202,6 +205,17 @@ def hardware_of(vm: Fact, ports: list[Fact]) -> dict[str, str]:
     models = {port["model"] for port in ports} - {""}
     entries |= {"image_hw_scsi_model": vm["scsi_model"], "image_hw_vif_model": models.pop() if len(models) == 1 else ""}
     return {key: value for key, value in entries.items() if value}
+
+
+def shape_of(vm: Fact, flavor: Flavor) -> dict[str, str]:
+    """The video card, and the CPU topology unless the flavor gives it: an image's would outlast a resize."""
+    shape = {"image_hw_video_model": vm["video_model"]} if vm["video_model"] else {}
+    counts = dict(zip(_CPU_PARTS, vm["cpu_topology"].split(), strict=False))
+    asked = {part: flavor.extra_specs.get(f"hw:cpu_{part}") for part in counts}
+    chosen = [counts[part] for part in counts if not asked[part]]  # nova gives the first of these all that is left.
+    if set(chosen[1:]) - {"1"} or any(asked[part] not in (None, counts[part]) for part in counts):
+        shape |= {f"image_hw_cpu_{part}": count for part, count in counts.items()}
+    return shape
 
 
 def _local_devices(vm: Fact, root: Disk, found: list[Disk], flavor: Flavor) -> list[Columns]:

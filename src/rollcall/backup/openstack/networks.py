@@ -217,7 +217,7 @@ class Networks:
                 self.work.note(Topic.LOST, f"Range {cidr} of network {space['network']} has no place in the dump.")
                 self._hold_ports_in(range_, ports if overlapping else [])
             elif overlapping:
-                if space.live and f"={cidr} " in _seen(space, "neutron_subnets") + " ":  # DHCP serves it.
+                if space.live and f"={cidr} " in as_reported(space, "neutron_subnets") + " ":  # DHCP serves it.
                     self._correct_subnet(overlapping[0], space)
             else:
                 gateway = next((ip for ip in space["gateways"].split() if ipaddress.ip_address(ip) in range_), "")
@@ -238,9 +238,9 @@ class Networks:
     def _correct_network(self, space: Fact, ports: list[Fact]) -> None:
         """neutron's DHCP agent serves no network that is down, and tells guests the MTU."""
         network = self.by_id.get(space["network"])
-        if not (network and space.live and _seen(space, "neutron_subnets")):
+        if not (network and space.live and as_reported(space, "neutron_subnets")):
             return
-        wanted = {"mtu": _seen(space, "mtu") or network.row.mtu}
+        wanted = {"mtu": as_reported(space, "mtu") or network.row.mtu}
         if any(port["owner"] == "dhcp" for port in ports):
             wanted["admin_state_up"] = "1"
         if changes := {name: int(value) for name, value in wanted.items() if getattr(network.row, name) != value}:
@@ -253,7 +253,7 @@ class Networks:
         if subnet.id in self._without_dhcp:
             self.work.change(Topic.CORRECTED, f"{about} has DHCP")
             self.sql.update("subnets", {"id": subnet.id}, {"enable_dhcp": 1})
-        named = [ip for ip in _seen(space, "gateways").split() if ip in subnet]
+        named = [ip for ip in as_reported(space, "gateways").split() if ip in subnet]
         # For want of a gateway, DHCP names the next hop of a default route. It names none for IPv6.
         is_a_route = not subnet.gateway and all((subnet.id, ip) in self._next_hops for ip in named)
         if subnet.range.version == 6 or subnet.gateway in named or is_a_route:
@@ -303,7 +303,7 @@ class Networks:
             self.sql.insert("ipamallocationpools", {**pool, "ipam_subnet_id": subnet.ipam})
 
 
-def _seen(space: Fact, column: str) -> str:
+def as_reported(space: Fact, column: str) -> str:
     """An export fills in from the backup what an agent leaves empty."""
     return "" if column in space["from_backup"].split() else space[column]
 

@@ -10,6 +10,7 @@ import msgspec
 from rollcall.backup.openstack import safeguards, schema, sql
 from rollcall.backup.openstack.addresses import Addresses
 from rollcall.backup.openstack.databases import Databases
+from rollcall.backup.openstack.dhcp import compare_dhcp
 from rollcall.backup.openstack.evidence import Evidence
 from rollcall.backup.openstack.gone import Gone
 from rollcall.backup.openstack.hosts import Hypervisors
@@ -90,6 +91,7 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments) -> None:
     networks = Networks(work, revision)
     segments.lift()
     networks.repair()
+    compare_dhcp(work, networks)
     segments.withhold()
     addresses = Addresses(work, networks)
     addresses.lift()

@@ -111,6 +111,7 @@ class BlockDevice(SoftDeleted, frozen=True):
     attachment_id: str = ""
     device_name: str = ""
     disk_bus: str = ""
+    delete_on_termination: str = ""
 
 
 class SystemMetadata(SoftDeleted, frozen=True):

@@ -29,6 +29,7 @@ _IN_IPTABLES = PROTOCOLS | {"ipip": "94"}  # Neutron hands it the name, which /e
 # For a member whose allowed pair is a `/0`, the Open vSwitch firewall admits only what comes from that member's MAC.
 # The unspecified address, which no member has, stands for that.
 _FORWARDED = {4: "0.0.0.0", 6: "::"}
+_ANY = {4: "0.0.0.0/0", 6: "::/0"}
 
 
 class Rule(NamedTuple):
@@ -77,6 +78,11 @@ class Members:
             each.version == wanted.version and each.num_addresses >= size and wanted.network_address in each
             for each in self.wide
         )
+
+    def has_gateway(self, ip: Range) -> bool:
+        """Whether it admits what the member with that address forwards. A range that has the address does not."""
+        is_listed = ip in self.ranges and _network(_FORWARDED[ip.version]) in self.ranges
+        return is_listed or _network(_ANY[ip.version]) in self.ranges
 
     def may_have(self, wanted: Range) -> bool:
         return (self.open_from is not None and int(wanted.network_address) >= self.open_from) or self.has(wanted)
@@ -141,6 +147,12 @@ class Security:
                 fact = work.evidence.ports.get(port, Fact())
                 if work.evidence.has_blind_spot and fact["vm"] and not fact.absent:
                     self._unseen[group][port] = {ip for _, ip in held}
+        # The members that forward for anyone, each with its own addresses. Only those tell their lists apart.
+        self._gateways = {
+            port: {ip for ip in map(_network, own) if any(text == _ANY[ip.version] for text in self._usable(port))}
+            for port, own in self._shown.items()
+            if any(text.endswith("/0") for text in self._usable(port))
+        }
         self._sure_of: dict[tuple[str, str], set[Range]] = {}
         self._newer: dict[str, set[Range]] = defaultdict(set)  # The addresses of newer ports, by project.
         self._members_of: dict[tuple[str, bool], Members] = {}
@@ -477,6 +489,11 @@ class Security:
         own = set(map(_network, view.own))
 
         def is_enforced(rule: Rule) -> bool:
+            for port in self._gateways.keys() & self._ports.get(rule.group, ()) if view.is_current else ():
+                for ip in self._gateways[port] if port in self._pairs and not view.is_hybrid else ():
+                    passing = (each for each, its in seen if its.has_gateway(ip) or its.open_from is not None)
+                    if str(ip.version) == rule.version and not rule.is_within(passing):
+                        return False
             remotes = self._sure(rule.group, rule.version) - own if rule.group else _admitted(rule).ranges
             if not (are_sure := bool(remotes)) and view.is_current:  # One of these would show that the rule is there.
                 unseen = map(_network, chain(*self._unseen[rule.group].values()))
@@ -494,6 +511,10 @@ class Security:
         for rule in _parse(view.firewall):
             listed = _admitted(rule).ranges
             rest = {remote for remote in listed if not rule.is_within(each for each, its in given if its.has(remote))}
+            forwarded = listed & {_network(_FORWARDED[int(rule.version)])}
+            gateways = listed & set[Range]().union(*self._gateways.values()) if forwarded and rule.members else ()
+            unmet = [ip for ip in gateways if not rule.is_within(each for each, its in given if its.has_gateway(ip))]
+            rest |= forwarded if unmet else set()
             group = self._group_of(rule, view, groups) if rest else ""
             is_named = bool(group) and rule.is_within(each for each, _ in given if each.group == group)
             if group and not is_named and self._has_pair_beyond(group, rule, view):
@@ -501,10 +522,12 @@ class Security:
             if group:
                 if not is_named:
                     needed.add(rule._replace(remote=f"@{group}"))
-                rest = set(filterfalse(self._members(group, is_hybrid=view.is_hybrid).has, rest))
+                members = self._members(group, is_hybrid=view.is_hybrid)
+                rest = set(filterfalse(members.has, rest))
+                rest |= set() if all(map(members.has_gateway, unmet)) else forwarded
             elif rest and "more" in rule.members:
                 is_whole = False
-            if rest and (forwarded := listed & {_network(_FORWARDED[int(rule.version)])}) and rule.members:
+            if rest and forwarded and rule.members:
                 is_whole &= bool(group) and not forwarded & rest  # Only a rule for its group admits just that.
                 rest -= forwarded
             needed |= {rule._replace(remote=_range(str(remote))) for remote in rest}

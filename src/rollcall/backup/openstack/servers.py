@@ -231,6 +231,7 @@ class Servers:
             hardware |= instances.image_metadata(fact)
         if is_rebuilt and not is_rescued:
             hardware |= self._former_properties(fact, "image_ref" in changes or "image_hw_machine_type" in hardware)
+            hardware |= dict(sorted(instances.shape_of(fact, flavor).items() - self.hardware.get(row.uuid, {}).items()))
         if "image_os_type" in hardware:
             changes["os_type"] = None
         if instances.config_drive(fact) and not row.config_drive:  # A new image may have demanded one.

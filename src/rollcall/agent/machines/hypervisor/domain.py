@@ -102,6 +102,7 @@ def parse(xml: str, power: str) -> Domain:
         "domain": name,
         "features": features.beyond(features.DOMAIN, root),
         "scsi_model": _attribute(root, "devices/controller[@type='scsi']", "model"),
+        **_unusual_shape(root),
         "rescued": flag(is_rescued),
         "machine_type": _attribute(root, "os/type", "machine"),
         "firmware": "uefi" if is_uefi else "",
@@ -110,6 +111,14 @@ def parse(xml: str, power: str) -> Domain:
         "ram_mb": str(-(-int(root.findtext("memory", "0")) // 1024)),
     }
     return domain
+
+
+def _unusual_shape(root: Element) -> Fields:
+    """Unless told otherwise, nova gives each CPU a socket, and the guest a virtio video card."""
+    topology = [_attribute(root, "cpu/topology", part) or "1" for part in ("sockets", "cores", "threads")]
+    video = _attribute(root, "devices/video/model", "type")
+    shape = {"cpu_topology": " ".join(topology)} if topology[1:] != ["1", "1"] else {}
+    return shape | ({"video_model": video} if video not in ("", "virtio") else {})
 
 
 def _attribute(parent: Element, path: str, name: str) -> str:
