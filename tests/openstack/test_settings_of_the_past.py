@@ -84,6 +84,6 @@ def test_a_vm_keeps_its_cpu_topology_and_video_card(complete, repair, name, is_u
 @pytest.mark.parametrize("cores", ["1", "2"])
 def test_a_topology_that_the_flavor_gives_does_not_outlast_it(complete, repair, cores):
     vm = complete.vm("pioneer")
-    complete.change("vms", {"vm": vm}, flavor="tiny", **shape_of("121", "virtio"))
+    complete.change("vms", {"vm": vm}, flavor="tiny", ram_mb="64", **shape_of("121", "virtio"))
     text = with_row(dump_text(), "flavor_extra_specs", f"NULL,NULL,900,1,'hw:cpu_cores','{cores}'")
     assert bool(statements(repair(complete, text)[0], vm, "image_hw_cpu_cores")) == (cores == "1")
