@@ -1,7 +1,9 @@
+import asyncio
 import socket
 import ssl
+import threading
 import time
-from http.client import HTTPException, HTTPSConnection
+from http.client import HTTPException, HTTPSConnection, IncompleteRead
 from types import SimpleNamespace
 
 import pytest
@@ -49,6 +51,34 @@ def test_expiry_stops_an_open_connection(replicas, tmp_path, monkeypatch):
     monkeypatch.setattr(tls, "time", SimpleNamespace(time=lambda: time.time() + 2 * 86400))
     response, body = replicas.ask("GET", "/v1/status", connection=connection)
     assert response.status == 403 and b'"expired"' in body
+
+
+@pytest.mark.parametrize("end", ["revoked", "expired"])
+def test_an_export_ends_with_its_callers_certificate(replicas, tmp_path, monkeypatch, end):
+    who, service = replicas.site.authority.issue(tmp_path / "c", "operate", "leaver", days=1), replicas.services[0]
+    connection, lapse = replicas.connection(tmp_path / "c"), threading.Event()
+
+    async def export():
+        yield b"allowed"
+        while not lapse.is_set():
+            await asyncio.sleep(0.01)
+        yield b"withheld"
+
+    service.export = export
+    assert replicas.ask("GET", "/v1/status", connection=connection)[0].status == 200
+    connection.request("GET", "/v1/export")
+    response = connection.getresponse()
+    assert response.read(7) == b"allowed"
+    if end == "revoked":
+        service.revoked_serials.add(who.serial)
+        eventually(
+            lambda: replicas.ask("GET", "/v1/status", connection=replicas.connection(tmp_path / "c"))[0].status == 403
+        )
+    else:
+        monkeypatch.setattr(tls, "time", SimpleNamespace(time=lambda: time.time() + 2 * 86400))
+    lapse.set()
+    with pytest.raises((IncompleteRead, OSError)):
+        response.read(8)
 
 
 def test_a_lagging_replica_withholds_a_read_once_it_learns_of_the_revocation(replicas, tmp_path):

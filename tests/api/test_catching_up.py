@@ -6,14 +6,21 @@ from types import SimpleNamespace
 
 import pytest
 
+from rollcall.cli.doctor import REPLICA_TIMEOUT_S
 from rollcall.client import calls
+from rollcall.client.base import CONNECT_TIMEOUT_S
 from rollcall.model import requests, views
 from rollcall.replica.api import server
+from rollcall.replica.control.node import NO_QUORUM_S
 from rollcall.replica.store.service import StoreService
 
 
+def test_the_hold_outlasts_an_election_and_a_client_outlasts_the_hold():
+    """A store that is behind has `CATCH_UP_S`. One whose log does not answer has only `NO_QUORUM_S`."""
+    assert 1.5 <= NO_QUORUM_S < 2 <= server.CATCH_UP_S < min(CONNECT_TIMEOUT_S, REPLICA_TIMEOUT_S - 1)
+
+
 def test_a_lagging_store_catches_up_before_a_decision_can_have_been_sent(replicas, monkeypatch):
-    assert server.CATCH_UP_S >= 2  # Scripts that do not retry have always been allowed this much lag.
     monkeypatch.setattr(server, "CATCH_UP_S", 60)
     caught_up, dated = [], []
 

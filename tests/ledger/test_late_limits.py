@@ -55,7 +55,7 @@ def test_a_late_decision_with_no_after_does_not_undo_a_newer_one(operator, monke
 
 @pytest.mark.parametrize(("proposed_s", "applied_s"), [(-0.02, -0.01), (3600, -0.01), (-3600, -0.01)])
 def test_one_that_followed_it_passes_although_a_clock_is_wrong(operator, monkeypatch, proposed_s, applied_s):
-    """If the store lags, the connection counts from when it has caught up: see tests/api/test_catching_up.py."""
+    """If the store lags, the connection counts from when it has caught up: tests/outsider/test_late_raw_decision.py."""
     assert not is_shed(operator, monkeypatch, proposed_s=proposed_s, applied_s=applied_s, arrives_s=1.6)
 
 

@@ -150,7 +150,7 @@ def test_nor_is_it_made_again_where_the_store_has_no_sign(story):
     assert ending(desk, subnet=subnet) != "created"
 
 
-def cabled_after(events, *, is_late=False):
+def named_after(events, *, by="a cable", is_late=False):
     """`x` was put in during the history that is lost, and is silent."""
     desk = cloud()
     new_term(desk, "cold")
@@ -160,24 +160,40 @@ def cabled_after(events, *, is_late=False):
     come_back(desk, "a", "b", "sw", "st")
     if is_late:
         desk.run(12)
-    desk.report("sw", rows(links=[{"host": "sw", "peer": peer} for peer in "abx"]))
+    if by == "a cable":
+        desk.report("sw", rows(links=[{"host": "sw", "peer": peer} for peer in "abx"]))
+    else:
+        desk.decide(requests.Roster(hosts=[host_row(host) for host in ("a", "b", "sw", "st", "x")]))
     desk.run(12)
     desk.restart()
     return desk
 
 
-def test_a_host_that_the_copy_lacks_is_awaited_once_a_witness_names_it():
-    desk = cabled_after("objection")
+@pytest.mark.parametrize("by", ["a cable", "a roster"])
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_host_that_the_copy_lacks_is_awaited_whenever_it_is_named(by, is_late):
+    desk = named_after("objection", by=by, is_late=is_late)
     assert ending(desk) == LOST
     desk.decide(requests.Attest(hosts=["x"]))
     assert ending(desk) == LOST
     desk.decide(requests.Retire(hosts=["x"]))
     assert ending(desk) == "created"
+    assert ending(desk, "other", subnet="none").startswith("refused")
 
 
-@pytest.mark.parametrize(("events", "is_late"), [("", False), ("objection", True)])
-def test_but_not_after_a_power_cut_or_if_it_is_put_in_later(events, is_late):
-    desk = cabled_after(events, is_late=is_late)
+def test_a_host_that_is_truly_new_is_awaited_only_until_it_reports():
+    desk = named_after("objection", is_late=True)
+    desk.join("x")
+    desk.run(3)
+    desk.cut("x")
+    desk.decide(requests.Attest(hosts=["x"]))
+    assert ending(desk) == "created"
+    assert ending(desk, "other", subnet="none").startswith("refused")
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_but_not_after_a_power_cut(is_late):
+    desk = named_after("", is_late=is_late)
     assert ending(desk) == "refused subnet-blocked"
     desk.decide(requests.Attest(hosts=["x"]))
     assert ending(desk) == "created"

@@ -5,8 +5,6 @@ import json
 import resource
 import socket
 
-import pytest
-
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.outsider.test_override_on_slow_links import LOG_PORT, SlowLinks
@@ -32,7 +30,6 @@ class NarrowLinks(SlowLinks):
             sink.shutdown(socket.SHUT_RDWR)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-doctor-gives-up-on-a-lagging-replica.md")
 def test_doctor_says_what_a_follower_waits_for_whose_link_passes_no_entries(tmp_path):
     """In the control its disk is full instead, so it waits too, but its store keeps up."""
     with Cloud(tmp_path) as cloud, NarrowLinks(cloud) as links:

@@ -37,7 +37,6 @@ def lose_a_new_host_and_its_vm(cloud):
     return first
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-host-named-late-after-a-restore.md")
 @pytest.mark.parametrize("is_attested", [False, True])
 def test_a_repeat_is_neither_refused_nor_made_again_if_the_switch_was_silent_at_the_advance(tmp_path, is_attested):
     with Cloud(tmp_path) as cloud:

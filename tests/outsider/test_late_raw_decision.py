@@ -1,11 +1,13 @@
 """A decision with no `after` whose bytes were long on their way does not undo a newer one."""
 
 import contextlib
+import threading
 import time
 
 import pytest
 
 from rollcall.replica.api.server import CATCH_UP_S
+from rollcall.replica.control.node import NO_QUORUM_S
 from tests.outsider.cloud import ask, until
 from tests.outsider.small_cloud import SUBNET, rebuilt, setting_up
 from tests.outsider.test_expiry_ends_links import clocked
@@ -73,3 +75,34 @@ def test_also_at_a_replica_whose_clock_is_behind(tmp_path):
             decide(cloud, "readmitted", READMIT)
         status, _ = ask(slow, "/v1/decide", {"id": "first", "what": ATTEST, "why": "the first try"})
         assert (status, last_word(cloud)) == (429, "readmitted")
+
+
+def follow_at_a_stopped_store(cloud):
+    """A script decides at replica 1, and then at 0, whose store is stopped until after it has dialled. Gives the second
+    status, or None if this machine was so slow that the lag passed what is allowed, whatever the answer."""
+    store, began = cloud.parts(0, "rollcall-store")[0], time.monotonic()
+    if cloud.get(0, "status")[1].get("stale") is not False:
+        return None
+    resuming = threading.Timer(0.2, store.resume)
+    with contextlib.closing(cloud.connect(0)) as script:
+        store.suspend()
+        try:
+            status, _ = cloud.post(1, "decide", id=f"first {began}", what=ATTEST, why="first")
+        finally:
+            resuming.start()
+        script.connect()
+        resuming.join()
+        is_allowed = status == 200 and time.monotonic() - began < NO_QUORUM_S
+        status, _ = ask(script, "/v1/decide", {"id": f"second {began}", "what": READMIT, "why": "second"})
+    return status if is_allowed else None
+
+
+def test_one_that_followed_another_passes_although_its_store_lags_and_a_clock_is_wrong(tmp_path):
+    with clocked(tmp_path) as cloud:
+        with setting_up():
+            cloud.kill("b")
+            until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("covered") == 1)
+        for error_s in (0, -60, 60):
+            cloud.set_clocks(error_s, 1)
+            assert until(lambda: follow_at_a_stopped_store(cloud)) == 200
+            assert last_word(cloud) == "second"

@@ -21,11 +21,12 @@ from rollcall.common.display import clock
 from rollcall.common.net import pki
 from rollcall.model import blocks
 from rollcall.model.errors import RollcallError, Unavailable
+from rollcall.model.protocol.api import CATCH_UP_S
 
 EXPIRY_WARNING_S = 30 * 86_400
 DISK_WARNING_BYTES, DISK_FAILURE_BYTES = 4 << 30, 256 << 20
 CLOCK_WARNING_S = 30
-REPLICA_TIMEOUT_S = 2
+REPLICA_TIMEOUT_S = CATCH_UP_S + 2
 START_UP_S = 5
 
 

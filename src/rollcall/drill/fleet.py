@@ -35,6 +35,7 @@ from rollcall.drill.site import Site
 from rollcall.drill.waiting import Clock, DrillFailed, Say, some, wait_for
 from rollcall.model.errors import BadInput, RollcallError
 from rollcall.model.machine import Change
+from rollcall.model.protocol.api import CATCH_UP_S
 from rollcall.replica.server import layout
 
 T = TypeVar("T")
@@ -176,7 +177,7 @@ def run_replica(
         leader = [0]
 
         async def follow_leader() -> None:
-            client = AsyncClient.from_file(bundle.cluster.client_config("read"), timeout_s=1)
+            client = AsyncClient.from_file(bundle.cluster.client_config("read"), timeout_s=CATCH_UP_S + 1)
             async with client:
                 while True:
                     client.preferred = bundle.cluster.replicas[number].api

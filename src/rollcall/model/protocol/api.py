@@ -15,6 +15,8 @@ PIECE_BYTES = 256 << 10  # A longer answer goes in pieces, so that reads can pas
 PIECES_AHEAD = 8
 _KINDS = (errors.Revoked, errors.Forbidden, errors.BadInput, errors.Refused, errors.Unavailable, errors.RollcallError)
 
+CATCH_UP_S = 2.0  # The longest that the API holds a handshake for its store. A client's timeouts must allow for it.
+
 
 class Ask(Message, frozen=True):
     id: int

@@ -14,6 +14,7 @@ from aiohttp import web
 from rollcall.common.config import ServerConfig
 from rollcall.common.net import revocations, tls
 from rollcall.model.errors import Forbidden, Revoked, RollcallError, Unavailable
+from rollcall.model.protocol.api import CATCH_UP_S
 from rollcall.model.requests import Request
 from rollcall.model.service import Service
 from rollcall.model.signed import Signed
@@ -32,7 +33,6 @@ SHED_PER_S = 250
 LONGEST_SHED_S = {"read": 2.0, "write": 8.0}  # Within what a client allows for one attempt.
 STREAM_STALL_S = 60
 RELOAD_REVOCATIONS_S = 1
-CATCH_UP_S = 2.0  # How long a handshake waits for the store. Less than a client does for the handshake.
 _ROLES = {route.path: route.role for route in ROUTES}
 _CALLER = web.RequestKey("caller", tls.Identity)
 log = structlog.get_logger()
@@ -84,10 +84,7 @@ class Api:
             raise http.Shed("The caller has gone.")
         caller = request[_CALLER] = tls.peer(request.transport)
         try:
-            if tls.has_expired(request.transport):
-                next_step = "Get a new one with `rollcall enroll client`."
-                raise Forbidden(f"certificate {caller.serial} has expired", code="expired", next_step=next_step)
-            self._check(caller, request.path)
+            self._check(request)
             return await handler(request)
         except Forbidden as error:
             self.turn_away(f"{caller.role}/{caller.name}", f"{error.message} (from {request.remote})")
@@ -105,7 +102,11 @@ class Api:
         at = self._shed_at[kind] = min(max(self._shed_at[kind] + gap_s, now), now + LONGEST_SHED_S[kind])
         await asyncio.sleep(at - now)
 
-    def _check(self, caller: tls.Identity, path: str) -> None:
+    def _check(self, request: web.Request) -> None:
+        caller, path = request[_CALLER], request.path
+        if request.transport and tls.has_expired(request.transport):
+            next_step = "Get a new one with `rollcall enroll client`."
+            raise Forbidden(f"certificate {caller.serial} has expired", code="expired", next_step=next_step)
         if self._service.revoked(caller.serial):
             raise Revoked.certificate(caller.serial)
         needed = _ROLES.get(path, "read")
@@ -135,11 +136,11 @@ class Api:
         caller, since = request[_CALLER], cast(Connection, request.protocol).quiet_since
         result = await route.run(self._call(caller.name, caller.serial, query, body, since))
         if route.method == "GET":  # A replica that lagged has caught up for this read, and may know of a revocation.
-            self._check(caller, route.path)
+            self._check(request)
         if route.answer is None:
             return web.Response(status=204)
         if route.answer is bytes:
-            return await _stream(request, result, lambda: self._check(caller, route.path))
+            return await _stream(request, result, lambda: self._check(request))
         return http.answer(result, OUTCOME_STATUS[result.outcome] if isinstance(result, Provisioned) else 200)
 
 

@@ -139,7 +139,6 @@ def _apply(world: World, entry: entries.Entry) -> None:
             chores.carry_on(world, entry.short)
         case entries.Warm():
             state.has_settled |= entry.generation == state.generation
-            made.note_named_since_a_loss(world)
         case entries.Withdraw():
             if entry.generation == state.generation:
                 doubted = state.untrusted_registrars if entry.trust == "registrar" else state.untrusted_reaches

@@ -6,7 +6,7 @@ from typing import Literal
 from rollcall.model.machine import UNSTARTED
 from rollcall.model.tables import Row, row_key, unpack_attributes
 from rollcall.replica.ledger import proofs, ranges, terms, verdicts
-from rollcall.replica.ledger.state import Created, Job, Source, State
+from rollcall.replica.ledger.state import Created, Job, Source
 from rollcall.replica.ledger.world import World
 
 AWAITS_ANSWERS = "no roll call of every hypervisor has shown that it made nothing"
@@ -71,20 +71,6 @@ def note_never_heard(world: World) -> None:
     state.never_heard = {name: state.never_heard.get(name, state.index) for name in names}
 
 
-def _may_lack_hosts(state: State) -> bool:
-    """A loss is proved, and witnesses may yet name a host that was put in during it."""
-    return state.loss_settled < state.cold_before_loss
-
-
-def note_named_since_a_loss(world: World) -> None:
-    """Once the store has settled. A host that is named later still is taken for a new one."""
-    state = world.state
-    if state.has_settled and _may_lack_hosts(state):
-        names = (name for name in sorted(world.topology.hosts) if _is_never_heard(world, name))
-        loss = state.loss_settled = state.cold_before_loss
-        state.never_heard |= {name: min(loss, state.never_heard.get(name, loss)) for name in names}
-
-
 def unheard_since_a_loss(world: World, among: Collection[str] | None = None, *, certain: bool = False) -> list[str]:
     """Hypervisors that may have a VM of a lost history: silent since a cold start, which an advance followed.
 
@@ -95,7 +81,7 @@ def unheard_since_a_loss(world: World, among: Collection[str] | None = None, *, 
     cold = state.cold_before_loss if certain else state.cold_before_advance
     names = state.never_heard if among is None else filter(state.never_heard.__contains__, among)
     never: Iterable[str] = (name for name in names if state.never_heard[name] <= cold)
-    if _may_lack_hosts(state):
+    if state.cold_before_loss:  # Whenever it is named, it may have been put in during the history that is lost.
         never = world.topology.hosts if among is None else among
     theirs = (source for name in among or () for source in world.topology.sources.get(name, ()))
     return [name for name in never if _is_never_heard(world, name)] + [
