@@ -5,11 +5,12 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
+from rollcall.model.protocol.agent import Outcome
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.control.placement import Placement
 from rollcall.replica.ledger.proofs import port_id
 from tests.ledger.desk import KEY, Desk, host_row, new_id, rows
-from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term
+from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, obey, sent
 from tests.sim.truth import merged
 
 LOST = "uncertain history-lost"
@@ -197,3 +198,28 @@ def test_but_not_after_a_power_cut(is_late):
     assert ending(desk) == "refused subnet-blocked"
     desk.decide(requests.Attest(hosts=["x"]))
     assert ending(desk) == "created"
+
+
+@pytest.mark.parametrize("story", ["", "it was bound before", "it is bound elsewhere too", "a second restore"])
+def test_a_binding_is_no_sign_if_this_history_ordered_it_and_made_nothing(story):
+    desk = after("cold objection advance")
+    come_back(desk, "a")
+    desk.run(3)
+    if story == "it was bound before":
+        bind(desk, "gone")
+    desk.ask("web", host="b", request="first")
+    obey(desk, "sw", sent(desk, "sw"))
+    desk.report("b", outcomes=[Outcome(sent(desk, "b").id, False, "no")])
+    assert desk.world.state.refused["first"].code == "create-failed"
+    if story == "it is bound elsewhere too":
+        desk.report("sw", rows(ips=[BINDING | {"ip": "10.0.9.9"}]))
+    if story == "a second restore":
+        new_term(desk, "cold")
+        come_back(desk, "a", "b", "sw")
+        desk.decide(requests.Epoch(generation=sign(Generation(300, desk.world.state.store, 0), KEY)))
+        come_back(desk, "a", "b", "sw")
+        desk.run(3)
+    desk.cut("a")
+    desk.restart()
+    desk.run(12)
+    assert ending(desk, host="b") == (LOST if story else "created")

@@ -4,14 +4,11 @@ import json
 import re
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retry-long-after-a-restore.md")
 def test_a_silent_host_does_not_block_a_vm_that_the_store_has_refused_since_every_host_reported(tmp_path):
     machines = {host: ("hypervisor", {}) for host in "abc"} | {"sw": ("switch", {"subnets": [SUBNET]})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:

@@ -4,6 +4,8 @@ Only that host's report proves that it did not. While the loss may have been a m
 things stand in for it: a trusted registrar that has no binding to the VM's port, and the word that a subnet is new.
 """
 
+from math import inf
+
 from rollcall.replica.ledger import made, proofs, verdicts
 from rollcall.replica.ledger.state import Job
 from rollcall.replica.ledger.world import World
@@ -18,16 +20,19 @@ def is_any_unheard(world: World) -> bool:
 
 def possible_holders(world: World, job: Job) -> tuple[str, ...] | None:
     """The silent hosts that could have the job's VM. None if it is in no such doubt, empty if a roll call will tell."""
-    if job.ip or not _may_be_bound_by_another(world, proofs.port_id(job.request.vm)):
+    if job.ip or not _may_be_bound_by_another(world, job.request.vm):
         return None
     windows = world.cover.anywhere("hypervisor", table="vms")
     return None if windows.whole() else windows.missing + windows.attested
 
 
-def _may_be_bound_by_another(world: World, port: str) -> bool:
-    """Only one VM id makes this port. After a loss, its binding counts whenever it came, and even if it has gone."""
-    claims, state = world.claims, world.state
-    if claims.bindings_to(port, since=0) and (state.cold_before_loss or is_any_unheard(world)):
+def _may_be_bound_by_another(world: World, vm: str) -> bool:
+    """Only one VM id makes its port. After a loss, a binding counts whenever it came, and even if it has gone. Once
+    every hypervisor has reported, one that this history has ordered in vain does not."""
+    claims, state, port = world.claims, world.state, proofs.port_id(vm)
+    bindings, ordered_at = claims.bindings_to(port, since=0), state.own_bindings.get(vm, {})
+    is_foreign = (claims.provenance("ips", each).log_index <= ordered_at.get(each.row[1], inf) for each in bindings)
+    if bindings and ((state.cold_before_loss and any(is_foreign)) or is_any_unheard(world)):
         return True
     told = (claims.provenance("ips", binding) for binding in claims.bindings_to(port))
     return any(each.sequence == 1 or each.log_index < state.cold for each in told)

@@ -432,7 +432,9 @@ class State(msgspec.Struct):
     spoken: dict[str, int] = {}  # By subject: the last decision on it, oldest first. See `lateness`.
     spoken_floor: int = 0  # Subjects before this index may have been dropped.
     cold_before_loss: int = 0  # The last cold start after which the store proved to be rolled back. For the planner.
-    loss_settled: int = 0  # The last of those after which it has settled, and added to `never_heard`.
+    # By VM id and address: when a request that has made nothing first ordered that binding, since the last cold start.
+    # Kept only after a proved loss, and for the planner.
+    own_bindings: dict[str, dict[str, int]] = {}
 
     @property
     def awaits_vouching(self) -> bool:
