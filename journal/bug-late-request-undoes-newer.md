@@ -47,10 +47,13 @@ before the connection was last heard, by the time of day in its entry. That fail
 a healthy script at a lagging store looked the same.
 
 **So the replica now catches up first.** Before a TLS handshake of the API, its store does a linearizable read. Nothing can be sent before the handshake, so whatever the sender had
-decided elsewhere is applied by then, and any word that is applied later sheds the request. No clock is compared. The wait is at most 2 s, and is skipped while the replica
+decided elsewhere is applied by then, and any word that is applied later sheds the request. No clock is compared. The wait is at most 2 s, but a read with no answer from the log ends
+after `NO_QUORUM_S`, so only a lag of 1.5 s is sure to be covered. It is skipped while the replica
 is not serving. Giving up on it can only add a 429.
 
 **Tests.** `test_also_at_a_replica_whose_clock_is_behind` on real processes, `tests/ledger/test_late_limits.py` and `tests/api/test_catching_up.py`.
+A second reader saw that only mocks showed a healthy script passing at a store that lags. `test_one_that_followed_another_passes_although_its_store_lags_and_a_clock_is_wrong`
+now stops a real store, and gets 429 without the hold. It judges only a try whose measured lag is within the allowance.
 
 **Cost.** One read for each new connection, a stranger's too. Single runs on an overloaded machine, with one replica's clock a minute behind:
 

@@ -39,9 +39,8 @@ such hypervisors (`State.never_heard`), and after an advance they count like the
 The cost is the one above, now also with a rack that has been dark since the rebuild. The test is `test_nor_if_the_copy_had_never_heard_from_that_host`.
 
 **A host that the copy lacks** was not awaited even when a switch then named it, as a developer (a model) found. The request was `refused`, and once that host was attested, nothing
-stood in its way. After a loss that an agent has proved, a silent host now counts if it is expected by the time the store has settled (`made.note_named_since_a_loss`). One that is named later
-is taken for new, or every new cable would close its subnets for good. The cost is again the one above. The test is `test_a_host_that_the_copy_lacks_is_awaited_once_a_witness_names_it`
-in `tests/ledger/test_lost_request.py`.
+stood in its way. After a loss that an agent has proved, a host that has never been heard now counts, [whenever it is named](bug-host-named-late-after-a-restore.md).
+The cost is again the one above. The test is `test_a_host_that_the_copy_lacks_is_awaited_whenever_it_is_named` in `tests/ledger/test_lost_request.py`.
 
 **Still open** (`tests/ledger/test_beyond_evidence.py`, expected to fail), and no fix is possible. Compare two runs, with a host H silent in both.
 
