@@ -10,7 +10,6 @@ from tests.real.machines.test_images_misjudged import overlay_on, with_volumes_a
 __all__ = ["mounted"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-novas-disk-on-a-file-server.md")
 @pytest.mark.usefixtures("mounted")
 def test_the_base_of_a_stopped_vms_own_disk_is_not_given_out(hv1, bare):
     site = with_volumes_at(hv1, bare, f"{MOUNT}/volume-{{volume}}")

@@ -86,7 +86,7 @@ def volumes_in(text: str) -> list[str]:
 def unmatched(disks: Iterable[Disk], is_novas: bool) -> list[Disk]:
     """Those that may be a volume, though nothing tells which."""
     nameless = [disk for disk in disks if not (disk.volume or disk.is_template) and disk.kind in ("disk", "lun")]
-    return [disk for disk in nameless if not (is_novas and _is_novas_own(disk)) and not _is_local(disk)]
+    return [disk for disk in nameless if not (is_novas and is_novas_own(disk)) and not _is_local(disk)]
 
 
 def is_held_by_name(disk: Disk) -> bool:
@@ -114,7 +114,7 @@ def _id_in_folder(path: str, pattern: str) -> str:
     return folder.removeprefix(before).removesuffix(after) if fits else ""
 
 
-def _is_novas_own(disk: Disk) -> bool:
+def is_novas_own(disk: Disk) -> bool:
     """Nova's disks rest on its cache of images."""
     return bool(_NOVAS_OWN.fullmatch(disk.top or disk.name))
 

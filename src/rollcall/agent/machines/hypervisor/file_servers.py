@@ -12,8 +12,9 @@ from dataclasses import dataclass, field
 from rollcall.agent.machines.hypervisor import header_reader
 from rollcall.agent.machines.hypervisor.disks import mounters
 
-_ANSWER_WITHIN_S, _ALL_WITHIN_S = 1.5, 2.5  # Well within a scan's deadline.
+_ANSWER_WITHIN_S, _ALL_WITHIN_S, _SPARE_S = 1.5, 2.5, 1.0  # Together, the last two are well within a scan's deadline.
 _held: dict[str, subprocess.Popen[bytes]] = {}  # By mount point. Nothing more is asked of it until this one has ended.
+_held_spares: dict[str, subprocess.Popen[bytes]] = {}
 
 
 class Unread(Exception):
@@ -28,6 +29,13 @@ class FileServers:
     _read: dict[tuple[str, int], bytes] = field(default_factory=dict)
     _reader: subprocess.Popen[bytes] | None = None
     _mounters: dict[str, tuple[int, int]] = field(default_factory=dict)
+    _is_spare: bool = False
+    _spare: "FileServers | None" = None
+
+    def spare(self) -> "FileServers":
+        """With time and a process of its own, so that what it cannot read keeps no other header from being read."""
+        self._spare = self._spare or FileServers(_SPARE_S, _is_spare=True)
+        return self._spare
 
     def start_of(self, mount: str, path: str, size: int) -> bytes:
         """Empty if there is no such file."""
@@ -36,6 +44,8 @@ class FileServers:
         return self._read[path, size]
 
     def close(self) -> None:
+        if self._spare:
+            self._spare.close()
         if reader := self._let_go():
             reader.kill()
             reader.wait()
@@ -49,14 +59,15 @@ class FileServers:
         return reader
 
     def _ask(self, mount: str, path: str, size: int) -> bytes:
-        if self._left_s <= 0 or (mount in _held and _held[mount].poll() is None):
+        held = _held_spares if self._is_spare else _held
+        if self._left_s <= 0 or (mount in held and held[mount].poll() is None):
             raise Unread
         began = time.monotonic()
         try:
             answer = self._exchange(mount, path, size, began + min(self._left_s, _ANSWER_WITHIN_S))
         except OSError as error:
             if reader := self._let_go():
-                _held[mount] = reader
+                held[mount] = reader
             raise Unread from error
         finally:
             self._left_s -= time.monotonic() - began

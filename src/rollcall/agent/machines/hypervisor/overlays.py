@@ -17,6 +17,7 @@ from rollcall.agent.machines.hypervisor.disks import (
     behind_links,
     behind_mounts,
     is_local_file,
+    is_novas_own,
     mount_above,
     shared_mounts,
     volumes_in,
@@ -38,6 +39,7 @@ _VMDK_PARENT = re.compile(rb'^parentFileNameHint ?= ?"([^"\n\0]+)"', re.MULTILIN
 _VMDK_EXTENT = re.compile(rb'^(?:RW|RDONLY) \d+ \w+ "([^"\n\0]+)"', re.MULTILINE)
 _LAYERED = ("qcow2", "qcow", "qed", "vmdk")  # The formats in which a file can name others.
 _MAX_CLUSTER_BYTES = 2 << 20  # The header, its extensions and the name are in the first cluster.
+_NOVAS_CACHE = "_base"
 _USUAL_BYTES = 4096  # Enough for them, unless the header says otherwise.
 
 _Start = Callable[[int], bytes]  # Reads so much of a file's start.
@@ -62,9 +64,20 @@ def bases(disks: Iterable[Disk], servers: FileServers) -> Iterator[Disk]:
             yield from _chain(top, servers)
         except Unread:
             yield _behind(top, "backing-store", "unread", f"{top.device} (whose header its file server withholds)")
+        if is_novas_own(top) and not top.volume and _is_layered(top) and _on_server(top.path)[0]:
+            yield from _behind_novas(top, servers.spare())
 
 
-def _chain(top: Disk, servers: FileServers) -> Iterator[Disk]:
+def _behind_novas(top: Disk, servers: FileServers) -> Iterator[Disk]:
+    """Only by hand does nova's disk come to rest on anything but its cache of images, so no doubt comes of this."""
+    with contextlib.suppress(Unread):
+        for disk in _chain(top, servers, reads_nameless=True):
+            if _place(disk.source)[0] == _NOVAS_CACHE and not disk.volume:
+                break
+            yield disk
+
+
+def _chain(top: Disk, servers: FileServers, reads_nameless: bool = False) -> Iterator[Disk]:
     disk = top
     for _ in range(_MAX_DEPTH):
         if not _is_layered(disk):
@@ -72,7 +85,7 @@ def _chain(top: Disk, servers: FileServers) -> Iterator[Disk]:
         start: _Start = partial(_local_start, disk.path)
         mount, path = _on_server(disk.path)
         if mount:
-            if not (disk.volume or top.volume):  # It raises a doubt as it is, or is nova's own.
+            if not (disk.volume or top.volume or reads_nameless):  # It raises a doubt as it is, or is nova's own.
                 break
             start = partial(servers.start_of, mount, path)
             for data in _data_files(disk, start):
