@@ -1,12 +1,9 @@
 """A backup with no VMs and no subnets is borne out by no report. In the control it has another cloud's VM as well."""
 
-import pytest
-
 from tests.outsider.estate import read_table, row
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, in_backup, rebuilt, setting_up
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-backup-of-hosts-replaces-an-export.md")
 def test_the_last_good_export_stays(tmp_path):
     machines, export = {"a": ("hypervisor", guest("web", "a", "10.1.0.5"))}, tmp_path / "export"
     ours = {"subnets": [SUBNET]} | in_backup(guest("gone", "a", "10.1.0.77"))

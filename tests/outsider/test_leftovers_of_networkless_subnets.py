@@ -6,7 +6,6 @@ It compares the CPU time of two clouds, so neither a slow machine nor a busy one
 import contextlib
 
 import psutil
-import pytest
 
 from tests.outsider.cloud import ask, until
 from tests.outsider.estate import row
@@ -49,9 +48,6 @@ def cpu_of_a_draft(folder, states_networks):
         return until(lambda: in_children() - before)
 
 
-@pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-leftovers-of-networkless-subnets.md"
-)
 def test_a_draft_costs_about_the_same_if_subnets_state_no_network(tmp_path):
     stated, bare = cpu_of_a_draft(tmp_path / "stated", True), cpu_of_a_draft(tmp_path / "bare", CONTROL)
     assert bare < 10 * stated

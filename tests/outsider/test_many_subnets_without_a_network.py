@@ -1,7 +1,5 @@
 """Many tenants use the same private range, and the backup leaves out the optional `network`. The control states it."""
 
-import pytest
-
 from tests.outsider.cloud import ORDER, Cloud, until
 from tests.outsider.estate import row, write_tables
 from tests.outsider.small_cloud import CONTROL, setting_up
@@ -9,7 +7,6 @@ from tests.outsider.small_cloud import CONTROL, setting_up
 COUNT = 6000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-many-subnets-without-a-network.md")
 def test_the_scopes_are_listed(tmp_path):
     subnets = [row("subnets", f"s{n}", f"n{n}" * CONTROL, "192.168.0.0/24", "", "") for n in range(COUNT)]
     with Cloud(tmp_path) as cloud:

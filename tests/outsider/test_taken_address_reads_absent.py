@@ -1,13 +1,10 @@
 """Two subnets overlap on the network n, but one does not state that. The control states it."""
 
-import pytest
-
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, provision, rebuilt, setting_up, state
 
 IP = "10.1.0.77"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-taken-address-reads-absent.md")
 def test_an_address_that_is_refused_as_taken_is_not_absent(tmp_path):
     subnets = [SUBNET if CONTROL else SUBNET | {"network": ""}, SUBNET | {"subnet": "far"}]
     with rebuilt(tmp_path, {"a": ("hypervisor", guest("web", "a", IP, "far"))}, {"subnets": subnets}) as cloud:

@@ -41,6 +41,8 @@ class Manifest(msgspec.Struct):
     store: str = ""
     backup: str = ""  # The one that the store was rebuilt from.
     backup_unchecked: bool = False  # No report ties it to this cloud.
+    backup_bare: bool = False  # It has no VM and no subnet, so no report can.
+    rows: dict[str, int] = {}
     terms: list[tuple[int, str]] = []  # The log's: each one's first index, and a mark that no other history has.
     recent: dict[str, Recent] = {}
 
@@ -120,7 +122,14 @@ def _why_poorer(new: Manifest, earlier_text: bytes) -> str:
         return "with changes that this store has lost, by a restore or an override"
     if new.backup_unchecked and new.backup != earlier.backup:
         return _UNCHECKED
+    if new.backup_bare and not is_same_store and _may_have_more(earlier, new):
+        return _UNCHECKED
     return "" if is_same_store or new.backup else "of another store, and this one was rebuilt with no backup"
+
+
+def _may_have_more(earlier: Manifest, new: Manifest) -> bool:
+    """Than a store with a bare backup. One from the same backup knew no more, nor did an empty cloud."""
+    return new.backup != earlier.backup and any(earlier.rows.get(table, 1) for table in ("vms", "subnets"))
 
 
 def _continues(new: Manifest, earlier: Manifest) -> bool:

@@ -58,6 +58,28 @@ def subnets_with(sides: Iterable[Columns], subnets: tuple[str, ...], ip: str) ->
     return [subnets[at] for at in np.flatnonzero(found).tolist()]
 
 
+def holding_on(claims: Reported, subnets: tuple[str, ...], ip: str, networks: tuple[str, ...]) -> set[str]:
+    """Those of `subnets` with a claim or witness of this address, unless its port is reported only elsewhere."""
+    columns, index, status = claims.columns, claims.columns.index["ips"], view(claims.status["ports"])
+    at, rows = np.arange(len(subnets)), index.newest(_prefixes(subnets) + np.uint64(hash_text(ip)))
+    pairs = [(at[:0], rows[:0])]
+    while (more := rows >= 0).any():
+        pairs.append((at := at[more], rows := rows[more]))
+        rows = index.before(rows)
+    at, rows = np.concatenate([at for at, _ in pairs]), np.concatenate([rows for _, rows in pairs])
+    held = view(claims.role)[rows] != BINDING
+    at, rows = at[held], rows[held]
+    if networks and len(rows):
+        owners, ports = _ports_of(columns, view(claims.parent["ips"])[rows], status)
+        near = np.ones(len(rows), np.bool_)
+        near[owners[status[ports] <= ENDED]] = False
+        on = columns.hashes("ports", 3, ports)
+        for network in ("", *networks):
+            near[owners[on == np.uint64(hash_text(network))]] = True
+        at = at[near]
+    return {subnets[place] for place in at.tolist()}
+
+
 def meetings(claims: Reported, rows: Numbers, partners: Mapping[str, Collection[str]]) -> Iterator[Key]:
     """The keys of those rows whose address has a row in a partner of their subnet as well."""
     columns = claims.columns

@@ -38,8 +38,12 @@ def once_reported(world: World) -> list[str]:
 def is_unchecked(world: World) -> bool:
     """Nothing ties the backup to this cloud. Reports are still to come, or it has VMs or subnets and none is here."""
     is_early = world.cover.awaits_reports() or not world.topology.sources or bool(world.cover.everyone().unheard)
-    says_more = bool(world.state.map.backup_subnets or len(world.backup.columns.keys["vms"]))
-    return (is_early or says_more) and _is_in_question(world) and _unlisted_vms(world) is not None
+    return (is_early or not is_bare(world)) and _is_in_question(world) and _unlisted_vms(world) is not None
+
+
+def is_bare(world: World) -> bool:
+    """The backup has no VM and no subnet that a report could bear out, and no operator has vouched for it."""
+    return not (world.state.map.backup_subnets or len(world.backup.columns.keys["vms"])) and _is_in_question(world)
 
 
 def _is_in_question(world: World) -> bool:

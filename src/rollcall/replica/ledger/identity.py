@@ -1,7 +1,10 @@
 """One thing under several keys: an address in overlapping subnets, or a volume with a backend's id."""
 
+from itertools import chain
+
 from rollcall.model.tables import Key, row_key
-from rollcall.replica.ledger import ranges, verdicts
+from rollcall.replica.ledger import verdicts
+from rollcall.replica.ledger.spaces import Sample
 from rollcall.replica.ledger.world import World
 
 
@@ -10,18 +13,25 @@ def locate(world: World, table: str, key: Key) -> Key:
     subnet = world.topology.subnet(key[0]) if table == "ips" else None
     if not subnet:
         return world.claims.names.own(table, key)
-    near = world.spaces.possible_neighbours(subnet)
-    others = [(each.name, key[1]) for each in near if ranges.holds(each.spans, key[1])]
-    if not others:
+    spaces, ip = world.spaces, key[1]
+    if not spaces.possible_neighbours(subnet, Sample("any", bool), ip):
         return key
-    if holders := [
-        claim for claim in world.claims.current("ips", key) + world.spaces.rivals(key) if claim.role == "claim"
-    ]:
+    if holders := [claim for claim in world.claims.current("ips", key) + spaces.rivals(key) if claim.role == "claim"]:
         return holders[0].row[:2]
-    states = {other: verdicts.judge(world, "ips", other).state for other in (key, *others)}
-    if states[key] != "absent":
+
+    def state_in(name: str) -> str:
+        return verdicts.judge(world, "ips", (name, ip)).state
+
+    def is_taken_in(name: str) -> bool:
+        rows = world.claims.find("ips", (name, ip)), world.backup.find("ips", (name, ip))
+        return states[name] != "absent" and spaces.may_share(subnet, name, *rows)
+
+    if state_in(key[0]) != "absent":
         return key
-    return next((other for state in ("unknown", "reserved") for other in others if states[other] == state), key)
+    near = spaces.possible_neighbours(subnet, Sample(("state", ip), state_in), ip)
+    states = {each.name: state_in(each.name) for each in near}
+    doubted = (name for state in ("unknown", "reserved") for name in states if states[name] == state)
+    return next(chain(doubted, filter(is_taken_in, states)), key[0]), ip
 
 
 def renamed_keys(world: World, table: str) -> list[Key]:

@@ -12,6 +12,7 @@ from rollcall.model.views import Problem
 from rollcall.replica.ledger import foreign, former_holders, left_out, ranges, terms, verdicts
 from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.rows import SubnetRow
+from rollcall.replica.ledger.spaces import Sample
 from rollcall.replica.ledger.state import Job, Source
 from rollcall.replica.ledger.topology import Subnet
 from rollcall.replica.ledger.troubles import is_multiattach, unseen_columns
@@ -106,7 +107,7 @@ class Supply(NamedTuple):
 
 def address_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
     """Why some of this subnet's addresses are free if nothing names them."""
-    if not world.spaces.possible_neighbours(subnet):
+    if not world.spaces.may_have_neighbours(subnet):
         return _own_proof(world, subnet, after)
     found = supply(world, subnet, after)
     return found if isinstance(found, Obstacle) else found.proof
@@ -120,7 +121,9 @@ def supply(world: World, subnet: Subnet, after: int, ip: str = "", *, wary: bool
         return proof
     spans, registrars = world.spaces.allocatable(subnet), []
     waits = [proof] if isinstance(proof, Obstacle) else []
-    for name, theirs, is_sure in (world.spaces.possible_neighbours if wary else world.spaces.neighbours)(subnet):
+    sample = Sample(("proof", after), lambda name: _is_blocked(world, name, after))
+    near = world.spaces.possible_neighbours(subnet, sample) if wary else world.spaces.neighbours(subnet)
+    for name, theirs, is_sure in near:
         if not (ranges.holds(theirs, ip) if ip else ranges.common(spans, theirs)):
             continue
         obstacle, binder = _neighbour_proof(world, name, after)
@@ -132,6 +135,12 @@ def supply(world: World, subnet: Subnet, after: int, ip: str = "", *, wary: bool
             waits += filter(None, [obstacle])
             registrars += [(binder, theirs)] if binder and is_sure else []
     return waits[0] if waits else Supply(str(proof), spans, registrars)
+
+
+def _is_blocked(world: World, name: str, after: int) -> bool | None:
+    """False if it only waits for a call, and None if it lacks nothing."""
+    obstacle = _neighbour_proof(world, name, after)[0]
+    return obstacle.call == () if obstacle else None
 
 
 def _neighbour_proof(world: World, name: str, after: int) -> tuple[Obstacle | None, Subnet | None]:

@@ -7,7 +7,7 @@ newer than the backup and its registrar is silent.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -31,7 +31,16 @@ class Neighbour(NamedTuple):
     is_sure: bool = True  # Or else it only may be on the same network.
 
 
+class Sample(NamedTuple):
+    """Of possible neighbours that have one range and are of one `kind`, any answers the `question` for all."""
+
+    question: Hashable  # The kinds are kept under it until the next entry.
+    kind: Callable[[str], Hashable]
+
+
 Extent = tuple[range, ...]
+_MOST_SAMPLES = 100_000
+_FEW_NAMERS = 8  # It is quicker to look at each.
 
 
 class Spaces:
@@ -50,7 +59,8 @@ class Spaces:
         self._ranged: dict[Extent, list[str]] = {}  # The described subnets, if one of them is loose.
         self._meeting: dict[Extent, set[Extent]] = {}  # Each of those ranges, and all that overlap it.
         self._sorted: dict[Extent, dict[str, list[str]]] = {}  # The loose ones by network, or under "" if none shows.
-        self._undescribed: list[str] = []
+        self._undescribed: dict[int, list[str]] = {}  # By IP version: those with no row, but a port on a network.
+        self._samples: dict[tuple[Hashable, Hashable], list[str]] = {}
         self._start()
 
     def _start(self) -> None:
@@ -275,23 +285,47 @@ class Spaces:
                     found[each.name] = each
         return [found[name] for name in sorted(found)]
 
-    def possible_neighbours(self, subnet: Subnet) -> list[Neighbour]:
+    def possible_neighbours(self, subnet: Subnet, sample: Sample | None = None, ip: str = "") -> list[Neighbour]:
         """Also those that may be neighbours, since one of the two states no network. Not for `apply`: stored logs
-        were written without them."""
-        found = self.neighbours(subnet)
+        were written without them. Thousands may have one range, so whoever asks for each subnet takes a `sample`."""
+        found = [each for each in self.neighbours(subnet) if not ip or ranges.holds(each.spans, ip)]
         if not (self._loose and subnet.name and self._index_ranges()):
             return found
-        version = ranges.version(subnet.row.cidr)
-        ours = (subnet.row.network,) if subnet.row.network else self._shown_networks(subnet.name, version)
         others: dict[str, Extent] = {}
-        for extent in self._meeting.get(tuple(ranges.extent(subnet.row)), ()):
-            names = [n for on in ("", *ours) for n in self._loose_on(extent, on)] if ours else self._ranged[extent]
-            others |= dict.fromkeys(names, extent)
-        for name in () if ours else self._undescribed:
-            if self._shown_networks(name, version):
-                others[name] = (ranges.WHOLE[version],)
+        for group, extent, names in self._crowds(subnet):
+            if not ip or ranges.holds(extent, ip):
+                others |= dict.fromkeys(self._sampled(sample, group, names) if sample else names, extent)
         unsure = others.keys() - {subnet.name, *(each.name for each in found)}
         return found + [Neighbour(name, list(others[name]), False) for name in sorted(unsure)]
+
+    def may_have_neighbours(self, subnet: Subnet) -> bool:
+        return bool(self.possible_neighbours(subnet, Sample("any", bool)))
+
+    def _crowds(self, subnet: Subnet) -> Iterator[tuple[Hashable, Extent, list[str]]]:
+        """The groups of one range that may be on its network, each with a key."""
+        version = ranges.version(subnet.row.cidr)
+        ours = (subnet.row.network,) if subnet.row.network else self._shown_networks(subnet.name, version)
+        for extent in self._meeting.get(tuple(ranges.extent(subnet.row)), ()):
+            if ours:
+                yield from (((extent, on), extent, self._loose_on(extent, on)) for on in ("", *ours))
+            else:
+                yield extent, extent, self._ranged[extent]
+        if not ours:
+            if version not in self._undescribed:
+                names = (name for name in self._loose if not self._topology.subnet(name))
+                self._undescribed[version] = [name for name in names if self._shown_networks(name, version)]
+            yield version, (ranges.WHOLE[version],), self._undescribed[version]
+
+    def _sampled(self, sample: Sample, group: Hashable, names: list[str]) -> list[str]:
+        """The first two of each kind, since one may be the subnet that asks."""
+        if (found := self._samples.get((sample.question, group))) is None:
+            kinds = defaultdict[Hashable, list[str]](list)
+            for name in sorted(names):
+                kinds[sample.kind(name)].append(name)
+            if len(self._samples) >= _MOST_SAMPLES:
+                self._samples.clear()
+            found = self._samples[sample.question, group] = [name for each in kinds.values() for name in each[:2]]
+        return found
 
     def _index_ranges(self) -> bool:
         """Returns whether a subnet has a row, but no network in it."""
@@ -307,8 +341,7 @@ class Spaces:
                 self._meeting[extents[one]].add(extents[other])
                 self._meeting[extents[other]].add(extents[one])
         if self._ranged and self._sorted_at != self._state.index:
-            self._sorted_at, self._sorted = self._state.index, {}
-            self._undescribed = [name for name in self._loose if not topology.subnet(name)]
+            self._sorted_at, self._sorted, self._undescribed, self._samples = self._state.index, {}, {}, {}
         return bool(self._ranged)
 
     def _loose_on(self, extent: Extent, network: str) -> list[str]:
@@ -365,6 +398,14 @@ class Spaces:
             return []
         found = crossings.subnets_with((self._claims.columns, self._backup.columns), names, ip)
         return [name for name in found if name != subnet.name]
+
+    def likely_holders(self, subnet: Subnet, ip: str) -> list[str]:
+        """Its `namers`, less loose ones in which no reported claim or witness of the address can pass `may_share`."""
+        names = self.namers(subnet, ip)
+        if len(names) <= _FEW_NAMERS:
+            return names
+        near = crossings.holding_on(self._claims, self.mates(subnet), ip, self.networks(subnet))
+        return [name for name in names if name in near or name in self._rows or name not in self._loose]
 
     def may_share(self, subnet: Subnet, name: str, reported: list[Claim], listed: list[Row]) -> bool:
         """For one address's rows under the id of one of the subnet's `namers`."""

@@ -3,7 +3,7 @@
 Every plan asks it at the draft, and again before the step. So its answer must not depend on when it is asked.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 from rollcall.model.tables import Row
 from rollcall.replica.ledger import flights
@@ -16,6 +16,12 @@ from rollcall.replica.ledger.world import World
 def against_leftover(world: World, binding: Row) -> str:
     """Why the binding must stay, if it must."""
     return _objection(world, binding, lambda _: False)
+
+
+def must_stay(world: World, binding: Row) -> bool:
+    """Whether there is anything `against_leftover`. With no network to go by, one holder of thousands is enough."""
+    rows = () if world.spaces.networks(_subnet(world, binding)) else _mentioned(world, binding)
+    return any(claim.role != "binding" and not claim.ending for claim in rows) or bool(against_leftover(world, binding))
 
 
 def against_duplicate(world: World, binding: Row, kept: Iterable[Row], unassigned: Iterable[Claim] = ()) -> str:
@@ -32,16 +38,19 @@ def against_duplicate(world: World, binding: Row, kept: Iterable[Row], unassigne
 
 def mentions(world: World, binding: Row) -> list[Claim]:
     """The claims and witnesses that may be of its address, ended ones too. Its own port's count on any network."""
+    by_number = {claim.number: claim for claim in _mentioned(world, binding) if claim.role != "binding"}
+    return [by_number[number] for number in sorted(by_number)]
+
+
+def _mentioned(world: World, binding: Row) -> Iterator[Claim]:
     claims, spaces, (name, ip, port) = world.claims, world.spaces, binding[:3]
     subnet = _subnet(world, binding)
-    found = claims.find("ips", (name, ip)) + spaces.elsewhere((name, ip))
-    for other in spaces.namers(subnet, ip):
+    yield from claims.find("ips", (name, ip)) + spaces.elsewhere((name, ip))
+    for other in spaces.likely_holders(subnet, ip):
         rows = (claim for claim in claims.find("ips", (other, ip)) if claim.role != "binding")
-        found += [claim for claim in rows if spaces.may_share(subnet, other, [claim], [])]
+        yield from (claim for claim in rows if spaces.may_share(subnet, other, [claim], []))
     if port:
-        found += [claim for claim in claims.children_of("ips", port) + claims.held_for(port) if claim.row[1] == ip]
-    by_number = {claim.number: claim for claim in found if claim.role != "binding"}
-    return [by_number[number] for number in sorted(by_number)]
+        yield from (claim for claim in claims.children_of("ips", port) + claims.held_for(port) if claim.row[1] == ip)
 
 
 def _objection(world: World, binding: Row, is_excused: Callable[[Claim], bool]) -> str:

@@ -155,7 +155,7 @@ def to_show(world: World, table: str, grounds: Grounds) -> Survey:
 
 def _overlapping(world: World) -> set[str]:
     described = filter(None, map(world.topology.subnet, world.topology.subnet_names()))
-    return {*world.spaces.paired(), *(each.name for each in described if world.spaces.possible_neighbours(each))}
+    return {*world.spaces.paired(), *(each.name for each in described if world.spaces.may_have_neighbours(each))}
 
 
 def _troubles(world: World, table: str) -> tuple[Hashes, Numbers]:

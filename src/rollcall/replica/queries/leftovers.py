@@ -50,7 +50,7 @@ def bindings(world: World, addresses: census.Census) -> list[Claim]:
 
 def _is_held(world: World, binding: Claim) -> bool:
     """As a virtual IP is, with no port, under this subnet's id or another."""
-    return bool(unbinding.against_leftover(world, binding.row))
+    return unbinding.must_stay(world, binding.row)
 
 
 def _to_absent_ports(world: World, bindings: Numbers) -> Numbers:

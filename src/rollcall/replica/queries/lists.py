@@ -116,7 +116,7 @@ def _read_all(world: World, found: census.Census) -> list[Reading]:
     backups = iter(listed.rows(table, found.backup[found.backup >= 0]))
     involved = found.label == census.ONCE_PROVEN
     involved[found.backup >= 0] |= listed.index[table].before(found.backup[found.backup >= 0]) >= 0
-    near = world.spaces.possible_neighbours
+    near = world.spaces.may_have_neighbours
     overlaps = cache(lambda name: bool((subnet := world.topology.subnet(name)) and near(subnet)))
     kind, index, cells = readings.KIND[table], world.state.index, (found.claim >= 0, found.backup >= 0, found.label)
     for reported, known, label, again in zip(*(each.tolist() for each in (*cells, involved)), strict=True):

@@ -8,6 +8,7 @@ from rollcall.model.views import ScopeView
 from rollcall.replica.ledger import proofs, tracker, unsure, verdicts
 from rollcall.replica.ledger.cables import UNLISTED
 from rollcall.replica.ledger.cover import Windows
+from rollcall.replica.ledger.spaces import Sample
 from rollcall.replica.ledger.state import Source
 from rollcall.replica.ledger.topology import Subnet
 from rollcall.replica.ledger.troubles import Name, Place, Trouble, places
@@ -57,6 +58,7 @@ class Scopes:
         self._hidden_subnets: set[str] | None = None
         self._silent: dict[tuple[int, int], tuple[Windows, list[str]]] = {}
         self._terse = False
+        self._token = object()  # Its samples are its own, since it may be hasty or brief.
 
     def all(self) -> list[ScopeView]:
         return [self.get(name) for name in self.names()]
@@ -189,13 +191,20 @@ class Scopes:
         if not doubt and self._world.state.map.unsure_vms and self._hides_addresses(subnet):
             doubt = UNSURE_GUEST
         # Its addresses may also be held under the id of a subnet that overlaps it.
-        others = [each.name for each in self._world.spaces.possible_neighbours(subnet)]
-        if not doubt and any(self._is_tainted(f"subnet:{n}") or self._is_traced(f"subnet:{n}") for n in others):
+        if not doubt and any(map(self._is_troubled, self._others(subnet, "troubled", self._is_troubled))):
             doubt = UNFOLLOWED if self.gave_up else "something in a subnet that overlaps it is in conflict or moving"
         windows = self._reach(subnet.name)
         if windows.whole():
+            others = self._others(subnet, "whole", lambda name: self._reach(name).whole())
             windows = next((each for each in map(self._reach, others) if not each.whole()), windows)
         return self._view(scope, windows, lambda: self._blocked(subnet), doubt)
+
+    def _others(self, subnet: Subnet, question: str, kind: Callable[[str], bool]) -> list[str]:
+        sample = Sample((self._token, question), kind)
+        return [each.name for each in self._world.spaces.possible_neighbours(subnet, sample)]
+
+    def _is_troubled(self, name: str) -> bool:
+        return self._is_tainted(f"subnet:{name}") or self._is_traced(f"subnet:{name}")
 
     def _reach(self, name: str) -> Windows:
         world = self._world

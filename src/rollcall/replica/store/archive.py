@@ -292,6 +292,7 @@ def _members(world: World) -> Iterator[tuple[str, _File]]:
         yield f"{name}.csv", file
     manifest = {"format": FORMAT, "index": state.index, "generation": state.generation, "rows": counts}
     manifest |= {"store": state.store, "backup": state.backup, "backup_unchecked": foreign.is_unchecked(world)}
+    manifest["backup_bare"] = foreign.is_bare(world)
     manifest["terms"] = [(first, hashlib.sha256(nonce).hexdigest()[:16]) for first, _, nonce in state.terms]
     manifest["recent"] = {"decisions": _recent(state.decisions), "provisions": _recent(state.provisions)}
     manifest["hosts_whole"] = world.cover.hosts_whole()
