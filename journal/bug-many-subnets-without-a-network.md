@@ -1,6 +1,6 @@
 # With many subnets of one range and no network, listing the scopes stops the store
 
-**Found by** an independent tester (a model), whose part was subnets with no network. Open. It came with [the fix for a dark rack](bug-networkless-subnet-and-a-dark-rack.md).
+**Found by** an independent tester (a model), whose part was subnets with no network. It came with [the fix for a dark rack](bug-networkless-subnet-and-a-dark-rack.md).
 
 **How it shows.** The backup leaves out the optional `network`, and many tenants use 192.168.0.0/24. Every host answers. On a busy machine:
 
@@ -18,4 +18,10 @@ With 990 stated networks, or 2,000 ranges that are apart, each took under 2 s.
 **Cause.** For each subnet, `possible_neighbours` makes a sorted list of all the others, and `supply` and `Scopes._subnet` take the proof and reach of each.
 Up to `MAX_SCOPES_LISTED_HERE` (1,000, "about 30 ms"), the store does that on its own thread. A client that gets no answer asks the next replica.
 
-**Test.** tests/outsider/test_many_subnets_without_a_network.py. It passes with `ROLLCALL_CONTROL=1`, which states the networks.
+**Test.** tests/outsider/test_many_subnets_without_a_network.py.
+
+**Fix.** Whoever asks for each subnet passes a `Sample`. The subnets of one range are sorted by that question's answer once for each log index, and the first two of each
+kind stand for all. So the obstacle that is named stays the same, and a dark rack still blocks its range. `apply` takes no sample.
+tests/ledger/test_networkless_crowd.py counts calls: for 50 and 200 subnets the scopes took 148,648 and 2,242,823, and now grow less than five times.
+
+**Cost.** A small cache, dropped at the next entry. One provision or point read still looks at each subnet of its range once.
