@@ -13,4 +13,14 @@ docs/cli.md: a class's plan leaves a conflict out if one of its hosts is silent.
 **Cause.** `Troubles._judge_volume` takes a volume for single-attach unless something shows otherwise. That is the safe side for a provision, and the unsafe one for a detach.
 `Steps.removals`, `plans._obstacle` and `Grounds.witnesses` look only at the hosts of the attachments, and never ask whether a host has reported the volume.
 
-**Test.** `tests/outsider/test_detach_beside_a_dark_node.py`. It passes if the storage node answers.
+**Fix.** `grounds.on_multiattach` names who can tell: the node that reports the volume, or else every host that could have it. While one of them is silent or only attested,
+`resolve` is refused, a class's plan leaves the volume out, and the queue names that host and offers no plan. A silent node's last report is not enough, as the volume may have been
+retyped since. The same hosts answer the roll call before the step, which lapses if the volume is then multi-attach. That part is in `apply`, so it hangs on `across`, which no release has written.
+
+**Cost.** A true double attachment cannot be resolved until its storage node answers or is retired. `plan detach` still does what the operator names.
+
+**Not changed.** A node that answers but cannot see the kind (RBD, tgt) leaves it to the backup and to `shareable`, as before. No wait would tell more.
+
+**A wrong first try** waited for the node even when the side to keep had gone. `test_a_kept_side_that_has_gone_unreported_is_noticed` showed it. Such a step lapses at once.
+
+**Tests.** `tests/outsider/test_detach_beside_a_dark_node.py`, and `tests/ledger/test_detach_grounds.py` for the queue, the step and older logs.

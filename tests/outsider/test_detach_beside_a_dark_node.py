@@ -8,9 +8,6 @@ from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, in_backup, rebuilt, setting_up
 
-pytestmark = pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-detach-beside-a-dark-node.md"
-)
 SHARED = row("volumes", "v", "st", 1, "p", "true")
 ONE, TWO = guest("one", "a", "10.1.0.5", volume="v"), guest("two", "b", "10.1.0.6", volume="v")
 MACHINES = {

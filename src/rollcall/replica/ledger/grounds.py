@@ -13,6 +13,7 @@ from rollcall.replica.ledger import absences, proofs, traces, unbinding, unsure,
 from rollcall.replica.ledger.cover import Windows, join
 from rollcall.replica.ledger.reported import JUDGED, Claim
 from rollcall.replica.ledger.state import Job
+from rollcall.replica.ledger.troubles import is_multiattach
 from rollcall.replica.ledger.world import World
 
 _GONE = "the side that was to stay has gone or changed"
@@ -70,6 +71,15 @@ def blind_to_guests(world: World) -> list[str]:
     return sorted(host for host, tables in world.topology.unsure_guests.by_owner.items() if "attachments" in tables)
 
 
+def on_multiattach(world: World, volume: str) -> Witnesses:
+    """Who can tell whether two VMs may share it: its node, or any that could have it. A backup may predate a retype."""
+    key = world.claims.names.own("volumes", (volume,))
+    if nodes := sorted({claim.source.host for claim in world.claims.current("volumes", key)}):
+        return Witnesses(world.cover.hosts(nodes, table="hosts"), nodes)
+    listed = absences.unheard_holders(world, "volumes", world.backup.find("volumes", key))
+    return Witnesses(join([world.cover.hosts(listed, table="hosts"), absences.anywhere(world, "volumes")]), None)
+
+
 def _rows(tables: dict[str, list[Row]], table: str) -> list[Row]:
     return [row for row in tables.get(table, ()) if len(row) > len(COLUMNS[table])]
 
@@ -105,8 +115,24 @@ class Grounds:
                 hosts.update(claim.source.host for claim in self._attachments(row) if not claim.ending)
             if is_open_to_all(world, row):
                 anywhere.append(absences.anywhere(world, "attachments"))
+        for volume in self._contested(step):
+            nodes = on_multiattach(world, volume)
+            if nodes.hosts is None:
+                anywhere.append(nodes.windows)
+            hosts.update(nodes.hosts or ())
         named = cover.hosts(sorted(hosts), table="hosts")  # `objection` knows what they may be unsure of.
         return Witnesses(join([named, *anywhere]), None if anywhere else sorted(hosts))
+
+    def _contested(self, step: Approval) -> list[str]:
+        """The volumes that it takes from one VM because another has them. A log from before `across` knows of none."""
+        if step.action != "detach" or not self._world.claims.notes.across:
+            return []
+        kept = [row for row in _rows(step.kept, "attachments") if self._stands("attachments", row)]
+        return [row[0] for row in _rows(step.rows, "attachments") if any(row[1] != other[1] for other in kept)]
+
+    def _stands(self, table: str, row: Row) -> bool:
+        claims = self._world.claims
+        return _among(row, [claim.row for claim in claims.current(table, claims.names.own(table, row_key(table, row)))])
 
     def busy_host(self, step: Approval) -> str:
         """One on which another step may be removing the side that stays. Its outcome will show."""
@@ -136,13 +162,18 @@ class Grounds:
         world, is_over = self._world, not repeated
         for table, row in _kept(step):
             key = world.claims.names.own(table, row_key(table, row))
-            if not _among(row, [claim.row for claim in world.claims.current(table, key)]):
+            if not self._stands(table, row):
                 return _GONE
             if self._may_yet_go(table, row):
                 return "another plan's step may yet remove the side that was to stay, so only that side can be removed"
             is_over = is_over and self._trouble(table, key) != "conflict"  # Its binding may be in another subnet.
         if is_over:
             return "the conflict is over"
+        for volume in self._contested(step):
+            key = world.claims.names.own("volumes", (volume,))
+            served, listed = world.claims.current("volumes", key), world.backup.find("volumes", key)
+            if served and all(is_multiattach(claim.row, listed) for claim in served):
+                return f"volume {volume} is multi-attach"
         for row in _rows(step.rows, "ips") if step.action == "unbind" else ():
             claims, port = world.claims.current("ips", row[:2]), row[2]
             if any(c.role == "claim" and c.row[2] == port for c in claims) or self._trouble("ports", (port,)):

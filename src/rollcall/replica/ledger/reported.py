@@ -54,7 +54,7 @@ class Notes(msgspec.Struct):
     # Whether what a row leaves out, a host or a subnet's network, is sought in other rows. The first entry that says so
     # turns it on, so that the log before it keeps its meaning.
     thorough: bool = False
-    across: bool = False  # Likewise: whether each `unbind` is put to the rule in `unbinding`.
+    across: bool = False  # Likewise: whether each `unbind` is put to `unbinding`, and a `detach` to its volume's node.
 
 
 class Reported:

@@ -20,7 +20,11 @@ from rollcall.replica.queries.steps import Move, Steps
 MAX_STEPS = 10_000
 _MAX_NAMED = 100
 _THE_REST = f" (the first {MAX_STEPS:,} steps: apply it, and draft again for the rest)"
-_LEFT_OUT = {"no-holder": "no host has the side to keep", "may-be-held": "the binding that would go may be in use"}
+_LEFT_OUT = {
+    "no-holder": "no host has the side to keep",
+    "may-be-held": "the binding that would go may be in use",
+    "host-unreachable": "a host that could show it to be no conflict does not answer",
+}
 
 
 def _plan(world: World, title: str, steps: list[Step]) -> Plan:

@@ -8,7 +8,7 @@ from rollcall.model.errors import Refused
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.model.views import Step
-from rollcall.replica.ledger import unbinding, unsure, verdicts
+from rollcall.replica.ledger import grounds, unbinding, unsure, verdicts
 from rollcall.replica.ledger.columns import PARENT_COLUMN
 from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.state import Source
@@ -118,6 +118,8 @@ class Steps:
             message = "Two storage nodes have this volume, and Rollcall never deletes data."
             raise Refused(message, code="by-hand", next_step="Remove the stale copy on its storage node.")
         self._check_kept(sides, keep)
+        if table == "volumes":
+            self._check_kind_is_told(key[0])
         losers = [claim for side, claims in sides.items() if side != keep for claim in claims]
         if table != "ips":  # One step takes all the rows that a host has of a port.
             once = {(claim.source.id, row_key(_ACTIONS[_REMOVAL[table]][0], claim.row)): claim for claim in losers}
@@ -153,6 +155,14 @@ class Steps:
             if len(self._world.topology.sources[source.host]) > 1:
                 message = f"Two machines report as {source.host}, so it is no side to keep."
                 raise Refused(message, code="host-cloned", next_step="End that first: see `rollcall queue`.")
+
+    def _check_kind_is_told(self, volume: str) -> None:
+        """It reads as a conflict until something shows that it is multi-attach. That is no ground for a detach."""
+        windows = grounds.on_multiattach(self._world, volume).windows
+        if silent := windows.missing + windows.attested:
+            message = f"{silent[0]} has not said whether volume {volume} is multi-attach, so its VMs may all need it."
+            next_step = "Restore that host, or retire it if it is gone for good."
+            raise Refused(message, code="host-unreachable", next_step=next_step)
 
     def why_not(self, table: str, key: Key, sides: conflicts.Sides, keep: str) -> Refused | None:
         """What drafting a plan that keeps this side would be refused with."""
