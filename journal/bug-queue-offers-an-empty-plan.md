@@ -10,4 +10,6 @@
 **Cause.** `queue/unused.py` counts what no plan can remove by `is_beyond`, which reads only the row's own `cannot`. `plans.leftovers` asks `Steps.can_make`, which reads the host's too.
 By reading, the same goes for exports.
 
-**Test.** `tests/outsider/test_queue_offers_an_empty_plan.py`. It passes if the source has an `act`.
+**Fix.** The queue asks `Steps.can_make` too, for bindings and for exports. It says how many records no plan can remove, and offers `explain` if that is all of them. It costs nothing.
+
+**Test.** `tests/outsider/test_queue_offers_an_empty_plan.py`.

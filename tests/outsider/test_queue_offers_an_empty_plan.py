@@ -3,8 +3,6 @@
 import re
 import shlex
 
-import pytest
-
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, roll_call, setting_up
@@ -20,7 +18,6 @@ class ReadOnly(Cloud):
         super().start_agent(host, source)
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-queue-offers-an-empty-plan.md")
 def test_the_commands_for_leftovers_work(tmp_path):
     with (Cloud if CONTROL else ReadOnly)(tmp_path) as cloud:
         with setting_up():

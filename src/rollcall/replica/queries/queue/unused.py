@@ -7,7 +7,7 @@ from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census, leftovers
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.queue.items import command, make_item
-from rollcall.replica.queries.steps import is_beyond
+from rollcall.replica.queries.steps import Steps
 
 
 def leftover_items(world: World) -> Iterator[QueueItem]:
@@ -20,13 +20,15 @@ def leftover_items(world: World) -> Iterator[QueueItem]:
         ]
         title = f"Reserved addresses that can be released: {count:,}"
         yield make_item("reserved-addresses", "", title, evidence, [command("release", "--all")])
-    bindings, exports = leftovers.bindings(world, addresses), leftovers.exports(Lookups(world))
+    steps = Steps(rows := Lookups(world))
+    bindings, exports = leftovers.bindings(world, addresses), leftovers.exports(rows)
     if bindings or exports:
         evidence = [
             f"{claim.source.host} binds {claim.row[1]} to the absent port {claim.row[2]}" for claim in bindings[:3]
         ]
         evidence += [f"{claim.source.host} serves {claim.row[0]} to {claim.row[2]}, unused" for claim in exports[:3]]
-        fixed = sum(is_beyond("unbind", each) for each in bindings) + sum(is_beyond("unexport", e) for e in exports)
+        fixed = sum(not steps.can_make("unbind", each) for each in bindings)
+        fixed += sum(not steps.can_make("unexport", each) for each in exports)
         advice, commands = "The plan removes these records.", [command("plan", "leftovers", "--out", "leftovers.json")]
         if fixed:
             advice = f"No plan can remove {fixed:,} of these records: remove them in the system that made them."
