@@ -26,6 +26,6 @@ conflict, a switch's witness counts only if that switch has the port.
 **Cost.** Such a conflict has no plan, for either side, until the doubt ends or a guest changes. Listing 10,000 leftover bindings takes 0.35 s of CPU, against 0.18 s.
 If 500 subnets with no network all have the same addresses it takes 35 s, since each binding is then compared with all 500.
 
-**Left.** Another port's witness is missed if its subnet states a different network from that port's, and the port's is the binding's. This is from reading the code, and was not run.
+**Left.** Another port's witness was missed if its subnet states a different network from that port's. That is [fixed since](bug-stray-witness-is-unbound.md).
 
 **Tests.** `tests/outsider/test_stale_binding_is_not_stale.py`, and `tests/ledger/test_unbinding.py` for each kind of plan and of holder, at the draft and at the step.

@@ -12,4 +12,12 @@ If it was never bound, the provision gets it at once. No fault is needed, but t'
 **Cause.** For a subnet that states a network, `Spaces._may_be_on` looks up the ports only of rows whose role is `claim`. So does `_port_networks`. By reading,
 `crossings.places` does too, so a subnet with nothing but witnesses on a network is not seen to stray there.
 
-**Test.** `tests/outsider/test_stray_witness_is_unbound.py`. It passes if t states the network of the port.
+**Fix.** `ledger/held_astray.py` keeps, for each network, the subnets under which its ports have held addresses. `unbinding.mentions` and `proofs._namer` ask it.
+It reads new rows only when asked, and checks each hit against the rows, so replicas agree. In `apply` it hangs on `across`, which no release has written, and which a
+request now sets as a decision does. Dropping the test of the role in `Spaces` was weighed and not tried: those functions serve verdicts, so stored logs would change.
+
+**Cost.** One more field in each request's entry. The first such question after a start or a compaction looks up the port of every witness.
+
+**Left.** A witness alone still does not make t a neighbour of s. So a host of t that has never reported does not block s, just as when nothing shows the mismatch.
+
+**Tests.** `tests/outsider/test_stray_witness_is_unbound.py`, which failed before, and `tests/ledger/test_held_astray.py` for each order of the rows, the step, and an earlier log.

@@ -11,7 +11,6 @@ OTHER = row("subnets", "t", "n" if CONTROL else "m", "10.1.0.0/24", "", "")
 BINDING = row("ips", "s", IP, "vip-port", "sw", "false")
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-stray-witness-is-unbound.md")
 @pytest.mark.parametrize("bound", [[BINDING], []], ids=["bound", "never bound"])
 def test_an_address_that_a_port_holds_on_its_network_is_neither_unbound_nor_given_out(tmp_path, bound):
     web = guest("web", "a", "10.1.0.9", "t")

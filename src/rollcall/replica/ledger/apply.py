@@ -105,6 +105,7 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.ByClient():
             _apply(world, entry.entry)
         case entries.Ask():
+            world.claims.notes.across |= entry.across
             jobs.ask(world, entry)
         case entries.CallRound():
             _grow_wary(world, entry.wary)

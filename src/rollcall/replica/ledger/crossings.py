@@ -11,10 +11,11 @@ from rollcall.model.tables import Key
 from rollcall.replica.ledger.column import Hashes, Numbers, view
 from rollcall.replica.ledger.columns import Columns
 from rollcall.replica.ledger.hashing import BLANK, hash_keys, hash_text, hash_texts
-from rollcall.replica.ledger.reported import BINDING, CURRENT, ENDED, Reported
+from rollcall.replica.ledger.reported import BINDING, CURRENT, ENDED, WITNESS, Reported
 
 Place = tuple[str, int]  # A network and an IP version.
 _CROWD = 6  # Rows of one port.
+_SCANNED_PER_PORT = 16  # Addresses. With more new ports than that, it scans rather than looks each up.
 _COLON_WITHIN = 5  # Characters of an IPv6 address. An IPv4 address is longer than that.
 
 
@@ -105,6 +106,21 @@ def places(claims: Reported, rows: Numbers, ended: bool = False) -> tuple[dict[t
     chosen = rows[at[status <= oldest]]
     found = _examples(columns, chosen, view(claims.subnet)[chosen], ports[status <= oldest]) if len(chosen) else {}
     return found, set(parent[rows[~placed & (view(claims.status["ips"])[rows] == CURRENT)]].tolist())
+
+
+def held_places(claims: Reported, addresses: int, ports: int) -> Iterable[tuple[str, Place]]:
+    """Where the ports of witnesses are, by subnet. All that the rows after so many addresses and ports show."""
+    columns, role, parent = claims.columns, view(claims.role), view(claims.parent["ips"])
+    new = claims.length("ports") - ports
+    first = 0 if new * _SCANNED_PER_PORT > addresses else addresses
+    rows = first + np.flatnonzero(role[first:] == WITNESS)
+    if first and new:
+        hashes = columns.hashes("ports", 0, np.arange(ports, ports + new))
+        rows = np.append(rows, claims.children["ips"].find_all(hashes))
+    if not len(rows := rows[(role[rows] == WITNESS) & (parent[rows] != np.uint64(BLANK))]):
+        return ()
+    at, found = _ports_of(columns, parent[rows])
+    return _examples(columns, rows[at], view(claims.subnet)[rows[at]], found) if len(at) else ()
 
 
 def _ports_of(columns: Columns, wanted: Hashes, status: NDArray[np.uint8] | None = None) -> tuple[Numbers, Numbers]:

@@ -49,6 +49,7 @@ class Ask(Message, frozen=True):
     chosen_at: int = 0  # How far its replica had applied the log by then.
     wary: bool = False  # Sets `Job.wary`. The store always says so, but earlier versions did not.
     thorough: bool = False  # As in `Begin`.
+    across: bool = False  # As in `Decide`.
 
 
 class ByClient(Message, frozen=True):

@@ -254,11 +254,12 @@ def _namer(world: World, subnet: Subnet, ip: str, job: Job) -> str:
     for name in sorted(world.reserved.subnets.get(ip, ())):
         if world.reserved.addresses[name, ip] != vm and name in _kin(world, subnet):
             return name
-    for name in (subnet.name, *spaces.namers(subnet, ip)):
+    astray = [claim.row[0] for claim in world.held_astray.find(spaces.networks(subnet), ip)]
+    for name in (subnet.name, *spaces.namers(subnet, ip), *astray):
         key = name, ip
         rows = [row for row in world.claims.find("ips", key) if row.role != "binding" or row.row[2] != port]
         listed = world.backup.find("ips", key)
-        here = name == subnet.name or spaces.may_share(subnet, name, rows, listed)
+        here = name == subnet.name or name in astray or spaces.may_share(subnet, name, rows, listed)
         if here and (key in world.troubles_of("ips", key).found["ips"] or _is_held(world, key, rows, listed, job)):
             return name
     return ""

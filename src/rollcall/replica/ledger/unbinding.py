@@ -49,6 +49,7 @@ def _mentioned(world: World, binding: Row) -> Iterator[Claim]:
     for other in spaces.likely_holders(subnet, ip):
         rows = (claim for claim in claims.find("ips", (other, ip)) if claim.role != "binding")
         yield from (claim for claim in rows if spaces.may_share(subnet, other, [claim], []))
+    yield from world.held_astray.find(spaces.networks(subnet), ip)
     if port:
         yield from (claim for claim in claims.children_of("ips", port) + claims.held_for(port) if claim.row[1] == ip)
 

@@ -14,6 +14,7 @@ from rollcall.replica.ledger.claimants import Claimants
 from rollcall.replica.ledger.claims import Claims
 from rollcall.replica.ledger.cover import Cover
 from rollcall.replica.ledger.entries import Entry
+from rollcall.replica.ledger.held_astray import HeldAstray
 from rollcall.replica.ledger.intake import Parcel
 from rollcall.replica.ledger.judging import Judging
 from rollcall.replica.ledger.reported import Notes
@@ -58,6 +59,7 @@ class World:
         self.claimants = Claimants(state, self.topology, self.claims)
         self.cover = Cover(state, self.topology, self.claimants)
         self._spaces = Spaces(state, self.topology, self.claims, self.backup)
+        self.held_astray = HeldAstray(state, self.topology, self.claims)
         self._troubles = Troubles(state, self.topology, self.claims, self.backup, self._spaces)
         self._judging = Judging(state, self.topology, self.claims, self._spaces, self._troubles)
         self._judged = False

@@ -1,0 +1,55 @@
+"""Addresses that a port holds, by a witness's word, under a subnet that states another network than the port's.
+
+They are taken on the port's network too. `Spaces` follows only claims there, since it serves verdicts.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from rollcall.replica.ledger import crossings
+from rollcall.replica.ledger.claims import Claims
+from rollcall.replica.ledger.reported import Claim
+from rollcall.replica.ledger.state import State
+from rollcall.replica.ledger.topology import Topology
+
+
+class HeldAstray:
+    def __init__(self, state: State, topology: Topology, claims: Claims) -> None:
+        self._state, self._topology, self._claims = state, topology, claims
+        self._under = defaultdict[str, set[str]](set)  # By network: the subnets under which its ports have held any.
+        self._strays: dict[str, tuple[str, ...]] = {}  # Those of them that state another.
+        self._numbering, self._screened = claims.numbering, (0, 0)  # How many addresses and ports it has looked at.
+        self._basis: object = None
+
+    def find(self, networks: Iterable[str], ip: str) -> list[Claim]:
+        """Ended ones too. It is exact, although what is kept only grows: replicas ask at different times."""
+        claims, found = self._claims, list[Claim]()
+        if not claims.notes.across:
+            return found
+        self._refresh()
+        for network in filter(None, networks):
+            if names := self._strays_on(network):
+                for name in crossings.subnets_with([claims.columns], names, ip):
+                    held = (each for each in claims.find("ips", (name, ip)) if each.role == "witness")
+                    found += [each for each in held if self._is_on(network, each.row[2])]
+        return found
+
+    def _is_on(self, network: str, port: str) -> bool:
+        return bool(port) and any(each.row[3] == network for each in self._claims.find("ports", (port,)))
+
+    def _refresh(self) -> None:
+        claims = self._claims
+        if self._numbering != claims.numbering:
+            self._numbering, self._screened = claims.numbering, (0, 0)
+        if (lengths := (claims.length("ips"), claims.length("ports"))) != self._screened:
+            for name, (network, _) in crossings.held_places(claims, *self._screened):
+                self._under[network].add(name)
+            self._screened, self._strays = lengths, {}
+        if self._basis != (basis := (self._state.index, self._topology.reach_changes)):
+            self._basis, self._strays = basis, {}
+
+    def _strays_on(self, network: str) -> tuple[str, ...]:
+        if network not in self._strays:
+            subnets = filter(None, map(self._topology.subnet, sorted(self._under.get(network, ()))))
+            self._strays[network] = tuple(each.name for each in subnets if each.row.network not in ("", network))
+        return self._strays[network]

@@ -1,0 +1,64 @@
+"""A port on network n holds an address under subnet t, which states m. See journal/bug-stray-witness-is-unbound.md."""
+
+from itertools import permutations
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.replica.ledger import entries, jobs
+from rollcall.replica.ledger.apply import apply
+from rollcall.replica.ledger.world import World
+from tests.ledger.desk import new_id, vm
+from tests.ledger.test_grounds import LEFTOVERS, answer, approved, binding, ending, refusal, sent, start
+from tests.ledger.test_second_thoughts import cloud
+from tests.ledger.test_unbinding import IP, guest, held, subnet
+from tests.sim.truth import merged
+
+
+def ask(desk, across=True):
+    request = requests.Provision(request="r", vm=new_id("new"), vcpus=1, ram_mb=1, subnet="s", ip=IP)
+    desk.commit(entries.Ask(request, wary=True, across=across))
+    return request
+
+
+def outcome(desk, request):
+    desk.run(3)
+    return jobs.outcome(desk.world.state, request).outcome
+
+
+@pytest.mark.parametrize("between", ["nothing", "compact", "restart"])
+@pytest.mark.parametrize("parts", list(permutations([guest(), subnet("t", "m"), held("t")])))
+def test_it_is_found_in_any_order_and_whenever_a_replica_looks(parts, between):
+    others = [vm(f"v{n}", "b", ip=f"10.0.1.{n}") for n in range(20)]  # So that one new port is looked up by itself.
+    desk = cloud(b=merged(*others), sw=binding("vip"))
+    for part in parts:
+        assert not desk.world.held_astray.find(["n"], IP)
+        {"nothing": int, "compact": desk.world.claims.compact, "restart": desk.restart}[between]()
+        desk.report("a", part)
+    lazy = World()
+    for entry in desk.log:
+        apply(lazy, entry)
+    for world in (desk.world, lazy):
+        assert [claim.row[:3] for claim in world.held_astray.find(["n"], IP)] == [("t", IP, "w-port")]
+    desk.roll_call()
+    assert refusal(desk, LEFTOVERS) == "nothing-to-do"
+
+
+def test_a_step_that_was_drafted_before_is_not_sent():
+    desk = cloud(a=guest(), sw=binding("vip"))
+    file = approved(desk, LEFTOVERS)
+    desk.report("a", merged(subnet("t", "m"), held("t")))
+    start(desk, file)
+    answer(desk)
+    assert not sent(desk) and ending(desk, file).startswith("Step 1 was not sent")
+
+
+@pytest.mark.parametrize(
+    ("network", "across", "expected"),
+    [("n", True, "refused"), ("m", True, "created"), ("n", False, "created")],
+    ids=["astray", "another tenant's", "in an earlier log"],
+)
+def test_whether_it_is_given_out(network, across, expected):
+    desk = cloud(a=merged(guest(network), subnet("t", "m"), held("t")))
+    desk.world.claims.notes.across = False  # As if no decision had been made since the upgrade.
+    assert outcome(desk, ask(desk, across)) == expected
