@@ -56,8 +56,21 @@ def _of_one(world: World, goal: Goal) -> Plan:
         moves = [("stop", claim) for claim in claims if claim.row[6] != "stopped"]
     else:
         moves = [("delete" if goal.goal == "delete" else "detach", claim) for claim in claims]
+    if not moves and not sides:
+        _refuse_unknown(verdicts.judge(world, table, key), title)
     first = _keeping(steps.of(moves[:MAX_STEPS]), table, sides.get(goal.keep, []))
     return _plan(world, title + _THE_REST * (len(moves) > MAX_STEPS), first + steps.of(steps.unexports(first)))
+
+
+def _refuse_unknown(verdict: verdicts.Verdict, title: str) -> None:
+    """That no report calls for a step does not show that the goal is reached."""
+    if verdict.state == "unknown" and verdict.reason != "conflict":
+        raise Refused(
+            f"There is no plan for: {title}. Its state is unknown.",
+            code="state-unknown",
+            evidence=[verdict.because],
+            next_step="`rollcall explain` says what is awaited. Draft the plan again after that.",
+        )
 
 
 def _keeping(steps: list[Step], table: str, side: list[Claim]) -> list[Step]:
