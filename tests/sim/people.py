@@ -152,7 +152,8 @@ class Operator(Caller):
         return sign(Generation(number, status.store, TODAY + self.clock.now), KEY)
 
     def observe(self):
-        self.write("observe", entries.Begin("observe", "operator", requests.Rebuild(generation=None)), lambda _: None)
+        entry = entries.Begin("observe", "operator", requests.Rebuild(generation=None), wary=True, thorough=True)
+        self.write("observe", entry, lambda _: None)
 
     def rebuild(self, backup, epoch=7):
         if not (status := self.sim.reader().status()).store:
@@ -172,7 +173,8 @@ class Operator(Caller):
         def uploaded(world):
             self.ordered |= not world.state.backup_missing
 
-        self.write("order", entries.Begin("order", "operator", order, b"secret of the order", thorough=True), upload)
+        entry = entries.Begin("order", "operator", order, b"secret of the order", wary=True, thorough=True)
+        self.write("order", entry, upload)
 
     def decide(self, what, then=lambda decided: None):
         id = f"d{next(self.sim.ids)}"
@@ -185,9 +187,8 @@ class Operator(Caller):
                 then(decided)
 
         asked, deferred = requests.Decision(id=id, what=what), isinstance(what, requests.Release)
-        self.write(
-            id, entries.Decide("operator", asked, id.encode(), wary=True, deferred=deferred, across=True), answered
-        )
+        entry = entries.Decide("operator", asked, id.encode(), wary=True, deferred=deferred, thorough=True, across=True)
+        self.write(id, entry, answered)
         return id
 
     def roster(self):
