@@ -23,11 +23,13 @@ a replica has three children for all its long reads. By reading, `runs._recall` 
 **Test.** `tests/outsider/test_leftovers_of_networkless_subnets.py` compares a draft's CPU time with that where each subnet states its network: 9.8 s against 0.14 s, at half this size.
 The stall during the plan has no test.
 
-**Fix.** `crossings.holding_on` drops, in one pass over the columns, the subnets whose holder's port is reported only on other networks. `may_share` decides the rest as before,
+**Fix.** `crossings.holders` drops, in one pass over the columns, the subnets whose holder's port is reported only on other networks. `may_share` decides the rest as before,
 so a stored log means the same. If a subnet shows no network, every holder counts, and a listing stops at the first.
 tests/ledger/test_networkless_crowd.py counts calls (49,768 and 645,531 for 50 and 200 subnets before, less than five times as many now), and compares the mentions with and without that pass.
 The plan's steps use the same function. Their stall was not measured again.
 
 **Not chosen.** A cache for each log index: `apply` asks while it changes rows, and 64 steps under way may have 64 addresses.
 
-**Cost.** The pass still takes one array cell for each subnet.
+**A first attempt** made that pass for each binding. A draft took 1.2 to 1.5 s of CPU against 0.1 to 0.2 s, and the outsider's test failed now and then. A listing now makes it once for each address.
+
+**Cost.** For a plan's step, the pass still takes one array cell for each subnet.

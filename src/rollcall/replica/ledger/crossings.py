@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from functools import lru_cache
 from itertools import islice
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -59,8 +60,20 @@ def subnets_with(sides: Iterable[Columns], subnets: tuple[str, ...], ip: str) ->
     return [subnets[at] for at in np.flatnonzero(found).tolist()]
 
 
-def holding_on(claims: Reported, subnets: tuple[str, ...], ip: str, networks: tuple[str, ...]) -> set[str]:
-    """Those of `subnets` with a claim or witness of this address, unless its port is reported only elsewhere."""
+class Holders(NamedTuple):
+    """The subnets with a claim or witness of one address, by their places in a list."""
+
+    portless: Numbers  # Nobody reports its port.
+    placed: Numbers
+    networks: Hashes  # Of the ports of those.
+
+    def on(self, networks: tuple[str, ...]) -> set[int]:
+        """With no network, it is any."""
+        found = [self.placed[self.networks == np.uint64(hash_text(network))] for network in ("", *networks)]
+        return set(np.concatenate([self.portless, *(found if networks else [self.placed])]).tolist())
+
+
+def holders(claims: Reported, subnets: tuple[str, ...], ip: str) -> Holders:
     columns, index, status = claims.columns, claims.columns.index["ips"], view(claims.status["ports"])
     at, rows = np.arange(len(subnets)), index.newest(_prefixes(subnets) + np.uint64(hash_text(ip)))
     pairs = [(at[:0], rows[:0])]
@@ -70,15 +83,12 @@ def holding_on(claims: Reported, subnets: tuple[str, ...], ip: str, networks: tu
     at, rows = np.concatenate([at for at, _ in pairs]), np.concatenate([rows for _, rows in pairs])
     held = view(claims.role)[rows] != BINDING
     at, rows = at[held], rows[held]
-    if networks and len(rows):
-        owners, ports = _ports_of(columns, view(claims.parent["ips"])[rows], status)
-        near = np.ones(len(rows), np.bool_)
-        near[owners[status[ports] <= ENDED]] = False
-        on = columns.hashes("ports", 3, ports)
-        for network in ("", *networks):
-            near[owners[on == np.uint64(hash_text(network))]] = True
-        at = at[near]
-    return {subnets[place] for place in at.tolist()}
+    if not len(rows):
+        return Holders(at, at, np.empty(0, np.uint64))
+    owners, ports = _ports_of(columns, view(claims.parent["ips"])[rows], status)
+    portless = np.ones(len(rows), np.bool_)
+    portless[owners[status[ports] <= ENDED]] = False
+    return Holders(at[portless], at[owners], columns.hashes("ports", 3, ports))
 
 
 def meetings(claims: Reported, rows: Numbers, partners: Mapping[str, Collection[str]]) -> Iterator[Key]:

@@ -8,6 +8,7 @@ newer than the backup and its registrar is silent.
 
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -40,6 +41,7 @@ class Sample(NamedTuple):
 
 Extent = tuple[range, ...]
 _MOST_SAMPLES = 100_000
+_ALL_LOOSE = ("", "")  # A key among the mates that is no subnet's networks.
 _FEW_NAMERS = 8  # It is quicker to look at each.
 
 
@@ -54,6 +56,7 @@ class Spaces:
         self._listed: dict[str, set[tuple[str, int]]] = {}  # The same by the backup.
         self._listed_names: set[str] = set()
         self._once_on = defaultdict[str, set[str]](set)  # By subnet: the networks under which either has ever had it.
+        self._holders: dict[str, crossings.Holders] | None = None  # By address, while `unchanging`.
         self._screened = 0  # How many addresses have been looked at.
         self._ranged_at = self._sorted_at = -1
         self._ranged: dict[Extent, list[str]] = {}  # The described subnets, if one of them is loose.
@@ -401,11 +404,30 @@ class Spaces:
 
     def likely_holders(self, subnet: Subnet, ip: str) -> list[str]:
         """Its `namers`, less loose ones in which no reported claim or witness of the address can pass `may_share`."""
-        names = self.namers(subnet, ip)
-        if len(names) <= _FEW_NAMERS:
-            return names
-        near = crossings.holding_on(self._claims, self.mates(subnet), ip, self.networks(subnet))
-        return [name for name in names if name in near or name in self._rows or name not in self._loose]
+        if len(self._loose) <= _FEW_NAMERS:
+            return self.namers(subnet, ip)
+        if _ALL_LOOSE not in self._mates:
+            self._mates[_ALL_LOOSE] = tuple(sorted(self._loose))
+        loose, networks, known = self._mates[_ALL_LOOSE], self.networks(subnet), self._holders
+        holders = (known or {}).get(ip) or crossings.holders(self._claims, loose, ip)
+        if known is not None:
+            known[ip] = holders
+        others = {ANY_SUBNET} if self.has_unplaced() else set()
+        for network in networks:
+            placed = (*self._placed.get(network, ()), *self._listed.get(network, ()))
+            others.update(self._on.get(network, ()), (name for name, _ in placed if name not in self._loose))
+        names = tuple(sorted(others if networks else others.union(self._rows)))
+        found = crossings.subnets_with([self._claims.columns], names, ip) if names else []
+        return sorted({*found, *(loose[at] for at in holders.on(networks))} - {subnet.name})
+
+    @contextmanager
+    def unchanging(self) -> Iterator[None]:
+        """For a listing, during which no row changes: each address's holders are looked up once."""
+        self._holders = {}
+        try:
+            yield
+        finally:
+            self._holders = None
 
     def may_share(self, subnet: Subnet, name: str, reported: list[Claim], listed: list[Row]) -> bool:
         """For one address's rows under the id of one of the subnet's `namers`."""

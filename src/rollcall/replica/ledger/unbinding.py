@@ -3,7 +3,7 @@
 Every plan asks it at the draft, and again before the step. So its answer must not depend on when it is asked.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 
 from rollcall.model.tables import Row
 from rollcall.replica.ledger import flights
@@ -15,13 +15,18 @@ from rollcall.replica.ledger.world import World
 
 def against_leftover(world: World, binding: Row) -> str:
     """Why the binding must stay, if it must."""
-    return _objection(world, binding, lambda _: False)
+    return _objection(world, binding, mentions(world, binding))
 
 
 def must_stay(world: World, binding: Row) -> bool:
-    """Whether there is anything `against_leftover`. With no network to go by, one holder of thousands is enough."""
-    rows = () if world.spaces.networks(_subnet(world, binding)) else _mentioned(world, binding)
-    return any(claim.role != "binding" and not claim.ending for claim in rows) or bool(against_leftover(world, binding))
+    """Whether there is anything `against_leftover`. One holder of thousands is enough."""
+    rows = []
+    for claim in _mentioned(world, binding):
+        if claim.role != "binding":
+            if not claim.ending:
+                return True
+            rows.append(claim)
+    return bool(_objection(world, binding, _in_order(rows)))
 
 
 def against_duplicate(world: World, binding: Row, kept: Iterable[Row], unassigned: Iterable[Claim] = ()) -> str:
@@ -33,12 +38,16 @@ def against_duplicate(world: World, binding: Row, kept: Iterable[Row], unassigne
         is_kept = claim.row[2] in staying and (claim.role == "claim" or bool(claim.row[2]))
         return is_kept or (claim.source.id, claim.row[:3]) in going or _is_hearsay(world, claim)
 
-    return _objection(world, binding, is_excused)
+    return _objection(world, binding, [claim for claim in mentions(world, binding) if not is_excused(claim)])
 
 
 def mentions(world: World, binding: Row) -> list[Claim]:
     """The claims and witnesses that may be of its address, ended ones too. Its own port's count on any network."""
-    by_number = {claim.number: claim for claim in _mentioned(world, binding) if claim.role != "binding"}
+    return _in_order(claim for claim in _mentioned(world, binding) if claim.role != "binding")
+
+
+def _in_order(rows: Iterable[Claim]) -> list[Claim]:
+    by_number = {claim.number: claim for claim in rows}
     return [by_number[number] for number in sorted(by_number)]
 
 
@@ -54,9 +63,8 @@ def _mentioned(world: World, binding: Row) -> Iterator[Claim]:
         yield from (claim for claim in claims.children_of("ips", port) + claims.held_for(port) if claim.row[1] == ip)
 
 
-def _objection(world: World, binding: Row, is_excused: Callable[[Claim], bool]) -> str:
+def _objection(world: World, binding: Row, rows: list[Claim]) -> str:
     ip, port = binding[1:3]
-    rows = [claim for claim in mentions(world, binding) if not is_excused(claim)]
     for claim in rows:
         if not claim.ending:
             where = f" on port {claim.row[2]}" * bool(claim.row[2]) + f" under subnet {claim.row[0]}"

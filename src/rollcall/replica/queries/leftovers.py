@@ -40,12 +40,15 @@ def bindings(world: World, addresses: census.Census) -> list[Claim]:
     """Those to a port that no longer exists. A reservation, or a binding to a live port, is somebody's intent."""
     claims, rows, promised = world.claims, _records(world, addresses)[0], Promised(world)
     rows = rows[(view(claims.role)[rows] == BINDING) & (view(claims.parent["ips"])[rows] != np.uint64(BLANK))]
-    return [
-        binding
-        for binding in claims.at("ips", _to_absent_ports(world, rows).tolist())
-        if binding.source.reachable
-        and not (promised.binding(binding.row) or _is_held(world, binding) or world.spaces.is_gateway(binding.row[:2]))
-    ]
+    with world.spaces.unchanging():
+        return [
+            binding
+            for binding in claims.at("ips", _to_absent_ports(world, rows).tolist())
+            if binding.source.reachable
+            and not (
+                promised.binding(binding.row) or _is_held(world, binding) or world.spaces.is_gateway(binding.row[:2])
+            )
+        ]
 
 
 def _is_held(world: World, binding: Claim) -> bool:
