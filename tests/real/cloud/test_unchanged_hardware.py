@@ -69,27 +69,20 @@ def repaired(cloud, operator):
     return guests
 
 
-def known(label, bug):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bug-{bug}.md")
-    return pytest.param(label, marks=mark)
-
-
-@pytest.mark.parametrize("label", ["tools-to-tools", known("plain-to-tools", "old-rebuild-passes-for-new")])
+@pytest.mark.parametrize("label", ["tools-to-tools", "plain-to-tools"])
 def test_a_guest_that_was_rebuilt_before_the_dump_is_left_alone(repaired, label):
     server = repaired.server(label)
     assert (server["status"], server["locked"]) == ("ACTIVE", False)
 
 
-@pytest.mark.parametrize("label", ["scsi-to-scsi", known("plain-to-scsi", "old-rebuild-passes-for-new")])
+@pytest.mark.parametrize("label", ["scsi-to-scsi", "plain-to-scsi"])
 def test_its_next_volume_is_on_the_same_bus(repaired, label):
     with setting_up():
         bus = repaired.bus_of_a_new_volume(label, f"{label}-next")
     assert bus == repaired.buses[label]
 
 
-@pytest.mark.parametrize(
-    "label", ["steady", *(known(label, "flavors-topology-outlasts-a-resize") for label in ("unshelved", "newer"))]
-)
+@pytest.mark.parametrize("label", ["steady", "unshelved", "newer"])
 def test_a_resize_gives_the_topology_of_the_new_flavor(repaired, label):
     with setting_up():
         repaired.act(label, "resize", {"flavorRef": repaired.threaded}, "VERIFY_RESIZE")

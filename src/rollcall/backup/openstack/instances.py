@@ -7,7 +7,7 @@ from datetime import datetime
 
 import msgspec
 
-from rollcall.backup.openstack import schema
+from rollcall.backup.openstack import schema, topology
 from rollcall.backup.openstack.evidence import Fact
 from rollcall.backup.openstack.flavors import Flavor, no_key_pairs, request_spec
 from rollcall.backup.openstack.sql import NOW, Columns, Raw, Writer, label
@@ -28,8 +28,7 @@ USUAL_HARDWARE = {
     "image_hw_scsi_model": "lsilogic",
     "image_hw_vif_model": "virtio",
 }
-_CPU_PARTS = ("sockets", "cores", "threads")
-_SHAPE = ("image_hw_video_model", *(f"image_hw_cpu_{part}" for part in _CPU_PARTS))
+_SHAPE = ("image_hw_video_model", *(f"image_hw_cpu_{part}" for part in topology.PARTS))
 _REQUESTED_IMAGE = ("nova_object.data", "image", "nova_object.data")
 # The names of the files in which nova keeps a VM's local disks.
 _BESIDE_THE_ROOT = re.compile(r"disk\.(?:config|swap|local|eph\d+)$")
@@ -91,7 +90,7 @@ def insert_instance(
     child = {**NEW, "instance_uuid": uuid}
     sql.insert("instance_extra", {**child, **flavor_column(flavor), "pci_requests": [], "keypairs": no_key_pairs()})
     sql.insert("instance_info_caches", {**child, "network_info": []})
-    for key, value in (_system_metadata(vm, ports) | shape_of(vm, flavor)).items():
+    for key, value in (_system_metadata(vm, ports) | shape_of(vm, flavor, {})).items():
         sql.insert("instance_system_metadata", {**child, "key": key, "value": label(value)})
     insert_local_devices(sql, vm, flavor)
 
@@ -110,11 +109,15 @@ def insert_local_devices(sql: Writer, vm: Fact, flavor: Flavor) -> None:
         sql.insert("block_device_mapping", {**NEW, **key, **device})
 
 
-def changed_hardware(vm: Fact, ports: list[Fact], recorded: dict[str, str]) -> dict[str, str]:
-    """Where a hard reboot would build another machine than the domain, as after a rebuild from another image."""
+def changed_hardware(vm: Fact, ports: list[Fact], recorded: dict[str, str], buses: dict[str, str]) -> dict[str, str]:
+    """Where a hard reboot would build another machine than the domain, as after a rebuild from another image.
+
+    `buses` are those that the VM's own mappings name, by device. A rebuild leaves them, and they overrule the image's.
+    """
     usual = USUAL_HARDWARE | ({"image_hw_cdrom_bus": "sata"} if "q35" in vm["machine_type"] else {})
     seen, recorded = hardware_of(vm, ports), usual | recorded
-    if not vm["image"]:  # A volume's bus is in its own mapping.
+    root = _root(vm)
+    if not vm["image"] or buses.get(f"/dev/{root.device}") == root.bus:  # A volume's bus is always in its mapping.
         seen = {key: value for key, value in seen.items() if not key.endswith("_bus")} | _drive_bus(vm)
     if vm["machine_type"]:
         seen.setdefault("image_hw_firmware_type", "bios")
@@ -166,7 +169,7 @@ def map_instance(api: Writer, server: Server, flavor: Flavor, cell_id: int, port
     api.delete("instance_mappings", key)
     owner = {"project_id": server.project, "user_id": server.user}
     api.insert("instance_mappings", {"created_at": NOW, **key, **owner, "cell_id": cell_id, "queued_for_delete": 0})
-    hardware = hardware_of(server.fact, ports) | shape_of(server.fact, flavor)
+    hardware = hardware_of(server.fact, ports) | shape_of(server.fact, flavor, {})
     spec = request_spec(server.fact, flavor, server.project, server.user, hardware)
     api.insert("request_specs", {"created_at": NOW, **key, "spec": spec}, unless=key)
 
@@ -207,15 +210,11 @@ def hardware_of(vm: Fact, ports: list[Fact]) -> dict[str, str]:
     return {key: value for key, value in entries.items() if value}
 
 
-def shape_of(vm: Fact, flavor: Flavor) -> dict[str, str]:
-    """The video card, and the CPU topology unless the flavor gives it: an image's would outlast a resize."""
+def shape_of(vm: Fact, flavor: Flavor, recorded: dict[str, str]) -> dict[str, str]:
+    """The video card and the CPU topology, where the flavor and the recorded properties do not give them."""
     shape = {"image_hw_video_model": vm["video_model"]} if vm["video_model"] else {}
-    counts = dict(zip(_CPU_PARTS, vm["cpu_topology"].split(), strict=False))
-    asked = {part: flavor.extra_specs.get(f"hw:cpu_{part}") for part in counts}
-    chosen = [counts[part] for part in counts if not asked[part]]  # nova gives the first of these all that is left.
-    if set(chosen[1:]) - {"1"} or any(asked[part] not in (None, counts[part]) for part in counts):
-        shape |= {f"image_hw_cpu_{part}": count for part, count in counts.items()}
-    return shape
+    shape |= topology.properties_for(vm["cpu_topology"], flavor.extra_specs, recorded)
+    return {key: value for key, value in shape.items() if value != recorded.get(key)}
 
 
 def _local_devices(vm: Fact, root: Disk, found: list[Disk], flavor: Flavor) -> list[Columns]:

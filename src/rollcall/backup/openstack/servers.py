@@ -46,6 +46,7 @@ class Servers:
         self.hardware: dict[str, dict[str, str]] = defaultdict(dict)
         self.snapshots: dict[str, str] = {}  # Of shelved VMs.
         self.own_devices: dict[str, list[int]] = defaultdict(list)  # The mappings that name no volume.
+        self.own_buses: dict[str, dict[str, str]] = defaultdict(dict)  # Theirs, by device.
         self.derived: dict[str, Derived] = {}
         self.deleted_flavors: dict[str, str] = {}  # Their names, by VM.
         for cell in self.cell_ids:
@@ -64,6 +65,8 @@ class Servers:
             for device in cell.rows(schema.BlockDevice):
                 if not device.volume_id:
                     self.own_devices[device.instance_uuid].append(int(device.id))
+                    if device.disk_bus and not is_deleted(device):
+                        self.own_buses[device.instance_uuid][device.device_name] = device.disk_bus
 
     def repair(self) -> None:
         for uuid in sorted(self.rows.keys() | self.work.evidence.vms.keys()):
@@ -222,7 +225,9 @@ class Servers:
         is_rescued = fact["rescued"] == "true"  # Its domain is then built for the rescue image.
         has_other_image = self.work.evidence.vms[row.uuid]["image"] not in ("", row.image_ref)
         ports = self.work.evidence.ports_by_vm.get(row.uuid, [])
-        hardware = {} if is_rescued else instances.changed_hardware(fact, ports, self.hardware.get(row.uuid, {}))
+        recorded = self.hardware.get(row.uuid, {})
+        buses = self.own_buses.get(row.uuid, {}) if fact["image"] == row.image_ref else {}
+        hardware = {} if is_rescued else instances.changed_hardware(fact, ports, recorded, buses)
         is_rebuilt = self.locks.state_of(row) != "rescued" if is_rescued else has_other_image or bool(hardware)
         if resized or "host" in changes or is_rebuilt or server.is_half_built:
             self._check_features(server)
@@ -231,7 +236,7 @@ class Servers:
             hardware |= instances.image_metadata(fact)
         if is_rebuilt and not is_rescued:
             hardware |= self._former_properties(fact, "image_ref" in changes or "image_hw_machine_type" in hardware)
-            hardware |= dict(sorted(instances.shape_of(fact, flavor).items() - self.hardware.get(row.uuid, {}).items()))
+            hardware |= instances.shape_of(fact, flavor, recorded)
         if "image_os_type" in hardware:
             changes["os_type"] = None
         if instances.config_drive(fact) and not row.config_drive:  # A new image may have demanded one.
