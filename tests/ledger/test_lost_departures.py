@@ -16,6 +16,7 @@ from tests.ledger.test_order_of_stays import timed  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("timed")
 RESTORES = ["cold objection advance report", "cold objection report advance", "cold advance report"]
+LATE_OBJECTION = "cold report objection advance"
 
 
 def through(desk, events, host, **report):
@@ -44,7 +45,7 @@ def vanished(events, **about):
     return through(desk, events, "a", removed=vm("v", "a"))
 
 
-@pytest.mark.parametrize("events", RESTORES)
+@pytest.mark.parametrize("events", [*RESTORES, LATE_OBJECTION])
 @pytest.mark.parametrize("then", ["it arrives", "it is abandoned"])
 def test_a_vm_that_has_vanished_across_a_restore_is_moving(events, then):
     desk = vanished(events)
@@ -79,6 +80,22 @@ def test_nor_in_an_older_log(timed):  # noqa: F811
     assert vanished(RESTORES[0]).read("vm", "v") == "absent"
 
 
+@pytest.mark.parametrize("events", [*RESTORES, LATE_OBJECTION])
+@pytest.mark.parametrize(("last", "verdict"), [("stopped", "unknown moving"), ("running", "absent")])
+def test_a_vm_that_has_stopped_across_a_restore_may_be_a_leftover_until_it_runs(events, last, verdict):
+    desk = cloud()
+    running, stopped = (rows(vms=[{"vm": "v", "host": "a", "power": power}]) for power in ("running", "stopped"))
+    desk.report("a", running)
+    desk.roll_call()
+    through(desk, events, "a", added=stopped, removed=running)
+    assert desk.read("vm", "v") == "live"
+    if last == "running":
+        desk.report("a", running, stopped)
+    desk.report("a", removed=running if last == "running" else stopped)
+    desk.roll_call()
+    assert desk.read("vm", "v") == verdict
+
+
 BINDING = rows(ips=[{"subnet": "s", "ip": IP, "port": port_id(new_id("web")), "host": "sw"}])
 
 
@@ -93,6 +110,22 @@ def test_a_request_whose_port_a_lost_history_bound_is_neither_made_nor_refused(e
     assert not Placement(Random(1)).choose(desk.world, request)
     assert ending(desk, **terms) == ("uncertain", "history-lost") and not desk.world.state.created
     assert desk.provision("other").outcome == "created"
+
+
+@pytest.mark.parametrize("events", RESTORES)
+@pytest.mark.parametrize("then", ["", "advance", "cold advance"])
+def test_nor_once_the_binding_has_changed_or_every_agent_has_vouched_for_a_later_advance(events, then):
+    desk = cloud("sw")
+    new_term(desk, "cold")  # The store's first.
+    come_back(desk, "a", "b", "sw", "st")
+    through(desk, events, "sw", added=BINDING)
+    moved = rows(ips=[{"subnet": "s", "ip": IP, "port": port_id(new_id("web")), "host": "sw", "chassis": "b"}])
+    desk.report("sw", moved, BINDING)
+    for event in then.split():
+        new_term(desk, "cold") if event == "cold" else advance(desk)
+        come_back(desk, "a", "b", "sw", "st")
+        desk.run(12)
+    assert ending(desk) == ("uncertain", "history-lost") and not desk.world.state.created
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-loses-a-departure.md")

@@ -37,6 +37,7 @@ EARLIER = {
     "an aborted copy is told late": ("b", f"slow:a b=migrating-out +a=migrating-in a! b=running {MIDWAY} call tell:a"),
     "its retry is told late": ("b", f"slow:b b=migrating-out +a=migrating-in a! b=running {MIDWAY} call tell:b"),
     "an aborted copy is removed late": ("b", f"b=migrating-out +a=migrating-in b=running {MIDWAY} call a!"),
+    "or stops first": ("b", f"b=migrating-out +a=migrating-in b=running a=stopped {MIDWAY} call a!"),
     "or may have been aborted": ("b", "b=migrating-out call +a=migrating-in call b? call a!"),
     "or is told late as well": ("b", f"slow:a b=migrating-out +a=migrating-in b=running {MIDWAY} call tell:a call a!"),
     "a definition is told late": ("b", f"slow:a +a=stopped {MIDWAY} call tell:a call a!"),

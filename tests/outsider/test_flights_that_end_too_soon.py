@@ -1,16 +1,11 @@
 """See journal/bug-flights-that-end-too-soon.md."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, roll_call, setting_up
 from tests.outsider.test_midway_is_lost import fate, web
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
-pytestmark = pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-flights-that-end-too-soon.md"
-)
 MIGRATED = {"why": "migrated", "migration": "lost-move"}
 
 

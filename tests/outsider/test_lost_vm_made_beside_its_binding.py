@@ -21,7 +21,6 @@ def creates(cloud):
     return [act["host"] for act in cloud.acts() if act["action"] == "create"]
 
 
-@known
 def test_a_repeat_makes_no_second_vm_once_the_binding_of_the_first_has_changed(tmp_path):
     """In the control, the binding stays as it was."""
     with rebuilt(tmp_path, MACHINES, {"subnets": [SUBNET]}) as cloud:

@@ -4,14 +4,11 @@ import json
 import re
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, restart_the_store, settle
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-retry-after-a-power-cut.md")
 def test_a_refused_vm_is_made_after_a_power_cut_and_an_advance_once_every_agent_was_back(tmp_path):
     machines = {host: ("hypervisor", {}) for host in "ab"} | {"sw": ("switch", {"subnets": [SUBNET]})}
     wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}

@@ -42,10 +42,11 @@ def may_be_between_hosts(world: World, job: Job) -> bool:
     """No host has told of its VM, but its port has a binding from before a restore. The departure may be lost too, so
     no roll call shows that the VM was never made."""
     claims, state, vm = world.claims, world.state, job.request.vm
-    cold = state.cold_before_advance
+    cold = state.cold_before_advance if state.cold_in_doubt is None else state.cold_in_doubt
     if job.ip or not cold or not (state.cold_before_loss or cold > state.terms[0][0]) or claims.find("vms", (vm,)):
         return False
-    told = (claims.provenance("ips", binding) for binding in claims.bindings_to(proofs.port_id(vm), since=cold))
+    bindings = claims.bindings_to(proofs.port_id(vm), since=cold, changed=True)
+    told = (claims.provenance("ips", binding) for binding in bindings)
     return any(each.sequence == 1 or each.log_index < cold for each in told)
 
 

@@ -67,7 +67,7 @@ def _follows(stays: list[Stay], stay: Stay, flight: Stay) -> bool:
     """It surely outlasted the stay that ended midway, and is not known to have been there before the migration. One
     that only began later may be an aborted copy, or a visit from which the VM came back unseen. One that never
     ran may be what an aborted migration has left, however late it goes."""
-    if 0 < stay.came <= flight.came_after or (flight.wary and not (stay.landed and stay.ran)):
+    if 0 < stay.came <= flight.came_after or (flight.wary and (stay.dormant or not (stay.landed and stay.ran))):
         return False
     return stay.came_after > flight.left or _ends_later(stays, stay, flight)
 

@@ -97,10 +97,11 @@ class Reported:
         """The addresses that it may have, by a witness's word; ended ones too."""
         return [claim for claim in self._find("ips", (port,), by_parent=True) if claim.role == "witness"]
 
-    def bindings_to(self, port: str, since: float = inf) -> list[Claim]:
-        """The current ones, and those that were removed after this log position."""
+    def bindings_to(self, port: str, since: float = inf, *, changed: bool = False) -> list[Claim]:
+        """The current ones, and those that were removed after this log position, or on request `changed` after it."""
         rows = (claim for claim in self._find("ips", (port,), by_parent=True) if claim.role == "binding")
-        return [c for c in rows if not c.ending or (c.ending.log_index > since and c.ending.why != "changed")]
+        recent = (c for c in rows if not c.ending or c.ending.log_index > since)
+        return [c for c in recent if changed or not c.ending or c.ending.why != "changed"]
 
     def unused_exports(self) -> list[Claim]:
         """Current ones whose client reports no attachment of the volume. This scans both tables."""

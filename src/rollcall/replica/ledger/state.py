@@ -66,7 +66,8 @@ class Stay(msgspec.Struct, array_like=True, gc=False):
     came: int = 0  # The report with this index showed that it had come, or had been started. 0: not recorded.
     came_after: int = 0  # That was after the call with this index. If it ended midway: its migration began after it.
     wary: bool = False  # It ended midway, and only a stay in which the VM has run can be its arrival.
-    in_a_loss: bool = False  # It counts as ended midway, since a lost history may have been told of a migration.
+    in_a_loss: bool = False  # A lost history may have been told of a migration. After a restore, it ended midway.
+    dormant: bool = False  # Since `migrating-in` it has only been `stopped`, as an aborted migration's copy may be.
 
 
 class Itinerary(msgspec.Struct, array_like=True):
@@ -435,6 +436,8 @@ class State(msgspec.Struct):
     # By VM id and address: when a request that has made nothing first ordered that binding, since the last cold start.
     # Kept only after a proved loss, and for the planner.
     own_bindings: dict[str, dict[str, int]] = {}
+    # `cold_before_advance`, leaving out advances by which every agent had vouched. None: the same. For the planner.
+    cold_in_doubt: int | None = None
 
     @property
     def awaits_vouching(self) -> bool:

@@ -65,7 +65,7 @@ def take_untold(
 ) -> None:
     """Passages that only the rows show: they happened while no agent ran, or have dropped out of its journal."""
     before = {thing: (power, why) for why, tables in left for thing, power in travellers(tables).items()}
-    after = travellers(came)
+    after, state = travellers(came), world.state
     for thing in before | after:
         if thing not in told:
             power, why = before.get(thing, _NOT_THERE)
@@ -73,15 +73,29 @@ def take_untold(
                 why, saved.displaces.travellers[thing] = "migrated", power
             elif saved.displaces and not why and _has_stopped(power, after.get(thing)):
                 saved.displaces.stopped[thing] = power or ""
-            is_lost = thing[0] == "vms" and not why and thing not in after and _spans_a_loss(world, source)
+            may_have_left = thing not in after or _has_stopped(power, after[thing])
+            cold = state.cold if state.rolled_back else state.cold_before_advance
+            is_lost = not why and may_have_left and _spans_a_loss(world, source, cold)
             _follow_untold(world, source, saved, Passage(*thing, power, after.get(thing), why, midway=is_lost))
+            if not (why or is_lost) and may_have_left and _spans_a_loss(world, source, state.cold):
+                for stay in flights.stays_of(state, *thing):  # Another agent may yet object.
+                    stay.in_a_loss |= (stay.host, stay.left, stay.why) == (source.host, saved.origin.log_index, "")
 
 
-def _spans_a_loss(world: World, source: Source) -> bool:
+def note_loss(world: World) -> None:
+    """The last cold start was a restore. Some hosts may have reported before that was known."""
+    for table, itineraries in world.state.itineraries.items():
+        for name, itinerary in itineraries.items():
+            for stay in itinerary.stays:
+                if stay.in_a_loss and not stay.why and stay.left > world.state.cold:
+                    stay.why, stay.wary, stay.came_after = flights.MIDWAY, True, stay.after
+                    world.claims.touch(table, (name,))
+
+
+def _spans_a_loss(world: World, source: Source, cold: int) -> bool:
     """This is its first report since what may have been a restore. An agent forgets a departure once it is saved, so
     only the lost history may have had the cause. If a destination has each VM first, a roll call finds it anyway."""
     state, last = world.state, source.last_report
-    cold = state.cold if state.rolled_back else state.cold_before_advance
     if not (last and last.generation and last.log_index < cold):
         return False
     is_wary = state.gateways[source.gateway].connections[source.connection].wary
@@ -96,7 +110,7 @@ def _follow_untold(world: World, source: Source, saved: SavedReport, passage: Pa
     if _has_stopped(passage.before, passage.after):
         # It may have moved away unseen, and left its definition behind.
         _follow(world, source, saved, replace(passage, after=None, why=""), "")
-        passage = replace(passage, before=None)
+        passage = replace(passage, before=None, midway=False)
     _follow(world, source, saved, passage, "")
 
 
@@ -164,6 +178,8 @@ def _follow(world: World, source: Source, saved: SavedReport, passage: Passage, 
         stay = Stay(source.host, seen=arriving, aliases=tuple(passage.aliases or _about(world, source, "aliases")))
     powers = {before, after} - {None, "migrating-in"}
     stay.landed |= bool(powers) or passage.why == "migrated"
+    stay.dormant |= connection.wary and before == "migrating-in" and not stay.ran
+    stay.dormant &= powers <= {"stopped"}
     stay.ran |= bool(powers - {"stopped"}) or before == "migrating-in"
     if after is None:
         stay.left, stay.after = saved.origin.log_index, saved.origin.after

@@ -3,7 +3,7 @@
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Generation, Signed, canonical_serial, contents
-from rollcall.replica.ledger import absences, foreign, parts, sessions
+from rollcall.replica.ledger import absences, foreign, parts, sessions, stays
 from rollcall.replica.ledger.decisions import lateness
 from rollcall.replica.ledger.decisions.common import Result, name_some, need_rebuild
 from rollcall.replica.ledger.world import World
@@ -107,6 +107,11 @@ def _advance(world: World, signed: Signed) -> None:
     if state.rolled_back:
         absences.forget_proofs(world)
         state.cold_before_loss = state.cold
+        stays.note_loss(world)
+    if state.rolled_back or not _all_have_vouched(world):
+        state.cold_in_doubt = None
+    elif state.cold_in_doubt is None:
+        state.cold_in_doubt = state.cold_before_advance
     if state.rolled_back or (state.map.wary and not _all_have_vouched(world)):
         for job in state.jobs.values():
             job.rolled_back |= job.revived
