@@ -43,6 +43,8 @@ another reason than its own. The environment needs `libvirt-python`, also for fi
 | clients/killed_convert_passes_for_backup, clients/dump_beside_table_ignored | The dump gets those of `agents`, `subnets`, `ports`, `allowedaddresspairs` and the two above that it lacks, and a pool if it has a subnet | The same |
 | clients/openstack_export_not_staged | Its dump is tests/openstack/data/zed.sql.gz | Its own lacks tables |
 | field/router_pair_reads_as_conflict | Each card has a `virtualport` with an `interfaceid` | A card with no port id keeps `cloud` from being complete, in the control too |
+| guards/multiattach_from_backup_refused | The backup lists the first VM's attachment | With nothing to [bear the flag out](bug-multiattach-from-the-backup.md), the refusal is right: the same reports come from a volume whose type has changed |
+| guards/restore_past_advance_goes_unnoticed | The store is copied while paused, not while stopped | Or a cold start, an advance and an unheard host make its first provision `history-lost`, before its own case begins |
 | log/returner_reads_old_history | It waits for three connections, and stalls the two quieter ones | Replicas have a third lane |
 | machines/rig.py `repair`, clients/openstack_export_not_staged | After `hosts-not-isolated`, export again with the `--isolated` options that it names | The refusal would hide what the repair writes |
 | machines/rig.py `Site.hypervisor` | `neutron_removed` for dnsmasq_port_option_* and libvirtd_restart_created_* | Or no VM is made on neutron's VLAN |

@@ -2,12 +2,9 @@
 
 import shutil
 
-import pytest
-
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, in_backup, rebuilt, setting_up
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-cut-header-with-a-manifest.md")
 def test_the_copy_is_refused(tmp_path):
     subnets = {"subnets": [SUBNET]}
     backup = subnets | in_backup(guest("gone", "a", "10.1.0.77"))

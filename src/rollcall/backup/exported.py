@@ -63,7 +63,7 @@ def check_rows(path: Path, sheet: Sheet | None, records: int) -> None:
         if sheet and is_exported(sheet) and not _is_from_sql(sheet):
             _check_end(sheet)
         return
-    if sheet and not (is_exact(path) or is_exported(sheet)):
+    if sheet and not (is_exact(path) or is_exported(sheet) or _may_end_in_its_header(sheet)):
         return
     try:
         written = msgspec.json.decode(manifest.read_bytes(), type=_Manifest).rows.get(table_of(path), 0)
