@@ -13,8 +13,7 @@ governs only further disks. `instances.changed_hardware` compared the root's bus
 
 **Fix.** The bus is not compared if the VM keeps its image and the root's own mapping names the bus that the domain has.
 
-**Cost.** None measured. A VM that was unshelved before the dump still passes for a rebuilt one, since its domain names its snapshot. By reading, it is
-therefore locked if it has an element that Rollcall does not know, such as a guest agent's channel.
+**Cost.** None measured. A VM that was unshelved before the dump [passed for a rebuilt one too](bug-old-unshelving-locks.md).
 
 **Test.** tests/real/cloud/test_unchanged_hardware.py, `plain-to-tools` and `plain-to-scsi`, and `test_a_root_keeps_the_bus_of_its_mapping`
 in tests/openstack/test_hardware_that_stays.py.

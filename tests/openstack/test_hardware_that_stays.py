@@ -40,3 +40,12 @@ def test_an_unshelved_vm_keeps_the_properties_that_give_its_topology(complete, r
 def test_no_topology_is_written_that_nova_would_refuse():
     assert not properties_for("1 2 2", {"hw:cpu_max_threads": "1"}, {})
     assert properties_for("1 2 2", {"hw:cpu_max_threads": "2"}, {})
+
+
+@pytest.mark.parametrize("is_unshelved", [False, True])
+def test_an_unchanged_vm_with_a_guest_agent_is_not_locked(complete, repair, is_unshelved):
+    """Its domain is older than the launch that the dump records."""
+    image = complete.one("vms", name="steady")["image"]
+    vm = rest_on(complete, "steady", image, image=OTHER if is_unshelved else image)
+    complete.change("vms", {"vm": vm}, features="devices/channel", created="2000-01-01 00:00:00")
+    assert vm not in locked(repair(complete, dump_text())[1])

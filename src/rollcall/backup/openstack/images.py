@@ -30,6 +30,11 @@ def is_newer_than(vm: Fact, launched_at: str) -> bool:
     return bool(launched_at) and vm["created"] > launched_at
 
 
+def is_older_than(vm: Fact, launched_at: str) -> bool:
+    """Then it is the domain of that launch. If either time is missing, it is neither older nor newer."""
+    return bool(vm["created"]) and vm["created"] <= launched_at
+
+
 def may_have_base(vm: Fact) -> bool:
     """An older agent does not say."""
     disk = _own_disk(vm)

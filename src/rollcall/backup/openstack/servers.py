@@ -229,7 +229,10 @@ class Servers:
         buses = self.own_buses.get(row.uuid, {}) if fact["image"] == row.image_ref else {}
         hardware = {} if is_rescued else instances.changed_hardware(fact, ports, recorded, buses)
         is_rebuilt = self.locks.state_of(row) != "rescued" if is_rescued else has_other_image or bool(hardware)
-        if resized or "host" in changes or is_rebuilt or server.is_half_built:
+        # A domain of the dump's own launch may name the snapshot from which it was unshelved.
+        is_as_launched = not (is_rescued or hardware) and fact["image"] == row.image_ref
+        is_as_launched &= images.is_older_than(fact, row.launched_at)
+        if resized or "host" in changes or (is_rebuilt and not is_as_launched) or server.is_half_built:
             self._check_features(server)
         if row.image_ref and fact["image"] not in ("", row.image_ref):
             changes |= {"image_ref": fact["image"], "kernel_id": "", "ramdisk_id": ""}
