@@ -11,4 +11,7 @@ A host that was cut off both ways just before its next scan gave 11.4 s in one t
 **Cause, by reading.** Three waits add up: `poll_s` (3 s) until the scan, `QUIET_AFTER_S` (4 s) from the agent's last message, and `LEASE_S` (6 s) from the gateway's last renewal.
 The last two use up the 10 s alone. The agent's `Waiting` counts as a message, and so starts the 4 s again.
 
-**Test.** `tests/outsider/test_change_shows_late.py`.
+**Open, with a fix left to try.** The three waits must lose 3 s between them. A shorter lease or quiet time makes a busy store or a slow link read as dead sooner,
+and those limits were set by runs on many machines, which would have to be repeated. Or a gateway could ask for no more lease than its quietest agent has left. Neither was tried.
+
+**Test.** `tests/sim/test_change_shows_late.py` gives 12.8 s on a simulated clock. It replaces the finder's test on real processes, which had to hit a moment by the wall clock.
