@@ -19,7 +19,9 @@ retyped since. The same hosts answer the roll call before the step, which lapses
 
 **Cost.** A true double attachment cannot be resolved until its storage node answers or is retired. `plan detach` still does what the operator names.
 
-**Not changed.** A node that answers but cannot see the kind (RBD, tgt) leaves it to the backup and to `shareable`, as before. No wait would tell more.
+**Still open.** A node that answers but cannot see the kind (RBD, tgt) leaves it to the backup and to `shareable`. If the backup predates a change of type and no host
+says `shareable`, a plan still detaches the volume. An independent tester (a model) saw that once on real processes. No wait would tell more, and a true double attachment gives
+the same reports, so to refuse would leave every such conflict to `plan detach`. That was not tried. The last test in tests/ledger/test_detach_grounds.py is expected to fail.
 
 **A wrong first try** waited for the node even when the side to keep had gone. `test_a_kept_side_that_has_gone_unreported_is_noticed` showed it. Such a step lapses at once.
 

@@ -71,3 +71,16 @@ def test_the_step_lapses_if_the_node_has_gone_silent_but_an_older_log_keeps_its_
     start(desk, file)
     answer(desk)
     assert sent(desk) == steps
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-detach-beside-a-dark-node.md")
+def test_no_detach_is_offered_if_the_node_cannot_see_the_kind():
+    """As with RBD and tgt. The volume has become multi-attach since the backup, and no host says `shareable`."""
+    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "st")]) | volume("false"))
+    desk.join("a", vm("v", "a", volume="d"))
+    desk.join("b", vm("w", "b", volume="d"))
+    desk.join("st", rows(volumes=[{"volume": "d", "host": "st", "size_gb": "1", "unseen": "multiattach"}]))
+    desk.settle()
+    desk.now += 20
+    desk.roll_call()
+    assert not [line for item in queue(desk.world) for line in item.commands if "resolve" in line]
