@@ -7,6 +7,10 @@
 
 **The promise.** Promise 4. An address that is taken in one overlapping subnet [is taken in all](../docs/evidence.md#3-addresses-belong-to-a-network).
 
-**Cause.** `proofs._namer` and `unbinding` ask `held_astray`, but `identity.locate`, which serves reads, does not.
+**Cause.** `proofs._namer` and `unbinding` ask `held_astray`, but `identity.locate`, which serves reads, did not.
 
-**Test.** `tests/outsider/test_stray_witness_reads_absent.py`.
+**Fix.** Where the answer would be `absent`, `locate` asks it too, and answers with the holder's row. No entry is applied by `locate`, so stored logs are not affected.
+
+**Cost.** A read of an address judges it once more. That was not measured.
+
+**Test.** `tests/outsider/test_stray_witness_reads_absent.py`, a strict expected failure before the fix.

@@ -5,6 +5,7 @@ from itertools import chain
 from rollcall.model.tables import Key, row_key
 from rollcall.replica.ledger import verdicts
 from rollcall.replica.ledger.spaces import Sample
+from rollcall.replica.ledger.topology import Subnet
 from rollcall.replica.ledger.world import World
 
 
@@ -13,6 +14,14 @@ def locate(world: World, table: str, key: Key) -> Key:
     subnet = world.topology.subnet(key[0]) if table == "ips" else None
     if not subnet:
         return world.claims.names.own(table, key)
+    found = _among_neighbours(world, subnet, key)
+    if verdicts.judge(world, "ips", found).state != "absent":
+        return found
+    held = world.held_astray.find(world.spaces.networks(subnet), key[1])
+    return next((claim.row[:2] for claim in held if not claim.ending), found)
+
+
+def _among_neighbours(world: World, subnet: Subnet, key: Key) -> Key:
     spaces, ip = world.spaces, key[1]
     if not spaces.possible_neighbours(subnet, Sample("any", bool), ip):
         return key
