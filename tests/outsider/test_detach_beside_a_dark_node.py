@@ -1,6 +1,7 @@
 """See journal/bug-detach-beside-a-dark-node.md. In the control, the storage node answers."""
 
 import json
+import shlex
 
 import pytest
 
@@ -35,3 +36,18 @@ def test_a_multiattach_volume_stays_with_both_its_vms(tmp_path, backup, command)
                 cloud.cli("approve", "plan.json", "--yes")
                 cloud.cli("apply", "plan.json", codes=(0, 1, 3))
         assert cloud.tables("b")["attachments"] == TWO["attachments"]
+
+
+def test_a_node_that_cannot_see_the_kind_leaves_the_detach_to_the_operator(tmp_path):
+    """As with RBD and tgt."""
+    served = MACHINES["st"][1] | {"volumes": [SHARED | {"multiattach": "false", "unseen": "multiattach"}]}
+    with rebuilt(tmp_path, MACHINES | {"st": ("storage", served)}, {"subnets": [SUBNET]} | BEFORE_ITS_RETYPE) as cloud:
+        until(lambda: "conflict:volume" in json.dumps(cloud.get(0, "queue")[1]))
+        for command in ("resolve volume v --keep one", "plan conflicts double-attachments --keep backup"):
+            cloud.cli(*command.split(), "--out", "plan.json", codes=(0, 3))
+            assert not (tmp_path / "plan.json").exists()
+        (item,) = [item for item in cloud.get(0, "queue")[1] if item["cause"] == "conflict"]
+        cloud.cli(*shlex.split(item["commands"][-1])[1:])
+        cloud.cli("approve", "plan.json", "--yes")
+        cloud.cli("apply", "plan.json")
+        assert cloud.tables("a")["attachments"] == ONE["attachments"] and not cloud.tables("b").get("attachments")

@@ -4,6 +4,7 @@ The operator approved the removal of a duplicate or of a leftover. The agent tha
 so it cannot tell that the duplicate has become the last copy, or that the leftover has found a user.
 """
 
+from collections.abc import Iterable
 from functools import cached_property
 from typing import NamedTuple
 
@@ -13,7 +14,7 @@ from rollcall.replica.ledger import absences, proofs, traces, unbinding, unsure,
 from rollcall.replica.ledger.cover import Windows, join
 from rollcall.replica.ledger.reported import JUDGED, Claim
 from rollcall.replica.ledger.state import Job
-from rollcall.replica.ledger.troubles import is_multiattach
+from rollcall.replica.ledger.troubles import is_multiattach, unseen_columns
 from rollcall.replica.ledger.world import World
 
 _GONE = "the side that was to stay has gone or changed"
@@ -78,6 +79,30 @@ def on_multiattach(world: World, volume: str) -> Witnesses:
         return Witnesses(world.cover.hosts(nodes, table="hosts"), nodes)
     listed = absences.unheard_holders(world, "volumes", world.backup.find("volumes", key))
     return Witnesses(join([world.cover.hosts(listed, table="hosts"), absences.anywhere(world, "volumes")]), None)
+
+
+def is_shown_single(world: World, volume: str, former: Iterable[Row] = ()) -> bool:
+    """Whether a machine reports it as single-attach: its node, or else a host that has it. The backup may be stale.
+
+    `former` are attachments that count although they may have been removed.
+    """
+    key = world.claims.names.own("volumes", (volume,))
+    served = [claim.row for claim in world.claims.current("volumes", key)]
+    if told := [row for row in served if "multiattach" not in unseen_columns(row)]:
+        return any(row[4] != "true" for row in told)
+    attached = [*former, *(claim.row for claim in world.claims.current("attachments", key))]
+    return {_is_shareable(row) for row in attached} - {None} == {False}
+
+
+def _is_shareable(attachment: Row) -> bool | None:
+    """None if the row does not tell. libvirt leaves `shareable` out where it is false, but so may a script that knows
+    nothing of it, so that counts only in a disk's full description. Any kind of volume can have several readers."""
+    about = unpack_attributes(attachment[-1])
+    if "backing-store" in about.get("features", "").split():
+        return None
+    if said := about.get("shareable"):
+        return {"true": True, "false": False}.get(said)
+    return False if about.keys() >= {"device", "bus", "protocol"} and about.get("readonly") != "true" else None
 
 
 def _rows(tables: dict[str, list[Row]], table: str) -> list[Row]:
@@ -174,6 +199,8 @@ class Grounds:
             served, listed = world.claims.current("volumes", key), world.backup.find("volumes", key)
             if served and all(is_multiattach(claim.row, listed) for claim in served):
                 return f"volume {volume} is multi-attach"
+            if not is_shown_single(world, volume, _rows(step.rows, "attachments")):
+                return f"no machine shows any longer that volume {volume} is single-attach"
         for row in _rows(step.rows, "ips") if step.action == "unbind" else ():
             claims, port = world.claims.current("ips", row[:2]), row[2]
             if any(c.role == "claim" and c.row[2] == port for c in claims) or self._trouble("ports", (port,)):

@@ -23,6 +23,7 @@ _THE_REST = f" (the first {MAX_STEPS:,} steps: apply it, and draft again for the
 _LEFT_OUT = {
     "no-holder": "no host has the side to keep",
     "may-be-held": "the binding that would go may be in use",
+    "may-be-shared": "no machine shows that the volume is single-attach",
     "host-unreachable": "a host that could show it to be no conflict does not answer",
 }
 

@@ -119,7 +119,7 @@ class Steps:
             raise Refused(message, code="by-hand", next_step="Remove the stale copy on its storage node.")
         self._check_kept(sides, keep)
         if table == "volumes":
-            self._check_kind_is_told(key[0])
+            self._check_kind_is_told(key[0], sides)
         losers = [claim for side, claims in sides.items() if side != keep for claim in claims]
         if table != "ips":  # One step takes all the rows that a host has of a port.
             once = {(claim.source.id, row_key(_ACTIONS[_REMOVAL[table]][0], claim.row)): claim for claim in losers}
@@ -156,13 +156,29 @@ class Steps:
                 message = f"Two machines report as {source.host}, so it is no side to keep."
                 raise Refused(message, code="host-cloned", next_step="End that first: see `rollcall queue`.")
 
-    def _check_kind_is_told(self, volume: str) -> None:
+    def _check_kind_is_told(self, volume: str, sides: conflicts.Sides) -> None:
         """It reads as a conflict until something shows that it is multi-attach. That is no ground for a detach."""
         windows = grounds.on_multiattach(self._world, volume).windows
         if silent := windows.missing + windows.attested:
             message = f"{silent[0]} has not said whether volume {volume} is multi-attach, so its VMs may all need it."
             next_step = "Restore that host, or retire it if it is gone for good."
             raise Refused(message, code="host-unreachable", next_step=next_step)
+        vms = {claim.row[1] for claims in sides.values() for claim in claims}
+        if len(vms) > 1 and not grounds.is_shown_single(self._world, volume):
+            message = f"No machine shows that volume {volume} is single-attach, so its VMs may all need it."
+            next_step = (
+                "Check its type in the system that made it, or ask the VMs' owners. If it is multi-attach, detach"
+                " nothing. If not, use `plan detach` on each VM that should lose it: `rollcall queue` has the commands."
+            )
+            raise Refused(message, code="may-be-shared", next_step=next_step)
+
+    def can_detach(self, attachments: list[Claim]) -> bool:
+        """Whether `plan detach` would draft a plan for them."""
+        try:
+            self.of(self.unexports(self.of(("detach", claim) for claim in attachments)))
+        except Refused:
+            return False
+        return True
 
     def why_not(self, table: str, key: Key, sides: conflicts.Sides, keep: str) -> Refused | None:
         """What drafting a plan that keeps this side would be refused with."""

@@ -121,6 +121,9 @@ class Troubles:
             barred = {side: refusal for side, refusal in refusals.items() if refusal}
             offered = [side for side in refusals if side not in barred]
             commands += [command("resolve", *words, "--keep", side, "--out", "plan.json") for side in offered]
+            if {each and each.code for each in refusals.values()} == {"may-be-shared"}:
+                vms = [vm for vm in refusals if self._steps.can_detach(sides[vm])]
+                commands += [command("plan", "detach", vm, "--volume", key[0], "--out", "plan.json") for vm in vms]
             evidence += list(dict.fromkeys(f"{each.message} {each.next_step}" for each in barred.values()))[:2]
             title = _conflict_title(rows, table, key, len(sides))
             if offered and table in _CONFLICT_ADVICE:
