@@ -17,12 +17,23 @@ docs/cli.md: a class's plan leaves a conflict out if one of its hosts is silent.
 `resolve` is refused, a class's plan leaves the volume out, and the queue names that host and offers no plan. A silent node's last report is not enough, as the volume may have been
 retyped since. The same hosts answer the roll call before the step, which lapses if the volume is then multi-attach. That part is in `apply`, so it hangs on `across`, which no release has written.
 
-**Cost.** A true double attachment cannot be resolved until its storage node answers or is retired. `plan detach` still does what the operator names.
+**Cost.** A true double attachment cannot be resolved until its storage node answers, or is retired and a host shows the kind. `plan detach` still does what the operator names.
 
-**Still open.** A node that answers but cannot see the kind (RBD, tgt) leaves it to the backup and to `shareable`. If the backup predates a change of type and no host
-says `shareable`, a plan still detaches the volume. An independent tester (a model) saw that once on real processes. No wait would tell more, and a true double attachment gives
-the same reports, so to refuse would leave every such conflict to `plan detach`. That was not tried. The last test in tests/ledger/test_detach_grounds.py is expected to fail.
+**A node that cannot see the kind.** RBD and tgt answer, but leave the kind to the backup and to `shareable`. If the backup predated a change of type, or lacked the volume,
+and not every host said `shareable`, a plan still detached it. An independent tester (a model) saw that once on real processes. No wait would tell more.
+
+So `grounds.is_shown_single` now wants a machine's word: the node's, or else an exclusive attachment and none that is `shareable`. libvirt leaves that attribute out where it is
+false, and nova marks every multi-attach disk, so its absence counts in a row that has libvirt's description of a disk. It does not count in a script's bare row, or for a disk that
+Rollcall attached, which is never marked. A base or a read-only disk shows nothing. Without that word, `resolve` is refused as `may-be-shared`, a class's plan leaves the volume out,
+and the queue says what to check and prints a `plan detach` for each VM. The step checks it again, under `across`. The volume still reads `unknown`, as a conflict.
+
+That costs one `plan detach` for each true double attachment that no machine vouches for, where one plan could end them all. This includes a volume that no node has.
+
+**Still open.** Disks that were defined by hand with no `<shareable/>` claim the volume for themselves, so a plan detaches it even if it has become multi-attach. A true double
+attachment on plain libvirt gives the same reports. Trusting only nova's disks would close this, and take `resolve volume` from plain libvirt on RBD and tgt. That was not tried.
+The last test in tests/ledger/test_detach_grounds.py is expected to fail.
 
 **A wrong first try** waited for the node even when the side to keep had gone. `test_a_kept_side_that_has_gone_unreported_is_noticed` showed it. Such a step lapses at once.
 
 **Tests.** `tests/outsider/test_detach_beside_a_dark_node.py`, and `tests/ledger/test_detach_grounds.py` for the queue, the step and older logs.
+`tests/real/machines/test_detach_by_kind.py` has libvirt's own reports.
