@@ -1,0 +1,12 @@
+# After a mere power cut, a second request for an open one's VM id is `uncertain` for good
+
+**Found by** an independent tester (a model), part: clients' records under load and faults, seed 51003.
+
+**How it shows.** A request is open when every replica stops. They come back with their disks, every agent reports, and nobody advances the epoch. A new request
+names the same VM id with other terms. It gets 202 `history-lost`, for good, in place of 409 `vm-exists`. It makes nothing.
+
+**The promise.** 6. The fault table gives only an outage as the cost, and [the API](../docs/api.md#provisioning) has this answer only for a restored store.
+
+**Cause.** `made.may_have_other_maker` goes by `job.revived`, which any cold start sets. It does not ask whether every agent has vouched for the history since.
+
+**Test.** `tests/outsider/test_rival_after_a_power_cut.py`, which passes with no power cut.

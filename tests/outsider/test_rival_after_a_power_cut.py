@@ -1,0 +1,36 @@
+"""See journal/bug-rival-after-a-power-cut.md."""
+
+import json
+import re
+import uuid
+
+import pytest
+
+from tests.outsider.cloud import until
+from tests.outsider.small_cloud import SUBNET, rebuilt, setting_up
+from tests.outsider.test_restored_store_makes_a_vm_again import restart_the_store, settle
+
+BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-rival-after-a-power-cut.md")
+
+
+@pytest.mark.parametrize("power_cut", [False, pytest.param(True, marks=BUG)])
+def test_a_request_for_the_vm_id_of_an_open_one_is_refused(tmp_path, power_cut):
+    wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "subnet": "s"}
+
+    def ask(request, ram_mb, *codes):
+        answer = cloud.post(0, "provision", request=request, ram_mb=ram_mb, **wish)[1]
+        return (answer.get("problem") or {}).get("code") in codes and answer
+
+    with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud:
+        with setting_up():
+            cloud.kill("a")
+            config = tmp_path / "agents/a/agent.toml"
+            config.write_text(re.sub(r"act = \[[^]]*]", 'act = ["true"]', config.read_text()))  # So it stays open.
+            cloud.start_agent("a")
+            settle(cloud, 1)
+            until(lambda: "Nobody knows" in json.dumps(ask("first", 1, "unanswered")))
+            if power_cut:
+                restart_the_store(cloud, lambda *_: None)
+                settle(cloud, 1)
+            second = until(lambda: ask("second", 2, "vm-exists", "history-lost"))
+        assert second["outcome"] == "refused", json.dumps(second)
