@@ -8,5 +8,6 @@ names the same VM id with other terms. It gets 202 `history-lost`, for good, in 
 **The promise.** 6. The fault table gives only an outage as the cost, and [the API](../docs/api.md#provisioning) has this answer only for a restored store.
 
 **Cause.** `made.may_have_other_maker` goes by `job.revived`, which any cold start sets. It does not ask whether every agent has vouched for the history since.
+It is a known cost of [another fix](bug-restore-credits-another-request.md), which the manual does not give.
 
 **Test.** `tests/outsider/test_rival_after_a_power_cut.py`, which passes with no power cut.
