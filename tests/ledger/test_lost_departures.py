@@ -6,10 +6,13 @@ from types import SimpleNamespace
 import pytest
 
 from rollcall.model import requests
+from rollcall.model.protocol.agent import Outcome
 from rollcall.replica.control.placement import Placement
+from rollcall.replica.ledger import entries
 from rollcall.replica.ledger.proofs import port_id
+from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import host_row, new_id, rows, vm
-from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term
+from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, obey, sent
 from tests.ledger.test_lost_history import TOO_LARGE, ending
 from tests.ledger.test_moves import items
 from tests.ledger.test_order_of_stays import timed  # noqa: F401
@@ -126,6 +129,34 @@ def test_nor_once_the_binding_has_changed_or_every_agent_has_vouched_for_a_later
         come_back(desk, "a", "b", "sw", "st")
         desk.run(12)
     assert ending(desk) == ("uncertain", "history-lost") and not desk.world.state.created
+
+
+@pytest.mark.parametrize("events", [*RESTORES, "report"])
+@pytest.mark.parametrize("was_its_own", [False, True])
+def test_nor_once_history_has_dropped_the_row_that_the_binding_had(events, was_its_own):
+    """A request in the copy may have left the binding, and a lost one used it. With no cold start, the store is new."""
+    desk, is_own = cloud("sw"), was_its_own and "cold" in events
+    if is_own:
+        desk.ask("web", host="b", ip=IP)
+        obey(desk, "sw", sent(desk, "sw"))
+        desk.report("b", outcomes=[Outcome(sent(desk, "b").id, False, "no")])
+    through(desk, events, "sw", added={} if is_own else BINDING)
+    port = port_id(new_id("web"))
+    for chassis in "ab":  # History keeps the last row that has ended.
+        (old,) = desk.world.claims.bindings_to(port)
+        moved = rows(ips=[{"subnet": "s", "ip": IP, "port": port, "host": "sw", "chassis": chassis}])
+        desk.report("sw", moved, {"ips": [old.row]})
+    desk.roll_call()
+    desk.commit(entries.Forget(desk.world.state.round, short=True))
+    desk.run(3)
+    desk.restart()
+    assert all(claim.row[-1] for claim in desk.world.claims.bindings_to(port, since=0, changed=True))
+    problem = desk.provision("web").problem
+    assert problem and problem.code == "history-lost" and not desk.world.state.created
+    assert "new VM id" in problem.next_step and "rollcall plan leftovers" in problem.next_step
+    desk.run(3)
+    assert "leftovers" in [item.cause for item in queue(desk.world)]
+    assert desk.provision("other").outcome == "created"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-loses-a-departure.md")

@@ -243,11 +243,18 @@ def test_a_plan_that_was_open_in_the_copy_does_not_say_that_its_steps_were_not_s
 
 @pytest.mark.parametrize("terms", [{}, {"host": "b"}, TOO_LARGE])
 @pytest.mark.parametrize("has_choice", [False, True])
-def test_a_vm_whose_port_is_bound_already_is_not_made_while_a_hypervisor_is_silent(terms, has_choice):
-    """The store has never heard from `a`, and knows of no cold start."""
+@pytest.mark.parametrize("overlapping", ["ab", "a", "b", ""])
+def test_a_vm_whose_port_is_bound_already_is_not_made_while_a_hypervisor_is_silent(terms, has_choice, overlapping):
+    """The store has never heard from `a`, and knows of no cold start. Nor is it made while it may be between hosts."""
+
+    def join(host):
+        about = {"migrations": "overlap"} if host in overlapping else {}
+        desk.connect(host)
+        desk.report(host, merged(rows(hosts=[host_row(host) | about]), machines[host]))
+
     machines = parts("sw")
     desk = Desk(rows(hosts=map(host_row, machines)))
-    desk.join("b", machines["b"])
+    join("b")
     desk.join("st")
     desk.join("sw", machines["sw"], rows(ips=[{"subnet": "s", "ip": IP, "port": port_id(new_id("web")), "host": "sw"}]))
     desk.settle()
@@ -258,8 +265,11 @@ def test_a_vm_whose_port_is_bound_already_is_not_made_while_a_hypervisor_is_sile
     desk.run(12)
     assert said(desk, request) == "uncertain history-lost"
     assert desk.provision("other").outcome == "created"
-    desk.join("a", machines["a"])
-    assert desk.provision("web").ip == IP
+    join("a")
+    if overlapping == "ab":
+        assert desk.provision("web").ip == IP
+    else:
+        assert ending(desk) == ("uncertain", "history-lost") and request.vm not in desk.world.state.created
 
 
 def test_nor_if_the_binding_is_in_the_copy():

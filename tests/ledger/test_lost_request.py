@@ -22,13 +22,14 @@ BINDING = {"subnet": "s", "ip": IP, "port": port_id(new_id("web")), "host": "sw"
 RACKS = {"a": "r1", "b": "r2", "sw": "r2"}
 
 
-def after(events):
+def after(events, migrations=""):
     """`a` is silent from the first event on."""
     hosts = [host_row(host) | {"rack": rack} for host, rack in RACKS.items()]
+    about = {"migrations": migrations} if migrations else {}
     desk = Desk(rows(hosts=hosts))
     for host in hosts:
         desk.connect(host["host"])
-        desk.report(host["host"], rows(hosts=[host], subnets=SUBNETS))
+        desk.report(host["host"], rows(hosts=[host | about], subnets=SUBNETS))
     desk.decide(requests.Roster(hosts=hosts))
     desk.settle()
     desk.cut("a")
@@ -69,18 +70,45 @@ def add(desk, *racks):
 @pytest.mark.parametrize("events", ["cold advance", "cold objection advance"])
 @pytest.mark.parametrize("story", ["late", "changed", "gone", "released"])
 @pytest.mark.parametrize("subnet", ["s", "far"])
-def test_a_binding_counts_whenever_it_came_and_whatever_became_of_it(events, story, subnet):
-    bind(desk := after(events), story)
+@pytest.mark.parametrize(("migrations", "at_last"), [("overlap", "created"), ("", LOST)])
+def test_a_binding_counts_whenever_it_came_and_whatever_became_of_it(events, story, subnet, migrations, at_last):
+    """Every hypervisor's answer rules the VM out only if none can be between two."""
+    bind(desk := after(events, migrations), story)
     assert ending(desk, subnet=subnet) == LOST
     assert ending(desk, "other", subnet="far") == "created"
     come_back(desk, "a")
-    assert ending(desk, subnet="s") == "created"
+    assert ending(desk, subnet="s") == at_last
 
 
 @pytest.mark.parametrize("events", ["", "cold", "advance"])
-def test_but_not_in_a_store_that_can_have_lost_nothing(events):
-    bind(desk := after(events), "late")
-    assert ending(desk) == "created"
+@pytest.mark.parametrize(("migrations", "at_last"), [("overlap", "created"), ("", LOST)])
+def test_also_in_a_store_that_was_never_restored(events, migrations, at_last):
+    """The store before it may have made the VM on `a`, and the registrar's service may have come up late."""
+    bind(desk := after(events, migrations), "late")
+    assert ending(desk) == LOST
+    assert ending(desk, "other") == "created"
+    come_back(desk, "a")
+    assert ending(desk) == at_last
+
+
+@pytest.mark.parametrize("events", ["", "cold", "advance", "cold vouch advance"])
+def test_but_not_one_that_such_a_store_ordered_in_vain(events):
+    come_back(desk := after(""), "a")
+    desk.ask("web", host="b", request="first")
+    obey(desk, "sw", sent(desk, "sw"))
+    desk.report("b", outcomes=[Outcome(sent(desk, "b").id, False, "no")])
+    for event in events.split():
+        if event == "cold":
+            new_term(desk, "cold")
+        elif event == "advance":
+            advance(desk)
+        come_back(desk, "a", "b", "sw")
+    desk.restart()
+    desk.run(3)
+    if "cold" not in events:
+        desk.cut("a")
+        desk.run(12)
+    assert ending(desk, host="b") == "created"
 
 
 def test_no_choice_is_made_before_the_answer_that_may_bring_the_binding():
@@ -202,7 +230,7 @@ def test_but_not_after_a_power_cut(is_late):
 
 @pytest.mark.parametrize("story", ["", "it was bound before", "it is bound elsewhere too", "a second restore"])
 def test_a_binding_is_no_sign_if_this_history_ordered_it_and_made_nothing(story):
-    desk = after("cold objection advance")
+    desk = after("cold objection advance", "overlap" if story == "it was bound before" else "")
     come_back(desk, "a")
     desk.run(3)
     if story == "it was bound before":

@@ -3,8 +3,6 @@
 import json
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt
 from tests.outsider.small_cloud import CONTROL, roll_call, setting_up
@@ -12,9 +10,6 @@ from tests.outsider.test_restore_loses_a_departure import lose_a_departure
 from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, SUBNET, copy, restart_the_store, settle
 
 MACHINES = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
-known = pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-lost-vm-made-beside-its-binding.md"
-)
 
 
 def creates(cloud):
@@ -37,7 +32,6 @@ def test_a_repeat_makes_no_second_vm_once_the_binding_of_the_first_has_changed(t
         assert creates(cloud) == [first["host"]], (first, second)
 
 
-@known
 def test_nor_does_a_repeat_to_a_new_store(tmp_path):
     """In the control, the VM has not left its host."""
     command = (*COMMAND, "--vm", uuid.uuid4())

@@ -6,7 +6,7 @@ things stand in for it: a trusted registrar that has no binding to the VM's port
 
 from math import inf
 
-from rollcall.replica.ledger import made, proofs, verdicts
+from rollcall.replica.ledger import made, proofs, terms, verdicts
 from rollcall.replica.ledger.state import Job
 from rollcall.replica.ledger.world import World
 
@@ -27,30 +27,61 @@ def possible_holders(world: World, job: Job) -> tuple[str, ...] | None:
 
 
 def _may_be_bound_by_another(world: World, vm: str) -> bool:
-    """Only one VM id makes its port. After a loss, a binding counts whenever it came, and even if it has gone. Once
-    every hypervisor has reported, one that this history has ordered in vain does not."""
+    """Only one VM id makes its port. A binding counts whenever it came, and even if it has gone. Once every hypervisor
+    has reported, one that this history has ordered in vain does not."""
     claims, state, port = world.claims, world.state, proofs.port_id(vm)
-    bindings, ordered_at = claims.bindings_to(port, since=0), state.own_bindings.get(vm, {})
-    is_foreign = (claims.provenance("ips", each).log_index <= ordered_at.get(each.row[1], inf) for each in bindings)
-    if bindings and ((state.cold_before_loss and any(is_foreign)) or is_any_unheard(world)):
+    if not claims.bindings_to(port, since=0):
+        return False
+    if is_any_unheard(world) or (state.cold_before_loss and _has_foreign_binding(world, vm, own_after=state.cold)):
+        return True
+    if _is_bound_unasked(world, vm):
         return True
     told = (claims.provenance("ips", binding) for binding in claims.bindings_to(port))
     return any(each.sequence == 1 or each.log_index < state.cold for each in told)
 
 
+def _has_foreign_binding(world: World, vm: str, own_after: int = 0) -> bool:
+    """One that this history has not ordered in vain. It needs no old row, so history may drop any but the last."""
+    claims, ordered_at = world.claims, world.state.own_bindings.get(vm, {})
+    return not all(
+        own_after < ordered_at.get(each.row[1], inf) < claims.provenance("ips", each).log_index
+        for each in claims.bindings_to(proofs.port_id(vm), since=0, changed=True)
+    )
+
+
+def _is_bound_unasked(world: World, vm: str) -> bool:
+    """In any store, since a new one has lost all history. An id that it knows to be spent is simply refused."""
+    return _has_foreign_binding(world, vm) and not terms.is_spent_vm_id(world.state, vm)
+
+
 def may_be_between_hosts(world: World, job: Job) -> bool:
-    """No host has told of its VM, but its port has a binding from before a restore. The departure may be lost too, so
-    no roll call shows that the VM was never made."""
+    """No host has told of its VM, but its port has a binding from before a restore, or one that this history did not
+    order. The departure may be lost too, so no roll call shows that the VM was never made."""
     claims, state, vm = world.claims, world.state, job.request.vm
+    if job.ip or claims.find("vms", (vm,)):
+        return False
+    if _is_bound_unasked(world, vm) and not _all_migrations_overlap(world):
+        return True
     cold = state.cold_before_advance if state.cold_in_doubt is None else state.cold_in_doubt
-    if job.ip or not cold or not (state.cold_before_loss or cold > state.terms[0][0]) or claims.find("vms", (vm,)):
+    if not cold or not (state.cold_before_loss or cold > state.terms[0][0]):
         return False
     bindings = claims.bindings_to(proofs.port_id(vm), since=cold, changed=True)
     told = (claims.provenance("ips", binding) for binding in bindings)
     return any(each.sequence == 1 or each.log_index < cold for each in told)
 
 
+def _all_migrations_overlap(world: World) -> bool:
+    """Then every VM is on some host, and the roll call that `possible_holders` waits for finds it."""
+    state, rows = world.state, world.state.map.reported_hosts
+    sources = (state.sources[id] for id, row in rows.items() if row.kind not in ("switch", "storage"))
+    return all(source.retired or made.would_show(world, source) for source in sources)
+
+
 BETWEEN_HOSTS = "No host reports its VM, which may be between two."
+LET_IT_ARRIVE = (
+    "Let migrations end. If no host has the VM then, it takes a new request id and a new VM id, and "
+    "`rollcall plan leftovers` removes the binding."
+)
 
 
 def evidence(holders: tuple[str, ...]) -> list[str]:

@@ -109,7 +109,8 @@ class Planner:
             if holders is not None:
                 return None
             if inherited.may_be_between_hosts(world, state.jobs[entry.vm]):
-                problem = jobs.history_lost(entry.vm, [*inherited.evidence(()), inherited.BETWEEN_HOSTS])
+                evidence = [*inherited.evidence(()), inherited.BETWEEN_HOSTS]
+                problem = jobs.history_lost(entry.vm, evidence, inherited.LET_IT_ARRIVE)
                 return entries.Refuse(entry.vm, entry.asked, entry.tries, problem)
         if isinstance(entry, entries.Reserve):
             if not (unheard := inherited.unheard_in_reach(world, state.jobs[entry.vm])):

@@ -59,7 +59,7 @@ def start_cold(world: World) -> None:
     """Every disk may be old: believe no agent reachable until it vouches for this history."""
     state = world.state
     state.unvouched |= {source.id for source in state.sources.values() if source.reachable}
-    state.cold, state.own_bindings = state.index, {}
+    state.cold = state.index
     made.note_never_heard(world)
     for job in state.jobs.values():
         if not job.revived:

@@ -179,7 +179,7 @@ def _issue(world: World, job: Job) -> None:
     source = proofs.commandable(world, host, "host")
     if isinstance(source, Source) and world.state.reports_count and job.generation == world.state.generation:
         job.exported |= order.action == "export"
-        if order.action == "bind" and world.state.cold_before_loss:
+        if order.action == "bind":
             earlier = world.state.own_bindings.get(job.request.vm, {})
             remember(world.state.own_bindings, job.request.vm, {job.ip: world.state.index} | earlier, MAX_REFUSED)
         asks = order.action == "create" and source.tells_intents
@@ -211,7 +211,7 @@ def _fail(world: World, job: Job, problem: Problem) -> None:
 def _conclude(world: World, job: Job, problem: Problem | None) -> None:
     """Give each of the job's requests its one outcome."""
     state, request, digest = world.state, job.request, terms.digest(job.request)
-    if not problem or problem.code in _UNDECIDED:
+    if not problem or problem.code in (_LOST, _ABANDONED, _MADE_BEFORE):
         state.own_bindings.pop(request.vm, None)
     for id in job.ids:
         state.open_terms.pop(id, None)

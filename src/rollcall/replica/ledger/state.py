@@ -433,8 +433,8 @@ class State(msgspec.Struct):
     spoken: dict[str, int] = {}  # By subject: the last decision on it, oldest first. See `lateness`.
     spoken_floor: int = 0  # Subjects before this index may have been dropped.
     cold_before_loss: int = 0  # The last cold start after which the store proved to be rolled back. For the planner.
-    # By VM id and address: when a request that has made nothing first ordered that binding, since the last cold start.
-    # Kept only after a proved loss, and for the planner.
+    # By VM id and address: when a request that has made nothing first ordered that binding, since what may have been a
+    # restore. For the planner.
     own_bindings: dict[str, dict[str, int]] = {}
     # `cold_before_advance`, leaving out advances by which every agent had vouched. None: the same. For the planner.
     cold_in_doubt: int | None = None

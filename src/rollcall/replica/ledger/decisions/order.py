@@ -110,6 +110,8 @@ def _advance(world: World, signed: Signed) -> None:
         stays.note_loss(world)
     if state.rolled_back or not _all_have_vouched(world):
         state.cold_in_doubt = None
+        # The lost history may have made a VM with a binding that is in the copy.
+        state.own_bindings = {vm: own for vm, own in state.own_bindings.items() if min(own.values()) > state.cold}
     elif state.cold_in_doubt is None:
         state.cold_in_doubt = state.cold_before_advance
     if state.rolled_back or (state.map.wary and not _all_have_vouched(world)):
