@@ -20,6 +20,7 @@ from tests.ledger.test_order_of_stays import timed  # noqa: F401
 pytestmark = pytest.mark.usefixtures("timed")
 RESTORES = ["cold objection advance report", "cold objection report advance", "cold advance report"]
 LATE_OBJECTION = "cold report objection advance"
+WIPED_DISK = "cold report advance"  # The one host that has reported cannot object, and the others no longer can.
 
 
 def through(desk, events, host, **report):
@@ -31,6 +32,8 @@ def through(desk, events, host, **report):
             decline(desk, "b", "continuity", 100)
         elif event == "advance":
             advance(desk)
+        elif event == "vouching":
+            come_back(desk, *(other for other in ("a", "b", "sw", "st") if other != host))
         else:
             desk.connect(host)
             desk.report(host, **report)
@@ -48,7 +51,7 @@ def vanished(events, **about):
     return through(desk, events, "a", removed=vm("v", "a"))
 
 
-@pytest.mark.parametrize("events", [*RESTORES, LATE_OBJECTION])
+@pytest.mark.parametrize("events", [*RESTORES, LATE_OBJECTION, WIPED_DISK])
 @pytest.mark.parametrize("then", ["it arrives", "it is abandoned"])
 def test_a_vm_that_has_vanished_across_a_restore_is_moving(events, then):
     desk = vanished(events)
@@ -69,7 +72,7 @@ def test_a_vm_that_has_vanished_across_a_restore_is_moving(events, then):
     assert desk.read("vm", "v") == "absent"
 
 
-@pytest.mark.parametrize("events", ["cold report", "cold report advance", "advance cold report"])
+@pytest.mark.parametrize("events", ["cold report", "cold report vouching advance", "advance cold report"])
 def test_but_not_across_a_power_cut(events):
     assert vanished(events).read("vm", "v") == "absent"
 
@@ -78,12 +81,13 @@ def test_nor_if_a_destination_has_each_vm_first():
     assert vanished(RESTORES[0], migrations="overlap").read("vm", "v") == "absent"
 
 
-def test_nor_in_an_older_log(timed):  # noqa: F811
+@pytest.mark.parametrize("events", [RESTORES[0], WIPED_DISK])
+def test_nor_in_an_older_log(timed, events):  # noqa: F811
     timed["wary"] = False
-    assert vanished(RESTORES[0]).read("vm", "v") == "absent"
+    assert vanished(events).read("vm", "v") == "absent"
 
 
-@pytest.mark.parametrize("events", [*RESTORES, LATE_OBJECTION])
+@pytest.mark.parametrize("events", [*RESTORES, LATE_OBJECTION, WIPED_DISK])
 @pytest.mark.parametrize(("last", "verdict"), [("stopped", "unknown moving"), ("running", "absent")])
 def test_a_vm_that_has_stopped_across_a_restore_may_be_a_leftover_until_it_runs(events, last, verdict):
     desk = cloud()

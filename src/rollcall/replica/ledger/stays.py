@@ -83,7 +83,8 @@ def take_untold(
 
 
 def note_loss(world: World) -> None:
-    """The last cold start was a restore. Some hosts may have reported before that was known."""
+    """The last cold start was a restore, or nobody can now prove that it was. Some hosts may have reported before,
+    and one with an old or empty disk would not have objected."""
     for table, itineraries in world.state.itineraries.items():
         for name, itinerary in itineraries.items():
             for stay in itinerary.stays:

@@ -107,8 +107,8 @@ def _advance(world: World, signed: Signed) -> None:
     if state.rolled_back:
         absences.forget_proofs(world)
         state.cold_before_loss = state.cold
-        stays.note_loss(world)
     if state.rolled_back or not _all_have_vouched(world):
+        stays.note_loss(world)
         state.cold_in_doubt = None
         # The lost history may have made a VM with a binding that is in the copy.
         state.own_bindings = {vm: own for vm, own in state.own_bindings.items() if min(own.values()) > state.cold}
