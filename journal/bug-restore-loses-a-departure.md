@@ -28,7 +28,7 @@ like one that vanished midway (`stays._spans_a_loss`). A cold start that an adva
 was down, across a power cut and an early advance. Hosts whose migrations `overlap`, as under libvirt, are exempt. A lost request that bound its port and made nothing needs a new id.
 
 **What is left.** If the lost history made the VM and no registrar binds its port, nothing shows it while it is between hosts, or once it is deleted. The
-log is then that of a new request, and a repeat makes it again. A new store, as opposed to a restored one, still takes a whole roll call for proof that
-a bound port has no VM. `test_lost_history.py` expects that, so that a rebuild can finish what the old store had only begun.
+log is then that of a new request, and a repeat makes it again. [Its address can be given out too](bug-address-of-a-lost-flight.md).
+A new store [now doubts a bound port as well](bug-lost-vm-made-beside-its-binding.md).
 
 **Tests.** `tests/outsider/test_restore_loses_a_departure.py` and `tests/ledger/test_lost_departures.py`.

@@ -77,6 +77,12 @@ def test_but_not_across_a_power_cut(events):
     assert vanished(events).read("vm", "v") == "absent"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wiped-host-hides-a-restore.md")
+def test_it_is_moving_too_if_no_agent_remembers_the_lost_history():
+    """The log is that of a power cut in the test above, so no rule of the store can pass both."""
+    assert vanished("cold report vouching advance").read("vm", "v") == "unknown moving"
+
+
 def test_nor_if_a_destination_has_each_vm_first():
     assert vanished(RESTORES[0], migrations="overlap").read("vm", "v") == "absent"
 

@@ -13,7 +13,7 @@ from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, copy, r
 
 
 def test_a_vm_that_left_a_host_whose_disk_was_then_wiped_is_not_absent_after_a_restore(tmp_path):
-    """Only that host reports before the advance. In the control it keeps its disk, and so objects."""
+    """Only that host reports before the advance. In the control its agent runs on, and so objects."""
     machines = {"a": ("hypervisor", guest("web", "a", "10.1.0.5")), "b": ("hypervisor", {})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
@@ -25,15 +25,15 @@ def test_a_vm_that_left_a_host_whose_disk_was_then_wiped_is_not_absent_after_a_r
             until(lambda: verdict(cloud, "vm", "web") == "moving")
             state = cloud.folder / "agents/a/state"
             until(lambda: b"web" not in (state / "departures").read_bytes())
-            for host in machines:
-                cloud.kill(host)
+            cloud.kill("b")
             if not CONTROL:
+                cloud.kill("a")
                 shutil.rmtree(state)
             restart_the_store(cloud, restore)
-            cloud.start_agent("a")
             if CONTROL:
                 until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
             else:
+                cloud.start_agent("a")
                 settle(cloud, 1)
             cloud.cli("epoch", "advance")
             cloud.start_agent("b")
