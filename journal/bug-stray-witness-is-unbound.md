@@ -18,6 +18,6 @@ request now sets as a decision does. Dropping the test of the role in `Spaces` w
 
 **Cost.** One more field in each request's entry. The first such question after a start or a compaction looks up the port of every witness.
 
-**Left.** A witness alone still does not make t a neighbour of s. So a host of t that has never reported does not block s, just as when nothing shows the mismatch.
+**Left.** A witness alone did not make t a neighbour of s. That is [fixed since](bug-stray-witness-and-a-dark-host.md).
 
 **Tests.** `tests/outsider/test_stray_witness_is_unbound.py`, which failed before, and `tests/ledger/test_held_astray.py` for each order of the rows, the step, and an earlier log.

@@ -8,7 +8,7 @@ from rollcall.model import requests
 from rollcall.replica.ledger import entries, jobs
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.ledger.world import World
-from tests.ledger.desk import new_id, vm
+from tests.ledger.desk import host_row, new_id, rows, vm
 from tests.ledger.test_grounds import LEFTOVERS, answer, approved, binding, ending, refusal, sent, start
 from tests.ledger.test_second_thoughts import cloud
 from tests.ledger.test_unbinding import IP, guest, held, subnet
@@ -62,3 +62,53 @@ def test_whether_it_is_given_out(network, across, expected):
     desk = cloud(a=merged(guest(network), subnet("t", "m"), held("t")))
     desk.world.claims.notes.across = False  # As if no decision had been made since the upgrade.
     assert outcome(desk, ask(desk, across)) == expected
+
+
+def astray(network="n", registrar="", dark=False):
+    """Subnet t reaches host c. Only a witness shows that it has a port on the network of s."""
+    other = {"subnet": "t", "network": "m", "cidr": "10.0.0.0/23", "registrar": registrar}
+    listed = rows(hosts=[host_row("c"), *[host_row("sw2")] * bool(registrar)], subnets=[other])
+    desk = cloud(listed, a=merged(guest(network), held("t", ip="10.0.0.6")))
+    if registrar:
+        desk.join("sw2", rows(subnets=[other]))
+    if not dark:
+        desk.join("c")
+    desk.roll_call()
+    return desk
+
+
+@pytest.mark.parametrize("between", ["nothing", "compact", "restart"])
+@pytest.mark.parametrize(("network", "dark", "is_given"), [("n", True, False), ("n", False, True), ("m", True, True)])
+def test_a_silent_host_of_that_subnet_may_hold_any_address(network, dark, is_given, between):
+    desk = astray(network, dark=dark)
+    {"nothing": int, "compact": desk.world.claims.compact, "restart": desk.restart}[between]()
+    answer = desk.provision("new", ip=IP)
+    assert answer.outcome == ("created" if is_given else "refused")
+    assert is_given or answer.problem.evidence == ["no answer from c"]
+
+
+def test_and_no_longer_once_the_witness_has_gone():
+    desk = astray(dark=True)
+    assert desk.read("ip", IP, "s").startswith("unknown")
+    desk.report("a", removed=held("t", ip="10.0.0.6"), why="deleted")
+    desk.roll_call()
+    assert desk.provision("new", ip=IP).outcome == "created"
+
+
+@pytest.mark.parametrize(("across", "expected"), [(True, ["s", "t"]), (False, ["s"])])
+def test_the_address_is_bound_at_that_subnets_registrar_too(across, expected):
+    desk = astray(registrar="sw2")
+    desk.world.claims.notes.across = False
+    assert outcome(desk, ask(desk, across)) == "created"
+    assert [
+        name for name in "st" if any(c.role == "binding" for c in desk.world.claims.find("ips", (name, IP)))
+    ] == expected
+
+
+@pytest.mark.parametrize("rest", [{}, subnet("t", "")], ids=["undescribed", "no network"])
+@pytest.mark.parametrize(("network", "expected"), [("n", "refused"), ("m", "created")])
+def test_the_same_goes_for_a_subnet_that_states_no_network(rest, network, expected):
+    elsewhere = vm("x", "a", ip="10.0.0.7", subnet="t")
+    elsewhere |= rows(ports=[{"port": "x-port", "host": "a", "vm": "x", "network": "m"}])
+    desk = cloud(dark=["b"], a=merged(rest, elsewhere, guest(network), held("t", ip="10.0.0.6")))
+    assert desk.provision("new", ip=IP).outcome == expected

@@ -118,6 +118,17 @@ def places(claims: Reported, rows: Numbers, ended: bool = False) -> tuple[dict[t
     return found, set(parent[rows[~placed & (view(claims.status["ips"])[rows] == CURRENT)]].tolist())
 
 
+def held_on(claims: Reported, subnet: str, place: Place) -> Key | None:
+    """An address that a current witness in this subnet gives to a current port in that place, if there is one."""
+    parent, status, rows = view(claims.parent["ips"]), view(claims.status["ports"]), rows_in(claims, [subnet])
+    if not len(rows := rows[(view(claims.role)[rows] == WITNESS) & (parent[rows] != np.uint64(BLANK))]):
+        return None
+    at, ports = _ports_of(claims.columns, parent[rows], status)
+    chosen, ports = rows[at[status[ports] == CURRENT]], ports[status[ports] == CURRENT]
+    found = _examples(claims.columns, chosen, view(claims.subnet)[chosen], ports) if len(chosen) else {}
+    return found.get((subnet, place))
+
+
 def held_places(claims: Reported, addresses: int, ports: int) -> Iterable[tuple[str, Place]]:
     """Where the ports of witnesses are, by subnet. All that the rows after so many addresses and ports show."""
     columns, role, parent = claims.columns, view(claims.role), view(claims.parent["ips"])

@@ -1,11 +1,12 @@
 """Addresses that a port holds, by a witness's word, under a subnet that states another network than the port's.
 
-They are taken on the port's network too. `Spaces` follows only claims there, since it serves verdicts.
+They are taken on the port's network too, and their subnet is a neighbour there. For verdicts, only claims count.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable
 
+from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.replica.ledger import crossings
 from rollcall.replica.ledger.claims import Claims
 from rollcall.replica.ledger.reported import Claim
@@ -18,6 +19,7 @@ class HeldAstray:
         self._state, self._topology, self._claims = state, topology, claims
         self._under = defaultdict[str, set[str]](set)  # By network: the subnets under which its ports have held any.
         self._strays: dict[str, tuple[str, ...]] = {}  # Those of them that state another.
+        self._examples: dict[tuple[str, crossings.Place], Key] = {}  # An address that last showed `holds_on`.
         self._numbering, self._screened = claims.numbering, (0, 0)  # How many addresses and ports it has looked at.
         self._basis: object = None
 
@@ -33,6 +35,21 @@ class HeldAstray:
                     held = (each for each in claims.find("ips", (name, ip)) if each.role == "witness")
                     found += [each for each in held if self._is_on(network, each.row[2])]
         return found
+
+    def candidates(self, network: str) -> set[str]:
+        """Every subnet that may pass `holds_on`."""
+        self._refresh()
+        return self._under.get(network, set()) - {ANY_SUBNET}
+
+    def holds_on(self, name: str, place: crossings.Place) -> bool:
+        """Whether a port there holds an address under this subnet now. It is exact as well."""
+        claims, example = self._claims, self._examples.pop((name, place), None)
+        held = (each.row[2:3] for each in claims.current("ips", example) if each.role == "witness") if example else ()
+        if not any(port.row[3] == place[0] for key in held if key[0] for port in claims.current("ports", key)):
+            example = crossings.held_on(claims, name, place)
+        if example:
+            self._examples[name, place] = example
+        return bool(example)
 
     def _is_on(self, network: str, port: str) -> bool:
         return bool(port) and any(each.row[3] == network for each in self._claims.find("ports", (port,)))

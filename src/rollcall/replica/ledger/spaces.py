@@ -18,6 +18,7 @@ from rollcall.replica.ledger import crossings, ranges
 from rollcall.replica.ledger.backup import Backup
 from rollcall.replica.ledger.claims import Claims
 from rollcall.replica.ledger.crossings import Place
+from rollcall.replica.ledger.held_astray import HeldAstray
 from rollcall.replica.ledger.reported import Claim
 from rollcall.replica.ledger.rows import SubnetRow
 from rollcall.replica.ledger.state import State
@@ -46,8 +47,9 @@ _FEW_NAMERS = 8  # It is quicker to look at each.
 
 
 class Spaces:
-    def __init__(self, state: State, topology: Topology, claims: Claims, backup: Backup) -> None:
+    def __init__(self, state: State, topology: Topology, claims: Claims, backup: Backup, held: HeldAstray) -> None:
         self._state, self._topology, self._claims, self._backup = state, topology, claims, backup
+        self._held = held
         self._basis: object = None
         self._met: set[Key] = set()  # Addresses that have a rival.
         self._numbering = claims.numbering
@@ -278,6 +280,22 @@ class Spaces:
 
     def neighbours(self, subnet: Subnet) -> list[Neighbour]:
         """The subnets that overlap this one on its network. One that nobody describes may have any range."""
+        found = self._by_claims(subnet)
+        return self._with_witnesses(subnet, found) if self._claims.notes.across else found
+
+    def _with_witnesses(self, subnet: Subnet, found: list[Neighbour]) -> list[Neighbour]:
+        """Adds those that do not state its network, but under which a port on it holds an address."""
+        version = ranges.version(subnet.row.cidr)
+        for network in filter(None, self.networks(subnet)):
+            others = self._held.candidates(network).difference(self._on.get(network, ()), [subnet.name])
+            for name in sorted(others.difference(each.name for each in found)):
+                known = self._topology.subnet(name)
+                spans = ranges.extent(known.row) if known else [ranges.WHOLE[version]]
+                if ranges.common(spans, ranges.extent(subnet.row)) and self._held.holds_on(name, (network, version)):
+                    found.append(Neighbour(name, spans))
+        return found
+
+    def _by_claims(self, subnet: Subnet) -> list[Neighbour]:
         if subnet.name in self._rows:
             return self._neighbours_on(subnet.row.network, subnet, self._partners.get(subnet.name, ()))
         found = {}
@@ -291,7 +309,8 @@ class Spaces:
     def possible_neighbours(self, subnet: Subnet, sample: Sample | None = None, ip: str = "") -> list[Neighbour]:
         """Also those that may be neighbours, since one of the two states no network. Not for `apply`: stored logs
         were written without them. Thousands may have one range, so whoever asks for each subnet takes a `sample`."""
-        found = [each for each in self.neighbours(subnet) if not ip or ranges.holds(each.spans, ip)]
+        found = self._with_witnesses(subnet, self._by_claims(subnet))
+        found = [each for each in found if not ip or ranges.holds(each.spans, ip)]
         if not (self._loose and subnet.name and self._index_ranges()):
             return found
         others: dict[str, Extent] = {}
