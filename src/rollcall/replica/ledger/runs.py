@@ -6,7 +6,7 @@ earlier step is done. A step that removes a duplicate or a leftover is sent only
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import groupby, islice
+from itertools import groupby, islice, takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -135,7 +135,21 @@ def _prove(world: World, run: Run, call: LastCall, grounds: Grounds, place: int)
     witnesses, shared = grounds.witnesses(step), run.side_by_side and step.action in _OVERLAPPING
     if host := grounds.busy_host(step) or last_calls.awaited(world, call, witnesses, everyone=shared):
         return _Late(host, host in witnesses.windows.missing + witnesses.windows.attested)
-    return grounds.objection(step, witnesses, repeated=place in run.unheard) or source
+    may_be_over = place in run.unheard or (world.claims.notes.across and _follows_its_unassign(run, place))
+    return grounds.objection(step, witnesses, repeated=may_be_over) or source
+
+
+def _follows_its_unassign(run: Run, place: int) -> bool:
+    """It unbinds a port from which this plan has taken the address, under another subnet than the kept side's.
+    Only that claim may have shown that the two are on one network, so no conflict need be left."""
+    step = _step(run, place)
+    subnets = {row[0] for row in step.kept.get("ips", ())}
+    bindings = {row[:3] for row in step.rows.get("ips", ()) if row[0] not in subnets}
+    earlier = (_step(run, at) for at in reversed(range(place))) if step.action == "unbind" and subnets else ()
+    own = (
+        each for each in takewhile(lambda each: each.resource == step.resource, earlier) if each.action == "unassign"
+    )
+    return bool(bindings) and any(row[:3] in bindings for each in own for row in each.rows.get("ips", ()))
 
 
 def _send(world: World, run: Run, source: Source, place: int) -> None:
