@@ -32,6 +32,8 @@ WORK_BYTES = 512 << 10  # Of reports checked in one turn. Heartbeats and renewal
 CROWD = 64  # With this many agents it skips every other ping. Some of them still learn the log's position each second.
 MAX_FETCHES = 16
 FETCH_AGAIN_AFTER_S = 5.0
+DOUBT_AFTER_S = 0.5  # With a ping unanswered.
+VOUCH_S = 7.0  # From an agent's last message, should this gateway fail. Its last scan may be 3 s older than that.
 
 _TOO_FAST = "it sends faster than the rate limit allows"
 _POINTS: dict[type, int] = {wire.Hello: HELLO_POINTS}
@@ -44,7 +46,9 @@ class GatewayCore:
         self._effects: list[Effect] = [Accept(True)]
         self.accepting, self._operator = True, operator
         self.uplink = Uplink(stores, random, self._effects, now)
+        self.uplink.doubts = self._doubts
         self.peers: dict[int, Peer] = {}
+        self._unanswered: dict[int, float] = {}  # By peer: since when it has owed an answer to a ping, by `_clock`.
         self.troubles: Counter[str] = Counter()  # What has befallen agents, until the driver has logged and cleared it.
         self._by_connection: dict[int, Peer] = {}
         self._connections = 0
@@ -142,6 +146,7 @@ class GatewayCore:
             self._set_quiet(known, False)
             known.call(self._round)
         if isinstance(message, wire.Pong):
+            self._unanswered.pop(peer, None)
             self._pong(known, message, now)
             return
         try:
@@ -354,6 +359,8 @@ class GatewayCore:
         elif standing.ended:
             self._reset(peer)
         elif visit := peer.visit:
+            if standing.quiet and visit.quiet_mark <= self.uplink.outbox.applied:
+                peer.quiet = True  # So its next message takes that back.
             if standing.session != visit.session:
                 self._abandon_report(peer)
             if standing.session > visit.welcomed and standing.digest == wire.EMPTY_DIGEST and not standing.challenge:
@@ -382,8 +389,21 @@ class GatewayCore:
             peer.skip_ping(now)
         else:
             peer.ping(now, skips=self.uplink.crowd > 0 and not (peer.visit and peer.visit.orders))
+            self._unanswered.setdefault(peer.id, self._clock)
         if peer.visit and peer.visit.orders:
             peer.command(now, sent_before=now - REPEAT_AFTER_S)
+
+    def _doubts(self) -> tuple[tuple[float, tuple[int, ...]], ...]:
+        """The leader goes on counting these silences if no other renewal comes, or a whole lease would add to them."""
+        doubts: dict[float, list[int]] = {}
+        for id, since in self._unanswered.items():
+            peer = self.peers[id]
+            if self._clock <= since + DOUBT_AFTER_S or not (peer.visit and peer.visit.received):
+                continue
+            left_s = round(max(peer.heard_at + VOUCH_S - self._clock, 0.0), 1)
+            if left_s < store.LEASE_S and not (peer.quiet and self.uplink.outbox.has_told(peer.visit.quiet_mark)):
+                doubts.setdefault(left_s, []).append(peer.visit.connection)
+        return tuple((left_s, tuple(connections)) for left_s, connections in doubts.items())
 
     def _is_late(self, peer: Peer, now: float) -> bool:
         """Its messages keep coming, but so late that a change would take too long to show."""
@@ -407,7 +427,7 @@ class GatewayCore:
     def _set_quiet(self, peer: Peer, quiet: bool) -> None:
         peer.quiet = quiet
         if peer.visit:
-            self._log(peer, store.Quiet(peer.visit.connection, quiet))
+            peer.visit.quiet_mark = self._log(peer, store.Quiet(peer.visit.connection, quiet))
             if quiet and peer.visit.received:
                 self.uplink.outbox.warn(peer.visit.connection, self._ticked_at)
 
@@ -460,6 +480,7 @@ class GatewayCore:
     def _remove(self, peer: Peer) -> None:
         self._close_visit(peer)
         del self.peers[peer.id], self._spokes[peer.id % _SPOKES][peer.id]
+        self._unanswered.pop(peer.id, None)
 
     def _close_visit(self, peer: Peer) -> None:
         if peer.visit:

@@ -92,6 +92,10 @@ class Outbox:
         held_up = (mark for mark, (_, at) in self._warnings.items() if mark > self._warned and now >= at + WARN_AFTER_S)
         return tuple((self._warnings[mark][0], mark) for mark in held_up)
 
+    def has_told(self, mark: int) -> bool:
+        """Whether the leader has this item, or the warning that goes with it."""
+        return mark <= max(self.applied, self._warned)
+
     def note_warned(self, mark: int) -> None:
         self._warned = max(self._warned, mark)
 

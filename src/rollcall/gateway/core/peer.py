@@ -44,6 +44,7 @@ class Visit:
     has_news: bool = False  # That report, or what waits behind it, changes what the store has of this host.
     legacy: list[str] = field(default_factory=list)
     blinded_mark: int = 0
+    quiet_mark: int = 0  # Of the last `Quiet`, whichever it said.
     called: int = 0
     own_round: int = 0
     challenge: int = 0

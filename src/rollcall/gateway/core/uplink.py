@@ -4,6 +4,7 @@ Renewals have a connection of their own, and wait for no disk and no ledger. So 
 load. A batch is sent again only once a probe that followed it has been applied without it.
 """
 
+from collections.abc import Callable
 from math import inf
 from random import Random
 from typing import NamedTuple
@@ -41,6 +42,7 @@ class Uplink:
     def __init__(self, stores: list[str], random: Random, effects: list[Effect], now: float) -> None:
         self.connected = False
         self.crowd = 0  # How many agents depend on it, if they are many.
+        self.doubts: Callable[[], tuple[tuple[float, tuple[int, ...]], ...]] = tuple  # For each renewal.
         self._stores, self._random, self._effects = stores, random, effects
         self._store = 0
         self._moves = 0  # Since the last confirmation at a sound store.
@@ -223,14 +225,15 @@ class Uplink:
             self._probe(now)
         if self._store and self._home_at <= now:
             self._home_at = now + HOME_EVERY_S
-            self._effects.append(ProbeStore(self._stores[0], Renew(self.id, 0, self.position)))
+            self._effects.append(ProbeStore(self._stores[0], Renew(self.id, 0, self.position, doubts=self.doubts())))
 
     def _renew(self, now: float) -> None:
         """The ledger sees the first ones, which register the gateway, and any to a leader that no feed has shown."""
         self._numbers += 1
         behind = self.outbox.warnings(now)
         self.lease.on_sent(self._numbers, max((mark for _, mark in behind), default=0), now)
-        self._effects.append(Submit(Renew(self.id, self._numbers, self.position, not self.lease.matches_feed, behind)))
+        renew = Renew(self.id, self._numbers, self.position, not self.lease.matches_feed, behind, self.doubts())
+        self._effects.append(Submit(renew))
 
     def _suspect_loss(self, now: float) -> None:
         """What was sent may still be on its way through the log, which copies would only slow."""

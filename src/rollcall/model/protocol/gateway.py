@@ -88,6 +88,8 @@ class Renew(Message, frozen=True):
     logged: bool = False
     # Connections for which the store must stop vouching, each with the number of the item that will say so in turn.
     behind: tuple[tuple[int, int], ...] = ()
+    # Connections that have missed a ping, by the seconds after which they count as quiet if no other renewal has come.
+    doubts: tuple[tuple[float, tuple[int, ...]], ...] = ()
 
 
 class Probe(Message, frozen=True):
@@ -122,6 +124,7 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     ended: str = ""  # Why the store has dropped this connection. Sent once: reset the agent.
     barred: bool = False  # With `ended`: its certificate is revoked, so close the link.
     heard: int | None = None  # For `Welcome`.
+    quiet: bool = False  # One of `Renew.doubts` can make it so without the gateway's knowledge.
 
 
 class Feed(Message, frozen=True):

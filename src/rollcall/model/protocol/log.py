@@ -63,6 +63,8 @@ class Renewal(msgspec.Struct, frozen=True, array_like=True):
     at: float  # Unix time.
     data: bytes = b""  # A small entry, for the leader to add as it counts the renewal.
     awaited: bool = False  # Later reads wait for that entry.
+    # Entries for the leader to add after so many seconds, unless another renewal has come. Reads wait for them too.
+    fallbacks: tuple[tuple[float, bytes], ...] = ()
 
 
 class RenewLease(Message, frozen=True):

@@ -4,11 +4,14 @@ The driver sends what collects in the four lists. It also joins each gateway's f
 unread.
 """
 
+from msgspec.structs import replace
+
 from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Position
 from rollcall.replica.ledger import entries
 
 MOST_UNANSWERED = 64  # Renewals of one link. The older ones have run out anyway.
+NO_ITEM = (1 << 63) - 1  # For `Renew.behind`, when no item will say the same.
 
 
 class Front:
@@ -67,5 +70,12 @@ class Front:
             return
         if len(renewals) > 1:
             self.to_gateways.append((link, gateway.Pending()))
-        data = entries.encode(renew, wall) if renew.logged or renew.behind else b""
-        self.to_leader.append(log.RenewLease(self._asked, log.Renewal(renew.gateway, wall, data, bool(renew.behind))))
+        data = entries.encode(replace(renew, doubts=()), wall) if renew.logged or renew.behind else b""
+        fallbacks = tuple((after_s, _silencing(renew, silent, wall + after_s)) for after_s, silent in renew.doubts)
+        renewal = log.Renewal(renew.gateway, wall, data, bool(renew.behind), fallbacks)
+        self.to_leader.append(log.RenewLease(self._asked, renewal))
+
+
+def _silencing(renew: gateway.Renew, connections: tuple[int, ...], at: float) -> bytes:
+    behind = tuple((connection, NO_ITEM) for connection in connections)
+    return entries.encode(replace(renew, behind=behind, doubts=()), at)

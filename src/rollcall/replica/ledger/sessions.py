@@ -345,7 +345,7 @@ def standing(state: State, connection: Connection) -> Standing:
     challenge = connection.challenge if connection.challenge > connection.proved else 0
     source = state.sources.get(connection.source)
     if not source or not source.session:
-        return Standing(connection.number, challenge=challenge)
+        return Standing(connection.number, challenge=challenge, quiet=connection.quiet)
     tasks = source.tasks
     orders = [task.order for task in tasks if task.session == source.session] if tasks and not state.rolled_back else []
     return Standing(
@@ -358,6 +358,7 @@ def standing(state: State, connection: Connection) -> Standing:
         challenge,
         orders,
         heard=source.heard_version,
+        quiet=connection.quiet,
     )
 
 

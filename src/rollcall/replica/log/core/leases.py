@@ -23,6 +23,7 @@ class _Lease:
     since: int  # No entry after this one has left it out.
     until: float | None = None  # Set at the next tick, since the last one may have been long ago.
     doubted: bool = False  # The log may say that it is silent.
+    fallbacks: tuple[tuple[float, bytes], ...] = ()  # Of the latest renewal, and not yet due.
 
 
 class Leases:
@@ -46,7 +47,7 @@ class Leases:
     def renew(self, renewal: Renewal) -> int:
         """Returns the index since which this name has held its lease."""
         lease = self._held.setdefault(renewal.name, _Lease(self._ended_at, doubted=bool(self._inherited)))
-        lease.until, self._wall = None, renewal.at
+        lease.until, lease.fallbacks, self._wall = None, renewal.fallbacks, renewal.at
         if lease.doubted:  # The next leader would go on counting, so the log must hear of this first.
             lease.doubted, lease.since = False, self._list(self._member.clock)
         if renewal.data:
@@ -60,12 +61,22 @@ class Leases:
         ended = [name for name, lease in self._held.items() if _has_run_out(lease, now)]
         for name in ended:
             del self._held[name]
+        for lease in self._held.values():
+            self._fall_back(lease, now)
         if first_list := bool(self._inherited and _has_run_out(self._inherited, now)):
             self._inherited = None
         if ended or first_list:
             self.awaited = self._ended_at = self._list(now)
         elif (self._held or (self._took_over and self._inherited)) and now >= self._listed_at + LIST_EVERY_S:
             self._list(now)
+
+    def _fall_back(self, lease: _Lease, now: float) -> None:
+        if lease.fallbacks and lease.until is not None:
+            age = now + leases.RUN_OUT_S - lease.until
+            due = [data for after_s, data in lease.fallbacks if age > after_s]
+            lease.fallbacks = tuple((after_s, data) for after_s, data in lease.fallbacks if age <= after_s)
+            for data in due:
+                self.awaited = self._add("data", data)
 
     def _list(self, now: float) -> int:
         self._listed_at = now
