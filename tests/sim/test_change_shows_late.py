@@ -3,6 +3,7 @@
 import pytest
 
 from rollcall.agent.machines.settings import Machine
+from rollcall.gateway.core import core
 from tests.sim.estates import guest
 from tests.sim.stage import rebuilt
 
@@ -26,6 +27,103 @@ def test_a_change_shows_in_time_when_its_host_is_cut_off():
     assert POLL_S + seconds_live_after_the_cut(0) <= PROMISED_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-change-shows-late.md")
 def test_and_when_its_gateway_then_hangs():
     assert POLL_S + max(seconds_live_after_the_cut(tenths / 10) for tenths in range(20, 40, 2)) <= PROMISED_S
+
+
+def just_after_an_answer(**shape):
+    sim = rebuilt([guest("v", "hv1"), guest("w", "hv2")], **shape)
+    sim.clock.run(3)
+    (gateway,) = (end.other.owner for end in sim.agents["hv1"].ends.values())
+    (peer,) = (peer for peer in gateway.core.peers.values() if peer.host == "hv1")
+    asked_at = peer.asked_at
+    sim.wait("an answer to a ping", lambda: peer.asked_at != asked_at, step=0.01)
+    return sim, gateway
+
+
+def hang_after_renewing(sim, gateway, seconds):
+    """It renews now, whatever its rhythm was."""
+    gateway.core.uplink._renew(gateway.steady)
+    gateway.flush()
+    sim.clock.run(0.05)
+    gateway.paused_until = sim.clock.now + seconds
+
+
+def seconds_stale(renews_after_s, hangs_for_s):
+    sim, gateway = just_after_an_answer()
+    sim.cut("hv1")
+    cut_at = sim.clock.now
+    sim.clock.run(renews_after_s)
+    hang_after_renewing(sim, gateway, hangs_for_s)
+    sim.wait("the host to read unreachable", lambda: not sim.read("vm", "v").startswith("live"))
+    return POLL_S + sim.clock.now - cut_at
+
+
+@pytest.mark.parametrize("renews_after_s", [0.5, 1.4, 1.7, 3, 4.5])
+def test_whenever_the_last_renewal_comes(renews_after_s):
+    assert seconds_stale(renews_after_s, 30) <= PROMISED_S
+
+
+@pytest.mark.parametrize(("renews_after_s", "hangs_for_s"), [(1.7, 4.5), (3, 3.5)])
+def test_a_gateway_that_wakes_does_not_put_off_what_it_has_said(renews_after_s, hangs_for_s):
+    assert seconds_stale(renews_after_s, hangs_for_s) <= PROMISED_S
+
+
+@pytest.mark.parametrize("renews_after_s", [2.7, 3.5, 4.5])
+def test_in_a_crowd_once_the_host_has_missed_a_ping(monkeypatch, renews_after_s):
+    monkeypatch.setattr(core, "CROWD", 1)
+    assert seconds_stale(renews_after_s, 30) <= PROMISED_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-change-shows-late.md")
+def test_in_a_crowd_before_the_host_has_missed_a_ping(monkeypatch):
+    monkeypatch.setattr(core, "CROWD", 1)
+    assert seconds_stale(2.3, 30) <= PROMISED_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-change-shows-late.md")
+def test_when_the_gateway_hangs_before_that_and_wakes_within_its_lease():
+    assert seconds_stale(0.5, 5.5) <= PROMISED_S
+
+
+def test_a_host_that_the_leader_has_called_quiet_comes_back_with_its_session():
+    sim, gateway = just_after_an_answer(gateways=1)
+    session = sim.agents["hv1"].core.lines[0].session
+    sim.agents["hv1"].paused_until = sim.clock.now + 3.5
+    sim.clock.run(3)
+    hang_after_renewing(sim, gateway, 4.6)
+    sim.clock.run(4.4)
+    assert sim.read("vm", "v").startswith("unknown") and sim.read("vm", "w") == "live hv2"
+    sim.wait("the host to be back", lambda: sim.read("vm", "v") == "live hv1", 3)
+    assert sim.agents["hv1"].core.lines[0].session is session
+
+
+def stays_live(sim, seconds):
+    until = sim.clock.now + seconds
+    while sim.clock.now < until:  # Reads take time too.
+        assert (sim.read("vm", "v"), sim.read("vm", "w")) == ("live hv1", "live hv2")
+        sim.clock.run(0.05)
+
+
+@pytest.mark.parametrize("crowd", [1, core.CROWD])
+@pytest.mark.parametrize("renews_after_s", [0.1, 0.9, 1.9])
+def test_hosts_that_answer_their_pings_have_the_whole_lease(monkeypatch, crowd, renews_after_s):
+    monkeypatch.setattr(core, "CROWD", crowd)
+    sim, gateway = just_after_an_answer(gateways=1)
+    sim.clock.run(renews_after_s)
+    hang_after_renewing(sim, gateway, 30)
+    stays_live(sim, 6)
+
+
+@pytest.mark.parametrize("trouble", ["none", "busy stores", "an election"])
+def test_the_next_renewal_ends_a_doubt(trouble):
+    sim, _ = just_after_an_answer(gateways=1)
+    sim.agents["hv1"].paused_until = sim.clock.now + 3.8
+    sim.clock.run(3.6)
+    if trouble == "an election":
+        sim.leader().paused_until = sim.clock.now + 4
+    for replica in sim.replicas if trouble == "busy stores" else ():
+        replica.store_stalled_until = sim.clock.now + 4
+    sim.clock.run(4.5)
+    stays_live(sim, 5)
+    assert not any(source.resumed for source in sim.world.state.sources.values())

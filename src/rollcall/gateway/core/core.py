@@ -5,6 +5,7 @@ next turn of the loop: whatever arrives meanwhile shares a batch.
 """
 
 from collections import Counter, deque
+from math import inf
 from random import Random
 
 import msgspec
@@ -139,7 +140,7 @@ class GatewayCore:
             self._log(known, store.Turned(known.host, _TOO_FAST))
             self._drop(known, _TOO_FAST)
             return
-        known.heard_at = self._clock
+        known.heard_at, known.vouched_until = self._clock, inf
         if isinstance(message, wire.Pong) and message.echo is not None:
             known.asked_at = message.echo
         if known.quiet and not (self._is_behind(known) or self._is_late(known, now)):
@@ -393,14 +394,16 @@ class GatewayCore:
         if peer.visit and peer.visit.orders:
             peer.command(now, sent_before=now - REPEAT_AFTER_S)
 
-    def _doubts(self) -> tuple[tuple[float, tuple[int, ...]], ...]:
+    def _doubts(self, now: float) -> store.Doubts:
         """The leader goes on counting these silences if no other renewal comes, or a whole lease would add to them."""
         doubts: dict[float, list[int]] = {}
         for id, since in self._unanswered.items():
             peer = self.peers[id]
             if self._clock <= since + DOUBT_AFTER_S or not (peer.visit and peer.visit.received):
                 continue
-            left_s = round(max(peer.heard_at + VOUCH_S - self._clock, 0.0), 1)
+            # A pause of the gateway's own puts off nothing that it has said before.
+            peer.vouched_until = min(peer.vouched_until, now + peer.heard_at + VOUCH_S - self._clock)
+            left_s = round(max(peer.vouched_until - now, 0.0), 1)
             if left_s < store.LEASE_S and not (peer.quiet and self.uplink.outbox.has_told(peer.visit.quiet_mark)):
                 doubts.setdefault(left_s, []).append(peer.visit.connection)
         return tuple((left_s, tuple(connections)) for left_s, connections in doubts.items())

@@ -70,12 +70,14 @@ class Peer:
         "skips",
         "stamp",
         "visit",
+        "vouched_until",
     )
 
     def __init__(self, id: int, host: str, serial: str, uplink: Uplink, effects: list[Effect], clock: float) -> None:
         self.id, self.host, self.serial = id, host, serial
         self.heard_at = clock
         self.asked_at: float | None = None  # When the ping that it last answered was sent. What it said before is in.
+        self.vouched_until = inf  # As the leader was told, if it has missed a ping and said nothing since.
         self.quiet = False
         self.owes_pong = False
         self.skips = False

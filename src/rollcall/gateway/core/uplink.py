@@ -15,7 +15,7 @@ from rollcall.gateway.core.outbox import Outbox
 from rollcall.gateway.core.reach import Reach
 from rollcall.gateway.core.throughput import Throughput
 from rollcall.model.protocol.agent import QUIET_AFTER_S, Position
-from rollcall.model.protocol.gateway import LEASE_S, RENEW_EVERY_S, Attach, Batch, Feed, Probe, Renew, Renewed
+from rollcall.model.protocol.gateway import LEASE_S, RENEW_EVERY_S, Attach, Batch, Doubts, Feed, Probe, Renew, Renewed
 from rollcall.model.signed import Signed
 
 MOVE_AFTER_S, LONGEST_MOVE_AFTER_S = 1.5, 2.5  # With no confirmation. The longer one once every store has been tried.
@@ -42,7 +42,7 @@ class Uplink:
     def __init__(self, stores: list[str], random: Random, effects: list[Effect], now: float) -> None:
         self.connected = False
         self.crowd = 0  # How many agents depend on it, if they are many.
-        self.doubts: Callable[[], tuple[tuple[float, tuple[int, ...]], ...]] = tuple  # For each renewal.
+        self.doubts: Callable[[float], Doubts] = lambda now: ()  # For each renewal.
         self._stores, self._random, self._effects = stores, random, effects
         self._store = 0
         self._moves = 0  # Since the last confirmation at a sound store.
@@ -225,14 +225,15 @@ class Uplink:
             self._probe(now)
         if self._store and self._home_at <= now:
             self._home_at = now + HOME_EVERY_S
-            self._effects.append(ProbeStore(self._stores[0], Renew(self.id, 0, self.position, doubts=self.doubts())))
+            renew = Renew(self.id, 0, self.position, doubts=self.doubts(now))
+            self._effects.append(ProbeStore(self._stores[0], renew))
 
     def _renew(self, now: float) -> None:
         """The ledger sees the first ones, which register the gateway, and any to a leader that no feed has shown."""
         self._numbers += 1
         behind = self.outbox.warnings(now)
         self.lease.on_sent(self._numbers, max((mark for _, mark in behind), default=0), now)
-        renew = Renew(self.id, self._numbers, self.position, not self.lease.matches_feed, behind, self.doubts())
+        renew = Renew(self.id, self._numbers, self.position, not self.lease.matches_feed, behind, self.doubts(now))
         self._effects.append(Submit(renew))
 
     def _suspect_loss(self, now: float) -> None:

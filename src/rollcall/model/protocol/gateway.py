@@ -72,6 +72,7 @@ class Turned(Message, frozen=True):
 
 
 Item = Opened | Closed | Quiet | Said | Answered | Turned
+Doubts = tuple[tuple[float, tuple[int, ...]], ...]
 
 
 class Attach(Message, frozen=True):
@@ -89,7 +90,7 @@ class Renew(Message, frozen=True):
     # Connections for which the store must stop vouching, each with the number of the item that will say so in turn.
     behind: tuple[tuple[int, int], ...] = ()
     # Connections that have missed a ping, by the seconds after which they count as quiet if no other renewal has come.
-    doubts: tuple[tuple[float, tuple[int, ...]], ...] = ()
+    doubts: Doubts = ()
 
 
 class Probe(Message, frozen=True):
