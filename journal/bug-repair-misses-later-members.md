@@ -22,7 +22,7 @@ so ordinary clouds would have been refused.
 10,000 addresses scattered over a /8 fit. A repair by an earlier build refuses such a list.
 
 **Limits.** A list is still cut if it does not fit, or comes from an earlier agent. The port is then held if a newer port may be among the rest,
-and listed otherwise. A port on a silent host stays in a group that no longer lists it, and the report says so.
+and listed otherwise. A port on a silent host is [kept out of a group](bug-unseen-port-stays-in-its-group.md) that no longer lists it.
 
 **Test.** `test_so_is_one_beyond_a_groups_first_16_addresses` in tests/real/cloud/test_groups_at_the_edges.py.
 The same VM is still admitted through a small group.

@@ -1,6 +1,7 @@
 """A rebuilt VM's record keeps nothing of its former image from which nova would build another machine."""
 
 import json
+import re
 
 import pytest
 
@@ -49,12 +50,13 @@ def test_a_resize_builds_the_same_machine(complete, repair, name):
 
 @pytest.mark.parametrize("base", ["", OTHER], ids=["raw", "qcow2"])
 def test_what_the_domain_lacks_is_removed(complete, repair, base):
-    vm = rest_on(complete, "steady", base, image=OTHER, vcpus="2")
+    vm = rest_on(complete, "steady", base, image=OTHER, vcpus="2", **{} if base else {"created": LATER})
     complete.change("ports", {"vm": vm}, model="virtio")
     former = {"image_os_secure_boot": "required", "image_hw_tpm_version": "2.0", "image_os_type": "windows"}
     former |= {"image_hw_scsi_model": "virtio-scsi", "image_hw_vif_multiqueue_enabled": "true"}
     script, report = repair(complete, with_notes(vm, **former, image_hw_watchdog_action="disabled"))
-    assert removed(script, vm) == former.keys() and vm not in locked(report)
+    assert removed(script, vm) == former.keys() and (vm in locked(report)) == (not base)
+    assert not statements(script, vm, "'error'")
     assert statements(script, vm, "`os_type` = NULL") and statements(script, vm, "JSON_REMOVE", "os_secure_boot")
 
 
@@ -95,3 +97,33 @@ def test_a_disk_with_no_base_locks_a_vm_that_may_have_been_rebuilt(complete, rep
     script, report = repair(complete, with_notes(vm, shelved_image_id=snapshot))
     assert (vm in locked(report)) == (since_the_dump and snapshot != OTHER)
     assert not statements(script, vm, "'error'")
+
+
+UNSHOWN = {"image_os_secure_boot": "optional", "image_os_type": "windows", "image_hw_watchdog_action": "reset"}
+STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-old-unshelving-locks.md")
+
+
+@pytest.mark.parametrize(
+    ("has_base", "when"),
+    [
+        *((has_base, when) for has_base in (False, True) for when in ("before", "shelved-in-the-dump")),
+        (True, "since"),
+        pytest.param(False, "since", marks=STILL_OPEN),
+    ],
+)
+def test_an_unshelved_vm_keeps_the_properties_that_its_domain_does_not_show(complete, repair, has_base, when):
+    """A host may lack secure boot, and a flavor may overrule the watchdog. The next host or flavor need not."""
+    base = complete.one("vms", name="steady")["image"] * has_base
+    vm = rest_on(complete, "steady", base, image=OTHER, **{} if when == "before" else {"created": LATER})
+    shelved = {"shelved_image_id": OTHER} if when == "shelved-in-the-dump" else {}
+    script, _ = repair(complete, with_notes(vm, **UNSHOWN, **shelved))
+    assert not removed(script, vm) and not statements(script, vm, "`os_type` = NULL")
+
+
+def test_a_rebuild_that_never_reached_its_host_leaves_no_property_of_its_image(complete, repair):
+    vm = rest_on(complete, "steady", "", image=OTHER)
+    text, count = re.subn(
+        rf"(?m)^(\(.*'steady'.*'{vm}',(?:[^,]*,){{5}})NULL", r"\1'rebuilding'", with_notes(vm, **UNSHOWN)
+    )
+    script, report = repair(complete, text)
+    assert count == 1 and "task_state" in report and removed(script, vm) == UNSHOWN.keys()

@@ -73,6 +73,8 @@ class Unshown(msgspec.Struct, frozen=True):
     acls: list[dict[str, str]] = []
     leases: list[dict[str, str]] = []
     routers: list[dict[str, str]] = []
+    dhcp: list[dict[str, str]] = []
+    metadata: list[dict[str, str]] | None = None  # An older export does not say.
 
 
 class Evidence:
@@ -108,6 +110,16 @@ class Evidence:
         self.addresses_by_port: dict[str, list[Address]] = defaultdict(list)
         for address in self.addresses:
             self.addresses_by_port[address.port].append(address)
+        # By network, the host and the address of each DHCP server, as `dnsmasq` or `ovs` tells them.
+        self.dhcp_servers: dict[str, set[tuple[str, str]]] = defaultdict(set)
+        for each in unshown.dhcp:
+            self.dhcp_servers[self.subnets.get(each["subnet"], Fact())["network"]].add((each["host"], each["ip"]))
+        for port in self.ports.values():
+            if port["owner"] == "dhcp" and port.reported:
+                own = self.addresses_by_port.get(port["port"], ())
+                self.dhcp_servers[port["network"]] |= {(port["host"], each.ip) for each in own if each.claimed}
+        # By address space, what OVN's metadata ports have.
+        self.metadata = None if unshown.metadata is None else _group(map(Fact, unshown.metadata), "subnet")
         self.released = {(address.subnet, address.ip) for address in self.addresses if address.state == "absent"}
         # These may run anything that no other host runs. A host of no known kind may be a hypervisor.
         self.dark = sorted(

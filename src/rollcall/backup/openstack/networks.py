@@ -250,7 +250,10 @@ class Networks:
 
     def _correct_subnet(self, subnet: Subnet, space: Fact) -> None:
         about = f"subnet {subnet.id} ({subnet.range})"
-        if subnet.id in self._without_dhcp:
+        # On a routed network the list may be another segment's, whose server is told of no change in this one.
+        servers = self.work.evidence.dhcp_servers.get(subnet.network, ())
+        is_hearsay = len(self.by_id[subnet.network].segments) > 1 and bool(servers)
+        if subnet.id in self._without_dhcp and (not is_hearsay or any(ip in subnet for _, ip in servers)):
             self.work.change(Topic.CORRECTED, f"{about} has DHCP")
             self.sql.update("subnets", {"id": subnet.id}, {"enable_dhcp": 1})
         named = [ip for ip in as_reported(space, "gateways").split() if ip in subnet]

@@ -240,6 +240,7 @@ class Subnet(Record, frozen=True):
     cidr: str
     gateway_ip: str = ""
     ipv6_address_mode: str = ""
+    ipv6_ra_mode: str = ""
     enable_dhcp: str = ""
 
 

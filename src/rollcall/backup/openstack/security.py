@@ -134,8 +134,8 @@ class Security:
             dict
         )  # By group and port, what a silent host may use.
         self._at: dict[tuple[str, str], set[str]] = defaultdict(set)  # By project and a member's address.
-        for row in database.rows(schema.GroupBinding):
-            self._groups[port := row.port_id].add(group := row.security_group_id)
+        for port, group in self._lift(database.rows(schema.GroupBinding)):
+            self._groups[port].add(group)
             self._ports[group].add(port)
             if work.evidence.ports.get(port, Fact()).reported:
                 self._shown[port] = self._in_use(port)
@@ -176,6 +176,47 @@ class Security:
                 for ip in rule.members if (group := self._group_of(rule, view, own)) else ():
                     self._listed_in[view.project, ip].add(group)
         self._named = {rule.group for rules in self._rules.values() for rule in rules}.union(*self._listed_in.values())
+
+    def _lift(self, rows: Iterable[schema.GroupBinding]) -> list[tuple[str, str]]:
+        """Each port and its group, once the memberships that an earlier repair withheld are back."""
+        bindings = dict.fromkeys((row.port_id, row.security_group_id) for row in rows)
+        copies = {copy: group for group in self._projects if (copy := _copy_of(group)) in self._projects}
+        for port, copy in [each for each in bindings if each[1] in copies]:
+            self.work.change(Topic.LIFTED, f"port {port}'s place in security group {copies[copy]}")
+            self.sql.delete("securitygroupportbindings", {"port_id": port, "security_group_id": copy})
+            row = {"port_id": port, "security_group_id": copies[copy]}
+            self.sql.insert("securitygroupportbindings", row, unless=row)
+            del bindings[port, copy]
+            bindings[port, copies[copy]] = None
+        # Its owner may have named it in a rule since, which would go with it.
+        for copy in sorted(copies.keys() - {rule.group for rules in self._rules.values() for rule in rules}):
+            self.work.change(Topic.LIFTED, f"security group {copy}, a copy of {copies[copy]}")
+            for rule in sorted(self._rule_ids.pop(copy, ())):
+                self._delete("securitygrouprules", rule)
+            self._delete("securitygroups", copy)
+            for known in (self._projects, self._rules, self._rules_in_iptables):
+                known.pop(copy, None)
+        return list(bindings)
+
+    def _withhold(self, port: str, group: str) -> None:
+        """The port keeps the group's rules, in a copy that admits it nowhere. The copy's id tells `_lift` the group."""
+        why = "No host has it in that, so it has left, been renumbered or been deleted"
+        self.work.change(Topic.LOST, f"Port {port} is unseen, and is kept out of security group {group}. {why}.")
+        if (copy := _copy_of(group)) not in self._projects:
+            self._projects[copy], self._rules[copy] = self._projects[group], set(self._rules[group])
+            row = {"id": copy, "project_id": self._projects[group], "name": f"withheld-{group[:8]}"}
+            insert_resource(
+                self.sql, "securitygroups", {**row, "stateful": group not in self._stateless}, self.revision
+            )
+            for rule in sorted(self._rules[copy]):
+                self._insert_rule(derived_id(copy, *rule), copy, rule)
+        self._stateless |= {copy} if group in self._stateless else set()
+        self._leave(port, {group})
+        self._join(port, {copy})
+
+    def _delete(self, table: str, resource: str) -> None:
+        self.work.script.add(f"SET @attributes = {self.sql.select(table, 'standard_attr_id', {'id': resource}).sql}")
+        self.sql.delete("standardattributes", {"id": Raw("@attributes")})  # The resource follows.
 
     def _view(self, fact: Fact, server: Server) -> View:
         is_current = fact.live and self.work.evidence.is_in_use(fact) and server.host not in self._behind
@@ -221,8 +262,7 @@ class Security:
         for group in sorted(self._lists):
             for port, addresses in sorted(self._unseen[group].items()):
                 if self._answers(group, addresses) == {False}:
-                    why = "No host has it in that, so it has left, been renumbered or been deleted"
-                    self.work.note(Topic.LOST, f"Port {port} is unseen, and stays in security group {group}. {why}.")
+                    self._withhold(port, group)
             for port in sorted(self._ports[group] & self._shown.keys()):
                 fact = self.work.evidence.ports[port]
                 if self._answers(group, self._shown[port]) == {False} and (server := self.work.servers.get(fact["vm"])):
@@ -404,9 +444,7 @@ class Security:
         """Returns whether the group now has all of those rules."""
         for old in sorted(self._rule_ids[group] - rules.keys()):
             self.work.change(Topic.CORRECTED, f"security group {group} has its rule {old} no more")
-            attributes = self.sql.select("securitygrouprules", "standard_attr_id", {"id": old})
-            self.work.script.add(f"SET @attributes = {attributes.sql}")
-            self.sql.delete("standardattributes", {"id": Raw("@attributes")})  # The rule follows.
+            self._delete("securitygrouprules", old)
         is_whole = True
         for new in sorted(rules.keys() - self._rule_ids[group]):
             if (rule := rules[new]) and (not rule.group or rule.group in self._projects):
@@ -597,12 +635,17 @@ class Security:
         return group
 
     def _insert_rule(self, rule_id: str, group: str, rule: Rule) -> None:
-        remote = {"remote_group_id": rule.group} if rule.group else {"remote_ip_prefix": rule.remote}
+        kind = "remote_group_id" if rule.group in self._projects else "remote_address_group_id"
+        remote = {kind: rule.group} if rule.group else {"remote_ip_prefix": rule.remote}
         columns = {"id": rule_id, "project_id": self._projects[group], "security_group_id": group, **remote}
         columns |= {"direction": rule.direction, "ethertype": f"IPv{rule.version}", "protocol": rule.protocol}
         columns |= {"port_range_min": rule.first, "port_range_max": rule.last}
         filled = {name: value for name, value in columns.items() if value}
         insert_resource(self.sql, "securitygrouprules", filled, self.revision)
+
+
+def _copy_of(group: str) -> str:
+    return derived_id("withheld", group)
 
 
 def _shuts_out(view: View, rule: Rule, pair: str) -> bool:

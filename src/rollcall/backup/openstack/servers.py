@@ -238,7 +238,8 @@ class Servers:
             changes |= {"image_ref": fact["image"], "kernel_id": "", "ramdisk_id": ""}
             hardware |= instances.image_metadata(fact)
         if is_rebuilt and not is_rescued:
-            hardware |= self._former_properties(fact, "image_ref" in changes or "image_hw_machine_type" in hardware)
+            if hardware or not self._was_only_unshelved(row):
+                hardware |= self._former_properties(fact, "image_ref" in changes or "image_hw_machine_type" in hardware)
             hardware |= instances.shape_of(fact, flavor, recorded)
         if "image_os_type" in hardware:
             changes["os_type"] = None
@@ -272,6 +273,14 @@ class Servers:
         if resized or not is_placed:
             resources = flavor.resources(from_volume=not fact["image"])
             self.placement.put(server, hypervisor.provider, resources, resized=resized)
+
+    def _was_only_unshelved(self, row: schema.Instance) -> bool:
+        """Whether the other image that its domain names is a snapshot, so that it has no former image."""
+        fact = self.work.evidence.vms[row.uuid]
+        if self.images.under(fact) == row.image_ref or fact["image"] == self.snapshots.get(row.uuid):
+            return True
+        # The record names the new image as soon as a rebuild is asked for.
+        return images.is_older_than(fact, row.launched_at) and not row.task_state.startswith("rebuild")
 
     def _former_properties(self, fact: Fact, is_sure: bool) -> dict[str, str]:
         """Those to remove, with empty values. Unless `is_sure`, the VM may not have been rebuilt at all."""

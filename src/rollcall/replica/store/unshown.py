@@ -23,6 +23,8 @@ def unshown(world: World) -> dict[str, Rows]:
         "acls": _acls(world),
         "leases": _leases(world),
         "routers": _on_routers(world),
+        "dhcp": _held_as(world, "role", "dhcp"),
+        "metadata": _held_as(world, "owner", "network:distributed"),
     }
 
 
@@ -90,6 +92,13 @@ def _on_routers(world: World) -> Rows:
         if each["device"].startswith(_ROUTER_DEVICES)
     }
     return [{name: value for name, value in zip(names, each, strict=True) if value} for each in sorted(found)]
+
+
+def _held_as(world: World, attribute: str, value: str) -> Rows:
+    """The addresses that such servers have now. They have one in each subnet with DHCP, and then give it up."""
+    rows = (each for each in _current(world, "ips", value.rpartition(":")[2]) if each.get(attribute) == value)
+    found = {(each["host"], each["subnet"], each["ip"]) for each in rows}
+    return [{"host": host, "subnet": subnet, "ip": ip} for host, subnet, ip in sorted(found)]
 
 
 def _pairs(world: World) -> Rows:
