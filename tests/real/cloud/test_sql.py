@@ -421,13 +421,13 @@ def test_under_ovn_rules_are_deleted_and_added_once(db, complete, repair):
 def test_an_unseen_ports_membership_is_withheld_and_ends_as_after_one_repair(db, dark, complete, repair, has_left):
     def firewalls():
         groups = db.rows("id, name", "FROM neutron.securitygroups ORDER BY id")
-        members = db.rows("port_id, security_group_id", "FROM neutron.securitygroupportbindings ORDER BY 1, 2")
+        members = db.rows("port_id, security_group_id", "FROM neutron.securitygroupportbindings ORDER BY 1")
         kinds = db.rows("resource_type", "FROM neutron.standardattributes WHERE resource_type LIKE 'sec%' ORDER BY 1")
         return groups, members, kinds
 
     def rules(group):
         columns = "direction, ethertype, protocol, remote_group_id, remote_ip_prefix"
-        return db.rows(columns, f"FROM neutron.securitygrouprules WHERE security_group_id = '{group}' ORDER BY 1, 2")
+        return db.rows(columns, f"FROM neutron.securitygrouprules WHERE security_group_id = '{group}' ORDER BY 1")
 
     port = port_of(complete, "mover")  # The dark export's lists lack it.
     complete.list_members(without=port * has_left)
