@@ -13,6 +13,7 @@ when its host reports, and a deleted VM leaves the copy behind. Withholding and 
 
 **Fix.** The port moves to a copy of the group, `withheld-…`, whose id is derived from the group's. That id is the record. Every repair first puts such ports back and deletes the copy,
 and then judges them like any other: still unseen and unlisted, a port is withheld again. The port keeps its own rules throughout, and no further operator is needed.
+A first version asked only the hosts that cannot be behind. After a first repair there may be none, and a port that had left came back. For these ports every host's list now counts.
 
 **Cost.** While a host is silent, a project has one more group for each that an unseen port has left, also if its VM was only deleted. A rule that its owner adds to the group meanwhile does not reach
 the port, and one added to the copy goes with the copy. A copy that a rule names is kept.

@@ -134,6 +134,7 @@ class Security:
             dict
         )  # By group and port, what a silent host may use.
         self._at: dict[tuple[str, str], set[str]] = defaultdict(set)  # By project and a member's address.
+        self._lifted: set[tuple[str, str]] = set()  # Each a port and a group.
         for port, group in self._lift(database.rows(schema.GroupBinding)):
             self._groups[port].add(group)
             self._ports[group].add(port)
@@ -166,6 +167,9 @@ class Security:
             if fact.reported and (server := work.servers.get(fact["vm"])) and "@" in fact["firewall"]
         }
         self._lists = self._lists_in(views)
+        # A withheld membership is older than any host's list, so a host that may be behind can tell of it too.
+        every = {(view._replace(is_current=True), own) for view, own in views} if self._lifted else set()
+        self._all_lists = self._lists_in(every)
         self._drop_former_members()
         self._drop_gone_members(database.rows(schema.AddressPair), views)
         # A port's own flows do not show a group that only other ports' rules name. Theirs list its members.
@@ -187,6 +191,8 @@ class Security:
             row = {"port_id": port, "security_group_id": copies[copy]}
             self.sql.insert("securitygroupportbindings", row, unless=row)
             del bindings[port, copy]
+            if (port, copies[copy]) not in bindings:  # Else it has been put back by hand.
+                self._lifted.add((port, copies[copy]))
             bindings[port, copies[copy]] = None
         # Its owner may have named it in a rule since, which would go with it.
         for copy in sorted(copies.keys() - {rule.group for rules in self._rules.values() for rule in rules}):
@@ -252,20 +258,22 @@ class Security:
         }
         return {group for group, count in changes.items() if count == min(changes.values())}
 
-    def _answers(self, group: str, addresses: Iterable[str]) -> set[bool]:
-        """Whether the group's lists have the addresses."""
-        asked = product(self._lists.get(group, ()), map(_network, map(_as_listed, addresses)))
+    def _answers(self, group: str, addresses: Iterable[str], port: str = "") -> set[bool]:
+        """Whether the group's lists have the addresses, which may be a member's."""
+        lists = self._all_lists if (port, group) in self._lifted else self._lists
+        asked = product(lists.get(group, ()), map(_network, map(_as_listed, addresses)))
         return {_admitted(rule).may_have(ip) for rule, ip in asked if rule.version == str(ip.version)}
 
     def _drop_former_members(self) -> None:
         """A port has left a group if hosts enforce rules for that group, and none of those admits the port."""
-        for group in sorted(self._lists):
+        for group in sorted(self._lists.keys() | self._all_lists.keys()):
             for port, addresses in sorted(self._unseen[group].items()):
-                if self._answers(group, addresses) == {False}:
+                if self._answers(group, addresses, port) == {False}:
                     self._withhold(port, group)
             for port in sorted(self._ports[group] & self._shown.keys()):
                 fact = self.work.evidence.ports[port]
-                if self._answers(group, self._shown[port]) == {False} and (server := self.work.servers.get(fact["vm"])):
+                has_left = self._answers(group, self._shown[port], port) == {False}
+                if has_left and (server := self.work.servers.get(fact["vm"])):
                     self.work.change(Topic.LOST, f"Port {port} leaves security group {group}: no host has it in that.")
                     self._leave(port, {group})
                     for ip in self._shown[port]:
