@@ -9,7 +9,14 @@ If every replica is stopped first, as [documented](../docs/replicas.md#tasks), t
 
 **The promise.** The changelog says that old processes are refused. Promise 2 rests on that.
 
-**Cause.** The entries have gained `across` and `Opened.wary`, which change what `apply` does, but the versions of entries and messages are still 2.
+**Cause.** The entries have gained `across` and `Opened.wary`, which change what `apply` does, but the versions of entries and messages were still 2.
 The earlier build ignores the fields that it does not know, so replicas reach different states from one log.
 
-**Test.** `tests/outsider/test_mixed_builds_diverge.py`, a strict expected failure. It needs the repository's history, and `ROLLCALL_ALL_ESTATES=1`.
+**Fix.** Messages between processes are now of version 3, so the two builds refuse each other on every link, as 0.3.0 and 0.4.0 do. Entries keep format 2:
+those of the earlier build lack the new fields, and so replay as they did.
+
+**Cost.** Gateways and agents of the earlier build are refused too, until they are upgraded. Refusing it only between replicas was not chosen, since that takes a second
+version number, and an earlier gateway does not send `Opened.wary`. Nothing stops the earlier build from opening a folder that this one has written. The changelog says that there is no going back.
+
+**Test.** `tests/outsider/test_mixed_builds_diverge.py`, in which the upgraded replica served before the fix. It needs the repository's history, and `ROLLCALL_ALL_ESTATES=1`.
+The finder's form expected a rolling upgrade to keep the answer. It now expects the refusal, and the same answer from every replica after a full upgrade.

@@ -1,4 +1,4 @@
-"""See journal/bug-mixed-builds-diverge.md. In the control, every replica is stopped before any is upgraded."""
+"""See journal/bug-mixed-builds-diverge.md."""
 
 import re
 import subprocess
@@ -10,7 +10,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import row
-from tests.outsider.small_cloud import CONTROL, SUBNET, guest, setting_up
+from tests.outsider.small_cloud import SUBNET, guest, setting_up
 
 EARLIER, IP = "031e453", "10.1.0.5"
 WEB = guest("web", "a", IP, "t") | {"ips": [row("ips", "t", IP, "port-web", "a", "true", witness="true")]}
@@ -29,21 +29,19 @@ def earlier(tmp_path_factory):
 def outcome(cloud, replica):
     def final():
         answer = cloud.post(replica, "provision", **WISH)[1]
-        is_final = answer.get("outcome") in ("created", "refused") or cloud.get(replica, "audit", kind="provision")[1]
-        return is_final and answer.get("outcome")
+        return answer.get("outcome") in ("created", "refused") and answer["outcome"]
 
     return until(final)
 
 
-def replace(cloud, *replicas):
-    for number in replicas:
-        cloud.kill(number)
-    cloud.start(*replicas)
-    cloud.ready()
+def stance(cloud, replica):
+    """Once it has met the others."""
+    if "wire version" in cloud.log(replica):
+        return "refused"
+    return cloud.get(replica, "status")[1].get("stale") is False and "serves"
 
 
 @slow
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="the earlier build is not refused")
 def test_an_answer_given_during_an_upgrade_stands(tmp_path, earlier):
     with setting_up(), Cloud(tmp_path, source=earlier) as cloud:
         cloud.start(*cloud.replicas, source=earlier)
@@ -55,12 +53,18 @@ def test_an_answer_given_during_an_upgrade_stands(tmp_path, earlier):
         cloud.kill("a")
         config.write_text(re.sub(r"gateways = \[[^]]*]", gateway, config.read_text()))
         cloud.start_agent("a", earlier)
-        followers = [number for number in cloud.replicas if number != leader]
-        for group in [cloud.replicas] if CONTROL else [[number] for number in followers]:
-            replace(cloud, *group)
         until(lambda: cloud.hosts_are("covered"))
-        cloud.cli("call", "--config", cloud.only(followers[0]))
+        follower = next(number for number in cloud.replicas if number != leader)
+        cloud.kill(follower)
+        cloud.start(follower)
+        beside_the_earlier = until(lambda: stance(cloud, follower))
         first = outcome(cloud, leader)
-        replace(cloud, leader)
-        last = outcome(cloud, leader)
-    assert last == first
+        for name in [*cloud.replicas, "a"]:
+            cloud.kill(name)
+        cloud.start(*cloud.replicas)
+        cloud.start_agent("a")
+        cloud.ready()
+        until(lambda: cloud.hosts_are("covered"))
+        last = [outcome(cloud, number) for number in cloud.replicas]
+    assert beside_the_earlier == "refused"
+    assert last == [first] * len(last) == ["created"] * len(last)
