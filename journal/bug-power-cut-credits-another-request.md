@@ -11,6 +11,6 @@ The first, repeated, is `refused` while its VM runs. With no power cut, both get
 **Cause.** The cold start sets `job.revived`, and the VM's port puts the job in doubt. `made.next_step` compares the terms only if `is_after_a_loss`, which needs
 the job to have been open while the store was rolled back. This one came after the advance, so `made.whole` confirms it, although `job.met_a_vm` says that the VM is older.
 `Created.after_a_loss` is false too, so `jobs.ask` refuses the true maker. It is what remains of [an earlier bug](bug-restore-credits-another-request.md).
-By the code, a new store that finds the VMs of an earlier one does the same. That was not run.
+A new store that finds the VMs of an earlier one does the same, with no restore. That was run once, with its control.
 
 **Test.** `tests/outsider/test_power_cut_credits_another_request.py`, which passes with no power cut.
