@@ -18,4 +18,7 @@ No fault is needed. A provision of the address is refused with `ip-taken`.
 2. `HeldAstray.find` returns nothing until an entry sets `across`. Only `apply` needs that, and `Begin` does not set it.
 3. `census.to_show` asks `locate` only for subnets that overlap by `Spaces`.
 
-**Test.** `tests/outsider/test_held_address_still_reads_absent.py` has a strict expected failure for each.
+**Fix.** It came with [another](bug-stray-witness-is-unbound.md), made at the same time: a subnet that only a witness puts on a network is now among its `possible_neighbours`,
+whether anybody describes it or not, and without waiting for `across`. Reads and exports both ask those. It costs nothing beyond that fix.
+
+**Test.** `tests/outsider/test_held_address_still_reads_absent.py` has each case. All three failed before.

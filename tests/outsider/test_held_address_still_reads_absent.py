@@ -1,12 +1,9 @@
 """See journal/bug-held-address-reads-absent.md. A running VM's port is on s's network, and holds an address under t."""
 
-import pytest
-
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import read_table, row, write_tables
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, provision, rebuilt, setting_up, state
 
-pytestmark = pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="it reads absent")
 IP = "10.1.0.5"
 WEB = guest("web", "a", IP, "t") | {"ips": [row("ips", "t", IP, "port-web", "a", "true", witness="true")]}
 
