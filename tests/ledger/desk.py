@@ -154,7 +154,7 @@ class Desk:
     def ask(self, name, **terms):
         fields = {"request": f"request-{next(self._numbers)}", "vcpus": 2, "ram_mb": 1024, "subnet": "s"} | terms
         request = requests.Provision(**{"vm": new_id(name)} | fields)
-        self.commit(entries.Ask(request, wary=True))
+        self.commit(entries.Ask(request, wary=True, heedful=True))
         return request
 
     def provision(self, name, **terms):

@@ -11,7 +11,6 @@ from tests.outsider.small_cloud import provision, rebuilt, setting_up
 from tests.outsider.test_restore_credits_another_request import OTHER
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-power-cut-credits-another-request.md")
 TRIES = 4  # On a slow machine, the request may have ended before the power is cut.
 
 
@@ -34,7 +33,7 @@ def ask_through_a_power_cut(cloud, wish):
     settle(cloud, 2)
 
 
-@pytest.mark.parametrize("power_cut", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("power_cut", [False, True])
 def test_a_power_cut_after_a_restore_does_not_swap_the_outcomes_of_two_requests(tmp_path, power_cut):
     machines = {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
     maker = {"request": "maker", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "t"}

@@ -96,7 +96,10 @@ class Clients(Caller):
         if request.request not in self.answers:
             self.sim.promises.asked(request)
         self.write(
-            request.request, entries.Ask(request, wary=True), answered, lambda world: has_in_hand(world, request)
+            request.request,
+            entries.Ask(request, wary=True, heedful=True),
+            answered,
+            lambda world: has_in_hand(world, request),
         )
         return request
 
@@ -111,7 +114,7 @@ class Clients(Caller):
             self.ask(request)
 
         self.sim.counts["ids misused"] += 1
-        self.write(request.request, entries.Ask(other, wary=True), answered)
+        self.write(request.request, entries.Ask(other, wary=True, heedful=True), answered)
 
     def contend(self):
         """A request for a hot address, volume or host; now and then a refused one again, under a new id."""

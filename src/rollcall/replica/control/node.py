@@ -123,7 +123,8 @@ class Node:
     def ask(self, request: Provision, who: str) -> entries.Ask:
         """The entry to `write` for a provision."""
         choice = Placement(self._random).choose(self.world, request)
-        return entries.Ask(request, who, choice, self.world.state.index, wary=True, thorough=True, across=True)
+        index = self.world.state.index
+        return entries.Ask(request, who, choice, index, wary=True, thorough=True, across=True, heedful=True)
 
     def read(self, done: Done, now: float) -> None:
         """Calls back once `world` holds everything that was committed before now."""

@@ -50,6 +50,7 @@ class Ask(Message, frozen=True):
     wary: bool = False  # Sets `Job.wary`. The store always says so, but earlier versions did not.
     thorough: bool = False  # As in `Begin`.
     across: bool = False  # As in `Decide`.
+    heedful: bool = False  # Sets `Job.heedful`, as `wary` does.
 
 
 class ByClient(Message, frozen=True):

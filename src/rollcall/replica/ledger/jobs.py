@@ -49,7 +49,7 @@ def ask(world: World, entry: entries.Ask) -> None:
     request, who = entry.request, sys.intern(entry.who)
     state, id, digest = world.state, request.request, terms.digest(request)
     job, new = state.jobs.get(request.vm), Job(request, [id], state.index, state.generation, who=who, wary=entry.wary)
-    new.met_a_vm = bool(world.claims.find("vms", (request.vm,)))
+    new.met_a_vm, new.heedful = bool(world.claims.find("vms", (request.vm,))), entry.heedful
     if terms.is_reused(state, request) or terms.is_forgotten(state, request):
         if id not in state.open_terms:  # Or the first caller would be woken before its outcome.
             world.effects.finished.append(id)
@@ -325,10 +325,10 @@ def _awaits_answers(world: World, source: Source, outcome: Outcome | None, forgo
     return not (outcome or forgotten) or made.would_show(world, source)
 
 
-def _succeed(world: World, job: Job) -> None:
+def _succeed(world: World, job: Job, *, is_unordered: bool = False) -> None:
     world.reserved.remove(job)
     del world.state.jobs[job.request.vm]
-    digest, lost = terms.digest(job.request), made.is_after_a_loss(world, job)
+    digest, lost = terms.digest(job.request), is_unordered or made.is_after_a_loss(world, job)
     record = Created(digest, sys.intern(job.host), job.ip, job.proof, by_request=True, after_a_loss=lost)
     for forgotten in remember(world.state.created, job.request.vm, record, MAX_CREATED):
         terms.spend_vm_id(world.state, forgotten)
@@ -359,9 +359,10 @@ def confirm(world: World, vm: str) -> None:
         return
     step = made.next_step(world, job)
     if step == "confirm" and (found := made.whole(world, job)):
+        is_unordered = made.is_unordered(world, job)
         world.reserved.remove(job)
         job.orders, (job.host, job.ip) = [], found
-        _succeed(world, job)
+        _succeed(world, job, is_unordered=is_unordered)
     elif step == "disown":
         _fail(world, job, _made_before(vm))
     elif step == "order-again":

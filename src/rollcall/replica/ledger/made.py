@@ -37,10 +37,47 @@ def is_after_a_loss(world: World, job: Job) -> bool:
     return job.wary and job.revived and bool(job.rolled_back or world.state.rolled_back)
 
 
+def _has_ordered_a_create(job: Job) -> bool:
+    return job.had_leave or job.create_unheard or (bool(job.orders) and job.orders[0][1].action == "create")
+
+
+def is_unordered(world: World, job: Job) -> bool:
+    """It was open at a cold start, and its port is not from the create that this history has ordered, if any.
+
+    A mere power cut loses no order, so a lost history has made that port, perhaps before the request came.
+    """
+    if not (job.heedful and job.revived and has_trace(world, job)):
+        return False
+    port = proofs.port_id(job.request.vm)
+    ips = [claim.row[1] for claim in world.claims.children_of("ips", port) if claim.role == "claim"]
+    return not (_has_ordered_a_create(job) and (job.ip in ips or not ips))
+
+
+def _is_anothers(world: World, job: Job) -> bool:
+    """For a job that `is_unordered`. Its VM is older than the request, or has never been reported as it asked."""
+    request = job.request
+    hosts = [claim.source.host for claim in world.claims.find("vms", (request.vm,))]
+    if hosts and not _has_ordered_a_create(job) and (job.met_a_vm or request.host not in ("", *hosts)):
+        return True
+    return _has_other_terms(world, job)
+
+
+def _is_any_unheard_since(world: World, cold: int) -> bool:
+    """Whether a hypervisor has not reported since this cold start. `apply` reads this, so it uses no planner's note."""
+    state, kinds = world.state, world.state.map.reported_hosts
+    return any(index <= cold and _is_never_heard(world, name) for name, index in state.never_heard.items()) or any(
+        last.log_index < cold and last.generation and (row := kinds.get(source.id)) and row[1] == "hypervisor"
+        for source in state.sources.values()
+        if (last := source.last_report) and not source.retired
+    )
+
+
 def may_have_other_maker(world: World, asking: Job) -> bool:
     """Whether this request may have made its VM in a lost history, although another request has the id now."""
     state, vm = world.state, asking.request.vm
     if job := state.jobs.get(vm):
+        if asking.heedful and _is_any_unheard_since(world, state.cold_before_advance):
+            return True
         return job.revived or bool(state.rolled_back) or (not job.host and by_a_lost_request(world, asking))
     return state.created[vm].after_a_loss
 
@@ -96,6 +133,8 @@ def unheard_since_a_loss(world: World, among: Collection[str] | None = None, *, 
 def next_step(world: World, job: Job) -> Literal["", "confirm", "disown", "order-again", "requeue", "close"]:
     """For a job in doubt. A create that may have been begun goes only to the same host, which may know that it ran."""
     if is_after_a_loss(world, job) and _has_other_terms(world, job):
+        return "disown"
+    if is_unordered(world, job) and _is_anothers(world, job):
         return "disown"
     if whole(world, job):
         return "confirm"

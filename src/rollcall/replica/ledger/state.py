@@ -238,6 +238,7 @@ class Job(msgspec.Struct):
     had_leave: bool = False  # An agent has been let begin its create.
     wary: bool = False  # It allows for another request with its VM id in a lost history. Not in a log of 0.4.0.
     met_a_vm: bool = False  # A VM with its id had been reported when it was asked. History may drop that row since.
+    heedful: bool = False  # It allows for a loss from before it was asked. Unset only in logs from before that rule.
 
 
 class Choice(msgspec.Struct, array_like=True):
