@@ -84,3 +84,18 @@ def test_an_older_log_keeps_its_answer():
     desk.commit(entries.Ask(other, wary=True))
     cut_the_power(desk)
     assert said(desk, other) == f"created {IP}"
+
+
+@pytest.mark.parametrize("story", ["all vouch", "a is silent", "sw is silent", "an early advance", "a has the VM"])
+def test_a_rival_of_an_open_request_is_refused_only_once_every_agent_has_vouched(story):
+    """See journal/bug-rival-after-a-power-cut.md."""
+    desk = cloud("sw")
+    desk.ask("web", host="a", ip=IP)
+    sent(desk, "sw")
+    new_term(desk, "cold")
+    if story == "an early advance":
+        advance(desk)
+    come_back(desk, *(host for host in ("a", "b", "sw", "st") if story != f"{host} is silent"))
+    if story == "a has the VM":
+        report_the_vm(desk, vcpus="3")
+    assert said(desk, desk.ask("web", vcpus=3)).startswith("refused" if story == "all vouch" else "uncertain")

@@ -10,10 +10,8 @@ from tests.outsider.cloud import until
 from tests.outsider.small_cloud import SUBNET, rebuilt, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import restart_the_store, settle
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-rival-after-a-power-cut.md")
 
-
-@pytest.mark.parametrize("power_cut", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("power_cut", [False, True])
 def test_a_request_for_the_vm_id_of_an_open_one_is_refused(tmp_path, power_cut):
     wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "subnet": "s"}
 

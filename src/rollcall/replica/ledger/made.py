@@ -72,13 +72,28 @@ def _is_any_unheard_since(world: World, cold: int) -> bool:
     )
 
 
+def all_have_vouched(world: World) -> bool:
+    """For this history, since the last cold start. After an advance none can object, so any doubt is final."""
+    state = world.state
+    reports = [each.last_report for each in state.sources.values() if each.last_report and not each.retired]
+    return bool(reports) and all(last.log_index > state.cold for last in reports)
+
+
+def _met_only_power_cuts(world: World, job: Job) -> bool:
+    """Every agent has vouched for each cold start that the job was open at, and none has told of its VM."""
+    if not job.heedful or job.rolled_back or has_trace(world, job):
+        return False
+    return all_have_vouched(world) and not _is_any_unheard_since(world, world.state.cold)
+
+
 def may_have_other_maker(world: World, asking: Job) -> bool:
     """Whether this request may have made its VM in a lost history, although another request has the id now."""
     state, vm = world.state, asking.request.vm
     if job := state.jobs.get(vm):
         if asking.heedful and _is_any_unheard_since(world, state.cold_before_advance):
             return True
-        return job.revived or bool(state.rolled_back) or (not job.host and by_a_lost_request(world, asking))
+        in_a_copy = job.revived and not (asking.heedful and _met_only_power_cuts(world, job))
+        return in_a_copy or bool(state.rolled_back) or (not job.host and by_a_lost_request(world, asking))
     return state.created[vm].after_a_loss
 
 

@@ -3,7 +3,7 @@
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Generation, Signed, canonical_serial, contents
-from rollcall.replica.ledger import absences, foreign, parts, sessions, stays
+from rollcall.replica.ledger import absences, foreign, made, parts, sessions, stays
 from rollcall.replica.ledger.decisions import lateness
 from rollcall.replica.ledger.decisions.common import Result, name_some, need_rebuild
 from rollcall.replica.ledger.world import World
@@ -94,27 +94,20 @@ def _checked_generation(world: World, signed: Signed, above: int = 0) -> Generat
     return generation
 
 
-def _all_have_vouched(world: World) -> bool:
-    """For this history, since the last cold start. After an advance none can object, so any doubt is final."""
-    state = world.state
-    reports = [each.last_report for each in state.sources.values() if each.last_report and not each.retired]
-    return bool(reports) and all(last.log_index > state.cold for last in reports)
-
-
 def _advance(world: World, signed: Signed) -> None:
     state, generation = world.state, _checked_generation(world, signed)
     lateness.note(state, [lateness.EPOCH])
     if state.rolled_back:
         absences.forget_proofs(world)
         state.cold_before_loss = state.cold
-    if state.rolled_back or not _all_have_vouched(world):
+    if state.rolled_back or not made.all_have_vouched(world):
         stays.note_loss(world)
         state.cold_in_doubt = None
         # The lost history may have made a VM with a binding that is in the copy.
         state.own_bindings = {vm: own for vm, own in state.own_bindings.items() if min(own.values()) > state.cold}
     elif state.cold_in_doubt is None:
         state.cold_in_doubt = state.cold_before_advance
-    if state.rolled_back or (state.map.wary and not _all_have_vouched(world)):
+    if state.rolled_back or (state.map.wary and not made.all_have_vouched(world)):
         for job in state.jobs.values():
             job.rolled_back |= job.revived
     state.ordered, state.signed, state.rolled_back, state.has_settled = True, signed, "", False
