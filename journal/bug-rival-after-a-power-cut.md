@@ -11,3 +11,9 @@ names the same VM id with other terms. It gets 202 `history-lost`, for good, in 
 It is a known cost of [another fix](bug-restore-credits-another-request.md), which the manual does not give.
 
 **Test.** `tests/outsider/test_rival_after_a_power_cut.py`, which passes with no power cut.
+The last test of `tests/ledger/test_older_makers.py` has the cases that stay `uncertain`.
+
+**Fix.** The second request is refused once every agent has reported since the cold start with no advance before that, no expected hypervisor is unheard, and nobody has reported
+the VM's port. The first request itself goes on with less evidence. The rule hangs on `Ask.heedful`.
+
+**Cost.** None. Until then the store cannot tell a power cut from a restore, and the answer stays `history-lost`, which the API's manual now says.
