@@ -1,0 +1,37 @@
+"""See journal/bug-retry-beside-a-silent-host.md. In the control, there is no power cut."""
+
+import re
+import uuid
+
+import pytest
+
+from tests.outsider.cloud import until
+from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
+from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, restart_the_store, settle
+
+
+@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="its own binding is doubted")
+def test_a_host_that_falls_silent_later_does_not_block_a_vm_that_this_store_has_refused(tmp_path):
+    machines = {host: ("hypervisor", {}) for host in "abc"} | {"sw": ("switch", {"subnets": [SUBNET]})}
+    wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
+
+    def retry():
+        status, answer = cloud.post(0, "provision", request="retry", host="b", **wish)
+        return answer if status in (200, 409) or answer.get("problem", {}).get("code") == "history-lost" else None
+
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
+        with setting_up():
+            cloud.kill("a")
+            config = tmp_path / "agents/a/agent.toml"
+            config.write_text(re.sub(r"act = \[[^]]*]", 'act = ["sh", "-c", "exit 3"]', config.read_text()))
+            cloud.start_agent("a")
+            settle(cloud, 4)
+            assert provision(cloud, host="a", **wish)["outcome"] == "refused"
+            if not CONTROL:
+                restart_the_store(cloud, lambda *_: None)
+            settle(cloud, 4)
+            cloud.kill("c")
+            settle(cloud, 3)
+            second = until(retry)
+            assert second["outcome"] == "created" or second["problem"]["code"] == "history-lost", second
+        assert second["outcome"] == "created", second
