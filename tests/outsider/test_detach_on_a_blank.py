@@ -25,7 +25,6 @@ def resolve(cloud):
         cloud.cli("apply", "plan.json", codes=(0, 1, 3))
 
 
-@known
 def test_a_node_that_leaves_out_the_kind_does_not_show_that_a_volume_is_single_attach(tmp_path):
     """The backup has it as multi-attach. In the control, the node's script says that it cannot see the kind."""
     two = guest("two", "b", "10.1.0.6", volume="v")

@@ -89,7 +89,11 @@ def is_shown_single(world: World, volume: str, former: Iterable[Row] = ()) -> bo
     key = world.claims.names.own("volumes", (volume,))
     served = [claim.row for claim in world.claims.current("volumes", key)]
     if told := [row for row in served if "multiattach" not in unseen_columns(row)]:
-        return any(row[4] != "true" for row in told)
+        if all(row[4] == "true" for row in told):
+            return False
+        # A script that leaves the kind out gives the same row, so it does not outweigh a backup that says otherwise.
+        if not any(row[4] == "true" for row in world.backup.find("volumes", key)):
+            return True
     attached = [*former, *(claim.row for claim in world.claims.current("attachments", key))]
     return {_is_shareable(row) for row in attached} - {None} == {False}
 
