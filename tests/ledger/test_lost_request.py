@@ -8,6 +8,7 @@ from rollcall.model import requests
 from rollcall.model.protocol.agent import Outcome
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.control.placement import Placement
+from rollcall.replica.ledger import entries, jobs
 from rollcall.replica.ledger.proofs import port_id
 from tests.ledger.desk import KEY, Desk, host_row, new_id, rows
 from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, obey, sent
@@ -251,3 +252,21 @@ def test_a_binding_is_no_sign_if_this_history_ordered_it_and_made_nothing(story)
     desk.restart()
     desk.run(12)
     assert ending(desk, host="b") == (LOST if story else "created")
+
+
+@pytest.mark.parametrize("story", ["late", "changed", "gone", "none"])
+@pytest.mark.parametrize("heedful", [True, False])
+def test_a_choice_is_dropped_if_the_answer_brings_a_binding(story, heedful):
+    """Unless an earlier version has logged the request: its log keeps its meaning."""
+    desk = after("")
+    request = requests.Provision(request="r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1)
+    choice = Placement(Random(1)).choose(desk.world, request)
+    desk.commit(entries.Ask(request, choice=choice, wary=True, heedful=heedful))
+    assert request.vm in desk.world.state.choices
+    if story != "none":
+        bind(desk, story)
+    desk.roll_call()
+    is_granted = story == "none" or not heedful
+    assert bool(desk.world.state.jobs[request.vm].orders) == is_granted and not desk.world.state.choices
+    desk.run(12)
+    assert jobs.outcome(desk.world.state, request).outcome == ("created" if is_granted else "uncertain")

@@ -3,15 +3,12 @@
 import json
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, setting_up
 from tests.outsider.test_lost_vm_made_beside_its_binding import MACHINES, creates
 from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, SUBNET, settle
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="the choice is not looked at again")
 def test_a_repeat_makes_no_second_vm_if_the_registrars_answer_to_it_brings_the_binding(tmp_path):
     """The first VM runs on a host that the new store has never heard. The registrar scans only when it is called."""
     command = (*COMMAND, "--vm", uuid.uuid4())

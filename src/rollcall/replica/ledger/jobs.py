@@ -85,7 +85,11 @@ def try_choices(world: World) -> None:
         job = state.jobs[vm]
         while choice.call and (source := agent(choice.call[-1])) and source.round > job.asked:
             choice.call.pop()
-        if not (choice.call or state.awaits_vouching or proofs.answering(world, choice.host, "hypervisor", job.asked)):
+        if choice.call or state.awaits_vouching or proofs.answering(world, choice.host, "hypervisor", job.asked):
+            continue
+        if job.heedful and world.claims.bindings_to(proofs.port_id(vm), since=0, changed=True):
+            del state.choices[vm]  # An answer may have brought it. Only the planner weighs whose it is.
+        else:
             reserve(world, entries.Reserve(vm, job.asked, job.tries, choice.host, choice.ip))
 
 
