@@ -270,3 +270,26 @@ def test_a_choice_is_dropped_if_the_answer_brings_a_binding(story, heedful):
     assert bool(desk.world.state.jobs[request.vm].orders) == is_granted and not desk.world.state.choices
     desk.run(12)
     assert jobs.outcome(desk.world.state, request).outcome == ("created" if is_granted else "uncertain")
+
+
+@pytest.mark.parametrize("story", ["", "a host stays silent", "no roll call", "a new host", "a second cold start"])
+def test_after_a_power_cut_its_own_binding_is_no_sign_once_every_hypervisor_has_answered(story):
+    come_back(desk := after(""), "a")
+    desk.ask("web", host="b", request="first")
+    obey(desk, "sw", sent(desk, "sw"))
+    desk.report("b", outcomes=[Outcome(sent(desk, "b").id, False, "no")])
+    desk.run(3)
+    new_term(desk, "cold")
+    come_back(desk, "b", "sw", *"a" * (story != "a host stays silent"))
+    if story != "no roll call":
+        desk.run(12)
+    if story == "a new host":
+        desk.report("sw", rows(links=[{"host": "sw", "peer": peer} for peer in "abx"]))
+    elif story == "a second cold start":
+        new_term(desk, "cold")
+        come_back(desk, "b", "sw")
+    elif story != "a host stays silent":
+        desk.cut("a")
+    desk.restart()
+    desk.run(12)
+    assert ending(desk, host="b") == (LOST if story else "created")

@@ -3,14 +3,11 @@
 import re
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, restart_the_store, settle
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="its own binding is doubted")
 def test_a_host_that_falls_silent_later_does_not_block_a_vm_that_this_store_has_refused(tmp_path):
     machines = {host: ("hypervisor", {}) for host in "abc"} | {"sw": ("switch", {"subnets": [SUBNET]})}
     wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}

@@ -6,7 +6,7 @@ things stand in for it: a trusted registrar that has no binding to the VM's port
 
 from math import inf
 
-from rollcall.replica.ledger import made, proofs, terms, verdicts
+from rollcall.replica.ledger import absences, made, proofs, terms, verdicts
 from rollcall.replica.ledger.state import Job
 from rollcall.replica.ledger.world import World
 
@@ -37,7 +37,16 @@ def _may_be_bound_by_another(world: World, vm: str) -> bool:
     if _is_bound_unasked(world, vm):
         return True
     told = (claims.provenance("ips", binding) for binding in claims.bindings_to(port))
-    return any(each.sequence == 1 or each.log_index < state.cold for each in told)
+    cold = 0 if _has_outlived_a_power_cut(world, vm) else state.cold
+    return any(each.sequence == 1 or each.log_index < cold for each in told)
+
+
+def _has_outlived_a_power_cut(world: World, vm: str) -> bool:
+    """This history ordered its bindings in vain, and since the last cold start every agent has vouched, and every
+    hypervisor has answered one roll call. Vouching alone will not do: an agent that has lost its disk cannot object."""
+    if _has_foreign_binding(world, vm) or not made.all_have_vouched(world):
+        return False
+    return absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round > world.state.cold
 
 
 def _has_foreign_binding(world: World, vm: str, own_after: int = 0) -> bool:
