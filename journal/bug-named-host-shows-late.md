@@ -24,4 +24,4 @@ reads unreachable 7 s after its last message.
 - `Leases.renew` takes any renewal for the newest, since `Renewal` has no number. One that was sent before the host fell silent erases the deadlines,
   and gives the dead gateway a whole lease from its arrival. The leader could ignore a renewal that is older than one it has counted, though `ProbeStore` sends number 0.
 
-**Test.** `tests/outsider/test_named_host_shows_late.py`, two strict expected failures. They need `ROLLCALL_ALL_ESTATES=1`.
+**Test.** `tests/sim/test_named_host_shows_late.py`, on a simulated clock: two strict expected failures, and their controls. The finder's test was timed by the wall clock.
