@@ -10,6 +10,11 @@ If no scan fails, the host stays unreachable throughout. Provisions ask the host
 
 **Cause.** An agent that sees again says `Hello` on the same link. `GatewayCore._hello` opens a new connection, which the store takes as not quiet.
 But `peer.quiet` stays true, since the agent is still late. `_look_after` logs `Quiet` only when that flag changes, and `_doubts` takes the leader to
-know already. So nothing ends it before `DROP_AFTER_S`. `_hello` could log `Quiet` again for a peer that is quiet.
+know already. So nothing ends it before `DROP_AFTER_S`.
 
-**Test.** `tests/outsider/test_late_host_stays_reachable.py`, a strict expected failure. It needs `ROLLCALL_ALL_ESTATES=1`.
+**Fix.** `_hello` logs `Quiet` for the new connection if the peer is quiet. Stored logs mean what they did.
+
+**Cost.** One more item for such a `Hello`. The host stays unreachable until its messages are prompt again, as it does when no scan fails.
+
+**Test.** `test_a_late_agent_that_sees_again_is_quiet_on_its_new_connection_too` in `tests/agent/test_gateway.py`, which failed before. The finder's case on real processes
+passed with the fix. It went by the wall clock, so it is not kept.

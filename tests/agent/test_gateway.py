@@ -148,6 +148,21 @@ def test_an_agent_whose_messages_are_all_20_seconds_late_gets_through():
     assert world.store.rows["hv"] == agent.machine.rows and len(agent.did(Dial)) == 1
 
 
+def test_a_late_agent_that_sees_again_is_quiet_on_its_new_connection_too():
+    world, agent = fleet()
+    agent.late_s = 10.5
+    world.run(15)
+    agent.machine.blind = "its scan fails"
+    world.run(10)
+    agent.machine.blind = ""
+    world.run(40)
+    first, second = (item.connection for item in world.store.logged(Opened))
+    assert world.store.logged(Quiet) == [Quiet(first, True), Quiet(second, True)]
+    agent.late_s = 0
+    world.run(15)
+    assert world.store.logged(Quiet)[-1] == Quiet(second, False)
+
+
 def test_an_agent_that_speaks_again_hears_the_call_it_missed():
     world, agent = fleet()
     agent.late_s = 8

@@ -245,6 +245,8 @@ class GatewayCore:
         mark = self._log(peer, opened)
         peer.visit = Visit(self._connections, hello.attempt, mark, hello.index)
         self._by_connection[self._connections] = peer
+        if peer.quiet:  # The store takes a new connection for a prompt one.
+            self._set_quiet(peer, True)
 
     def _judged(self, declined: wire.Declined, visit: Visit) -> wire.Declined:
         """With the verdict in place of the evidence. A store with no secret gave no receipts, and asks for none."""
