@@ -12,3 +12,6 @@ Beside a stateful IPv6 subnet, DHCP stays off.
 or if the network has no DHCP port. Here neither holds.
 
 **Test.** `test_dhcp_that_was_switched_off_stays_off` in tests/real/cloud/test_settings_shown.py.
+`test_dhcp_stays_off_beside_slaac` in tests/openstack/test_settings_shown.py.
+
+**Fix.** A server with no list is judged by its own addresses, as on a routed network: it has one in each subnet that it serves. It costs nothing.

@@ -18,3 +18,13 @@ dnsmasq has the same range for a stateless subnet as for a stateful one, and `Ne
 
 **Test.** `test_dhcp_goes_on_naming_a_gateway_outside_the_range` and `test_a_new_port_has_the_address_that_its_guest_will_configure`
 in tests/real/cloud/test_settings_shown.py. They pass for subnets that the dump has. The lab's guests have no operating system, so no renewal was seen.
+The quick tests are in tests/openstack/test_settings_shown.py.
+
+**Fix.** Agents list gateways in the order of the ranges, so lists of equal length pair up. That also corrects a gateway of the dump's that lies outside its range.
+If they do not pair up, and a gateway lies outside every range, the DHCP agents must stay stopped.
+A newer /64 is stateless if neutron's own port has an EUI-64 address in it or, where none is seen, every guest has. An older port gets the address that follows from its MAC.
+The report names each newer subnet that is left with no gateway or no IPv6 mode.
+
+**Cost.** That one refusal, and one for a gateway outside its range that has been removed.
+
+**Limit.** No report tells a subnet with no gateway from one that shares the gateway inside a sibling's range. It gets none, and the report says so.

@@ -18,3 +18,12 @@ A VM on a volume names no image, so its rebuild is noticed only if its buses, ca
 The agent leaves out a topology with one core for each socket, and the repair takes that for whatever the flavor gives.
 
 **Test.** `test_a_hard_reboot_builds_the_same_machine` in tests/real/cloud/test_settings_shown.py. It passes for the same changes before the dump.
+The quick tests are in tests/openstack/test_settings_shown.py.
+
+**Fix.** A resized VM gets its topology too, and the agent reports every topology of more than one CPU. A domain that is newer than its launch is compared with its record
+in what only an image or a flavor gives: a guest agent, a watchdog, a boot menu, a hidden hypervisor, and gained Hyper-V features or queues. A difference locks the VM.
+Comparing all `features` would lock unchanged VMs after a hard reboot, since a host's settings add some. SPICE adds a channel, so the agent now reports `guest_agent`.
+
+**Cost.** One more attribute on a VM with several CPUs, and one on a VM with a guest agent. An older agent reports neither.
+
+**Limit.** A rebuild that names no other image still goes unnoticed if it changes only something else, such as the topology or the video card.

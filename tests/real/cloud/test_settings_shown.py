@@ -84,22 +84,18 @@ def repaired(cloud, operator):
     return tenant
 
 
-def known(case, name):
-    return pytest.param(case, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/{name}.md"))
-
-
-@pytest.mark.parametrize("name", ["beside-stateful", known("beside-slaac", "bug-dhcp-comes-back-beside-slaac")])
+@pytest.mark.parametrize("name", ["beside-stateful", "beside-slaac"])
 def test_dhcp_that_was_switched_off_stays_off(repaired, name):
     assert not repaired.api.get("network", f"/subnets/{repaired.subnets[name]}")["enable_dhcp"]
     assert not repaired.is_served(name)
 
 
-@pytest.mark.parametrize("time", ["earlier", known("later", "bug-newer-subnet-loses-its-settings")])
+@pytest.mark.parametrize("time", ["earlier", "later"])
 def test_dhcp_goes_on_naming_a_gateway_outside_the_range(repaired, time):
     assert f"option:router,{OUTSIDE}" in repaired.options(f"gateway-{time}")
 
 
-@pytest.mark.parametrize("time", ["earlier", known("later", "bug-newer-subnet-loses-its-settings")])
+@pytest.mark.parametrize("time", ["earlier", "later"])
 def test_a_new_port_has_the_address_that_its_guest_will_configure(repaired, time):
     port = repaired.create_port(repaired.networks[f"stateless-{time}"])
     six = [ipaddress.ip_address(each["ip_address"]) for each in port["fixed_ips"] if ":" in each["ip_address"]]
@@ -107,7 +103,7 @@ def test_a_new_port_has_the_address_that_its_guest_will_configure(repaired, time
 
 
 @pytest.mark.parametrize("part", CHANGED)
-@pytest.mark.parametrize("time", ["earlier", known("later", "bug-unseen-change-of-hardware")])
+@pytest.mark.parametrize("time", ["earlier", "later"])
 def test_a_hard_reboot_builds_the_same_machine(repaired, time, part):
     """A repair may also lock the VM, and then nobody reboots it."""
     assert repaired.machine(f"{part}-{time}")[part] == CHANGED[part]

@@ -50,7 +50,7 @@ class Assignments:
             if where != "flows" and self._is_replaced(row, ip, leases):
                 continue
             # The firewall shows an added address just like a shared one. DHCP can tell them apart.
-            is_own = (is_new and not fact["network"]) or self.is_leased(row, ip)
+            is_own = (is_new and not fact["network"]) or self.is_leased(row, ip) or self._is_derived(row, ip)
             if is_own and self.addresses.give(row, ip, take=False):
                 continue
             if is_own:
@@ -95,6 +95,11 @@ class Assignments:
     def _is_stateless(self, row: schema.Port, ip: str) -> bool:
         subnet = self.addresses.networks.subnet_of(row.network_id, ip)
         return subnet is not None and subnet.is_stateless
+
+    def _is_derived(self, row: schema.Port, ip: str) -> bool:
+        """neutron gives every port of a network its address in a new stateless subnet, and DHCP lists none of them."""
+        subnet = self.addresses.networks.subnet_of(row.network_id, ip)
+        return subnet is not None and subnet.derives(ip, row.mac_address) and not self._passes(row, ip, "")
 
     def _is_replaced(self, row: schema.Port, ip: str, leases: set[str]) -> bool:
         """Whether DHCP gives the port another address of that family, and would list this one if the port had it."""

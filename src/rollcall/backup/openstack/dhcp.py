@@ -32,18 +32,23 @@ def compare_dhcp(work: Work, networks: Networks) -> None:
         range_, network = ipaddress.ip_network(row.cidr, strict=False), row.network_id
         if not (_would_be_listed(row, range_) and served_by[row.id] and served_by[row.id] <= sure):
             continue
-        if own := spaces[network]:
-            if len(networks.by_id[network].segments) > 1:
-                _compare_routed(work, networks, row, {hosts[host]["host"] for host in served_by[row.id]})
-            elif all(space.live and not _serves(space, range_) for space in own):
+        own = spaces[network]
+        if own and len(networks.by_id[network].segments) <= 1:
+            if all(space.live and not _serves(space, range_) for space in own):
                 _switch_off(work, networks, row)
-        elif network in has_guests and network not in has_server:
+        elif own or network in has_server:
+            _compare_addresses(work, networks, row, {hosts[host]["host"] for host in served_by[row.id]})
+        elif network in has_guests:
             _keep_stopped(work, row)
     _compare_ovn(work, networks)
 
 
-def _compare_routed(work: Work, networks: Networks, row: schema.Subnet, hosts: set[str]) -> None:
-    """The export has only one server's list, and neutron tells a server only of changes in its own segment."""
+def _compare_addresses(work: Work, networks: Networks, row: schema.Subnet, hosts: set[str]) -> None:
+    """Goes by the servers' own addresses, where no list of ranges tells.
+
+    The export has only one server's list, and neutron tells a server only of changes in its own segment. A server that
+    is left with SLAAC subnets alone has no list.
+    """
     evidence, range_ = work.evidence, ipaddress.ip_network(row.cidr, strict=False)
     servers = evidence.dhcp_servers.get(row.network_id, set())
     if not servers or any(ipaddress.ip_address(ip) in range_ for _, ip in servers):

@@ -26,6 +26,7 @@ SEGMENT_TABLES = {
 }
 TUNNELS = ("vxlan", "geneve", "gre")
 OVNS_OWN: Place = ("geneve", "", "")
+_EUI_64 = b"\xff\xfe"  # Stands between the halves of a MAC, in the address that follows from it.
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +44,13 @@ class Subnet:
 
     def __contains__(self, ip: str) -> bool:
         return ipaddress.ip_address(ip) in self.range
+
+    def derives(self, ip: str, mac: str) -> bool:
+        """Whether it is the address that a card with this MAC has here."""
+        if not self.is_stateless:
+            return False
+        own = ipaddress.ip_address(ip).packed[8:]
+        return own[3:5] == _EUI_64 and bytes([own[0] ^ 2, *own[1:3], *own[5:]]).hex(":") == mac.lower()
 
 
 @dataclass(frozen=True, slots=True)
@@ -220,9 +228,36 @@ class Networks:
                 if space.live and f"={cidr} " in as_reported(space, "neutron_subnets") + " ":  # DHCP serves it.
                     self._correct_subnet(overlapping[0], space)
             else:
-                gateway = next((ip for ip in space["gateways"].split() if ipaddress.ip_address(ip) in range_), "")
                 uuid = ids.get(cidr) or derived_id("subnet", space["network"], cidr)
-                self._add_subnet(Subnet(uuid, space["network"], range_, gateway, derived_id("ipam", uuid)))
+                gateway, is_stateless = self._gateway_of(space, range_), self._is_stateless(space, range_, ports)
+                ipam = derived_id("ipam", uuid)
+                self._add_subnet(Subnet(uuid, space["network"], range_, gateway, ipam, is_stateless))
+
+    def _gateway_of(self, space: Fact, range_: Range) -> str:
+        """That of a newer subnet."""
+        if named := _paired_gateway(space, range_):
+            return named
+        if inside := [ip for ip in space["gateways"].split() if ipaddress.ip_address(ip) in range_]:
+            return inside[0]
+        ranges = [ipaddress.ip_network(cidr, strict=False) for cidr in space["cidrs"].split()]
+        named_ips = map(ipaddress.ip_address, as_reported(space, "gateways").split())
+        if outside := [str(ip) for ip in named_ips if not any(ip in each for each in ranges)]:
+            why = f"the subnet for {range_} gets no gateway, but they may name {' or '.join(outside)}"
+            self.work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {space['network']}: {why}")
+        return ""
+
+    def _is_stateless(self, space: Fact, range_: Range, ports: list[Fact]) -> bool:
+        """DHCP has the same range in either mode. But nobody chooses the address of neutron's own port."""
+        if range_.version != 6 or range_.prefixlen != 64:
+            return False
+        evidence = self.work.evidence
+        own = [ip for _, ip in evidence.dhcp_servers.get(space["network"], ())]
+        own += [each["ip"] for each in (evidence.metadata or {}).get(space["subnet"], ())]
+        guests = (evidence.addresses_by_port.get(port["port"], ()) for port in ports if port["vm"])
+        for ips in (own, [each.ip for held in guests for each in held if each.claimed]):
+            if inside := [ip for ip in map(ipaddress.ip_address, ips) if ip in range_]:
+                return all(ip.packed[11:13] == _EUI_64 for ip in inside)
+        return False
 
     def _hold_ports_in(self, range_: Range, ports: list[Fact]) -> None:
         """The subnet was made anew with another size. DHCP would give its guests the old one's mask, or nothing."""
@@ -256,14 +291,15 @@ class Networks:
         if subnet.id in self._without_dhcp and (not is_hearsay or any(ip in subnet for _, ip in servers)):
             self.work.change(Topic.CORRECTED, f"{about} has DHCP")
             self.sql.update("subnets", {"id": subnet.id}, {"enable_dhcp": 1})
-        named = [ip for ip in as_reported(space, "gateways").split() if ip in subnet]
+        listed = as_reported(space, "gateways").split()
+        named = _paired_gateway(space, subnet.range).split() or [ip for ip in listed if ip in subnet]
         # For want of a gateway, DHCP names the next hop of a default route. It names none for IPv6.
         is_a_route = not subnet.gateway and all((subnet.id, ip) in self._next_hops for ip in named)
         if subnet.range.version == 6 or subnet.gateway in named or is_a_route:
             return
         if len(named) == 1:
             self._change_gateway(subnet, named[0])
-        elif subnet.gateway in subnet if subnet.gateway else named:
+        elif named or (subnet.gateway and subnet.gateway not in listed):
             why = f"{about} keeps gateway {subnet.gateway or 'none'}, but they name {' and '.join(named) or 'none'}"
             self.work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {subnet.network}: {why}")
 
@@ -288,13 +324,20 @@ class Networks:
         self.subnets[subnet.space].append(subnet)
         self.links[subnet.id] = subnet.ipam
         self.work.change(Topic.ADDED, f"subnet {subnet.id} ({subnet.range})")
-        self.work.note(
-            Topic.LOST, f"Subnet {subnet.id} ({subnet.range}) has lost its name, pools, DNS servers and routes."
-        )
+        lost = "has lost its name, pools, DNS servers and routes."
+        if subnet.range.version == 6:
+            lost += (
+                " Its IPv6 modes are inferred from its addresses." if subnet.is_stateless else " It has no IPv6 mode."
+            )
+        if not subnet.gateway:
+            lost += " It has no gateway: set one if it had."
+        self.work.note(Topic.LOST, f"Subnet {subnet.id} ({subnet.range}) {lost}")
         project = self.by_id[subnet.network].row.project_id
         row = {"id": subnet.id, "name": "", "project_id": project, "network_id": subnet.network, "enable_dhcp": 1}
         shape = {"ip_version": subnet.range.version, "cidr": str(subnet.range), "gateway_ip": subnet.gateway or None}
-        insert_resource(self.sql, "subnets", {**row, **shape}, self.revision)
+        # The mode of advertising acts only on a router, which cannot be added without it.
+        modes = dict.fromkeys(("ipv6_address_mode", "ipv6_ra_mode") if subnet.is_stateless else (), "dhcpv6-stateless")
+        insert_resource(self.sql, "subnets", {**row, **shape, **modes}, self.revision)
         self.sql.insert("ipamsubnets", {"id": subnet.ipam, "neutron_subnet_id": subnet.id})
         for first, last in _pools(subnet):
             self._add_pool(subnet, first, last)
@@ -309,6 +352,17 @@ class Networks:
 def as_reported(space: Fact, column: str) -> str:
     """An export fills in from the backup what an agent leaves empty."""
     return "" if column in space["from_backup"].split() else space[column]
+
+
+def _paired_gateway(space: Fact, range_: Range) -> str:
+    """Agents list gateways in the order of the ranges, each once. So the lists pair up if they are equally long."""
+    ranges = [ipaddress.ip_network(cidr, strict=False) for cidr in as_reported(space, "cidrs").split()]
+    gateways = as_reported(space, "gateways").split()
+    if len(ranges) != len(gateways) or range_ not in ranges:
+        return ""
+    paired = gateways[ranges.index(range_)]
+    inside = [ip for ip in gateways if ipaddress.ip_address(ip) in range_]
+    return paired if paired in inside or not inside else ""
 
 
 def _name(network: str) -> str:
@@ -336,6 +390,6 @@ def _pools(subnet: Subnet) -> list[tuple[str, str]]:
     """As neutron makes them by default: every host address but the gateway."""
     base = int(subnet.range.network_address)
     first, last = 1, subnet.range.num_addresses - (2 if subnet.range.version == 4 else 1)
-    gateway = int(ipaddress.ip_address(subnet.gateway)) - base if subnet.gateway else 0
+    gateway = int(ipaddress.ip_address(subnet.gateway)) - base if subnet.gateway and subnet.gateway in subnet else 0
     spans = ((first, min(gateway - 1, last)), (gateway + 1, last))
     return [(str(subnet.range[low]), str(subnet.range[high])) for low, high in spans if low <= high]

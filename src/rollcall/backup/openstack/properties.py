@@ -31,6 +31,15 @@ _UNREPORTED = (
     *("image_hw_time_hpet", "image_hw_emulation_architecture"),
     *(f"image_hw_cpu_{limit}{part}" for limit in ("", "max_") for part in ("sockets", "cores", "threads")),
 )
+# Only an image, or else this extra spec, gives a domain these. A host's settings and libvirt may add any other.
+_EXTRA_SPECS = {
+    "image_hw_watchdog_action": "watchdog_action",
+    "image_hw_boot_menu": "boot_menu",
+    "image_img_hide_hypervisor_id": "hide_hypervisor_id",
+    _QUEUES: "vif_multiqueue_enabled",
+}
+_GUEST_AGENT = "image_hw_qemu_guest_agent"
+_ON = ("1", "t", "true", "y", "yes", "on", "reset", "poweroff", "pause", "none")  # The last four are a watchdog's.
 _USUAL = {"image_hw_video_model": "virtio", "image_hw_input_bus": "usb", "image_os_type": "linux"}
 
 
@@ -57,6 +66,24 @@ def unproven(vm: Fact, recorded: dict[str, str]) -> list[str]:
 def added_to_cards(ports: list[Fact], recorded: dict[str, str]) -> list[str]:
     has_queues = any(_SHOWN_AS[_QUEUES] in port["features"].split() for port in ports)
     return ["cards with several queues"] * (has_queues and _QUEUES not in recorded)
+
+
+def left_to_flavor(flavor: str) -> list[str]:
+    """Those that the extra specs of a record's own flavor, given as JSON, have a say in."""
+    return [key for key, spec in _EXTRA_SPECS.items() if spec in flavor]
+
+
+def differing(vm: Fact, ports: list[Fact], recorded: dict[str, str], of_flavor: list[str]) -> list[str]:
+    """Those that only the domain has, or only the record: it was rebuilt, though it names no other image."""
+    features = {word for fact in (vm, *ports) for word in fact["features"].split()}
+    keys = [key for key in _EXTRA_SPECS if key not in of_flavor]
+    gained = [key for key in (*keys, "image_os_type") if _SHOWN_AS[key] in features]
+    if "q35" in vm["machine_type"]:  # libvirt 9.1 and later list that machine's built-in watchdog.
+        gained = [key for key in gained if key != "image_hw_watchdog_action"]
+    gained += [_GUEST_AGENT] * (vm["guest_agent"] == "true")  # SPICE has a channel too.
+    asked = [key for key in (*keys, _GUEST_AGENT) if key != _QUEUES and recorded.get(key, "").lower() in _ON]
+    lost = [key for key in asked if _SHOWN_AS[key] not in features and names_features(vm)]
+    return [key.removeprefix("image_") for key in (*(key for key in gained if key not in recorded), *lost)]
 
 
 def names_features(vm: Fact) -> bool:

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from rollcall.backup.openstack import images, instances, properties, schema, understood
 from rollcall.backup.openstack.databases import Database, is_deleted
 from rollcall.backup.openstack.evidence import Fact
-from rollcall.backup.openstack.flavors import Flavors
+from rollcall.backup.openstack.flavors import Flavor, Flavors
 from rollcall.backup.openstack.hosts import Hypervisor, Hypervisors
 from rollcall.backup.openstack.instances import GONE
 from rollcall.backup.openstack.locks import HARMLESS_TASKS, Locks
@@ -49,11 +49,14 @@ class Servers:
         self.own_buses: dict[str, dict[str, str]] = defaultdict(dict)  # Theirs, by device.
         self.derived: dict[str, Derived] = {}
         self.deleted_flavors: dict[str, str] = {}  # Their names, by VM.
+        self.left_to_flavor: dict[str, list[str]] = {}  # Image properties, by VM.
         for cell in self.cell_ids:
             for extra in cell.rows(schema.InstanceExtra):
                 if (vm := extra.instance_uuid) in self.rows and vm in work.evidence.vms:
                     if any(derived := Derived.of(extra)):
                         self.derived[vm] = derived
+                    if overruled := properties.left_to_flavor(extra.flavor):
+                        self.left_to_flavor[vm] = overruled
                     if self.flavors.lacks(self.rows[vm][1]):
                         self.deleted_flavors[vm] = flavor_name(extra)
             for note in cell.current(schema.SystemMetadata):
@@ -237,10 +240,12 @@ class Servers:
         if row.image_ref and fact["image"] not in ("", row.image_ref):
             changes |= {"image_ref": fact["image"], "kernel_id": "", "ramdisk_id": ""}
             hardware |= instances.image_metadata(fact)
-        if is_rebuilt and not is_rescued:
-            if hardware or not self._was_only_unshelved(row):
-                hardware |= self._former_properties(fact, "image_ref" in changes or "image_hw_machine_type" in hardware)
+        if is_rebuilt and not is_rescued and (hardware or not self._was_only_unshelved(row)):
+            hardware |= self._former_properties(fact, "image_ref" in changes or "image_hw_machine_type" in hardware)
+        if (is_rebuilt or resized) and not is_rescued:
             hardware |= instances.shape_of(fact, flavor, recorded)
+        if not (is_rebuilt or is_rescued) and images.is_newer_than(fact, row.launched_at):
+            self._check_properties(fact, ports, flavor if resized else None)
         if "image_os_type" in hardware:
             changes["os_type"] = None
         if instances.config_drive(fact) and not row.config_drive:  # A new image may have demanded one.
@@ -273,6 +278,14 @@ class Servers:
         if resized or not is_placed:
             resources = flavor.resources(from_volume=not fact["image"])
             self.placement.put(server, hypervisor.provider, resources, resized=resized)
+
+    def _check_properties(self, fact: Fact, ports: list[Fact], new_flavor: Flavor | None) -> None:
+        """A VM on a volume names no image, and an image's properties can change. So a rebuild may show only here."""
+        vm = fact["vm"]
+        of_flavor = properties.left_to_flavor(" ".join(new_flavor.extra_specs)) if new_flavor else []
+        of_flavor += self.left_to_flavor.get(vm, [])
+        if differing := properties.differing(fact, ports, self.hardware.get(vm, {}), of_flavor):
+            self.work.doubt(vm, Doubt.INEXACT, f"not restored: its domain and record differ in {', '.join(differing)}")
 
     def _was_only_unshelved(self, row: schema.Instance) -> bool:
         """Whether the other image that its domain names is a snapshot, so that it has no former image."""

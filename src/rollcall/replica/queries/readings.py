@@ -26,7 +26,7 @@ _MARKS = frozenset(
     {"witness", "held", "seen", "via", "needs_witness", "unseen", "unsure", "unsure_why", "cannot", "ghost_ports"}
     | {"leftover", "rescued", "saved", "features", "cut_off", "unclaimed", "allowed_ranges", "trunk_parent"}
     | {"bases", "shareable", "readonly", "alias_of", "exports", "exact_pairs", "unpaired", "omits", "renumbered"}
-    | {"cpu_topology", "video_model"}
+    | {"cpu_topology", "video_model", "guest_agent"}
 )
 
 

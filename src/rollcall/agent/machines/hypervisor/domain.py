@@ -114,10 +114,12 @@ def parse(xml: str, power: str) -> Domain:
 
 
 def _unusual_shape(root: Element) -> Fields:
-    """Unless told otherwise, nova gives each CPU a socket, and the guest a virtio video card."""
+    """Unless told otherwise, nova gives the guest a virtio video card and no channel for a guest agent."""
     topology = [_attribute(root, "cpu/topology", part) or "1" for part in ("sockets", "cores", "threads")]
     video = _attribute(root, "devices/video/model", "type")
-    shape = {"cpu_topology": " ".join(topology)} if topology[1:] != ["1", "1"] else {}
+    shape = {"cpu_topology": " ".join(topology)} if topology != ["1", "1", "1"] else {}
+    if root.find("devices/channel/target[@name='org.qemu.guest_agent.0']") is not None:
+        shape["guest_agent"] = flag(True)
     return shape | ({"video_model": video} if video not in ("", "virtio") else {})
 
 
