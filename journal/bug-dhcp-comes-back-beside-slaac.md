@@ -15,3 +15,5 @@ or if the network has no DHCP port. Here neither holds.
 `test_dhcp_stays_off_beside_slaac` in tests/openstack/test_settings_shown.py.
 
 **Fix.** A server with no list is judged by its own addresses, as on a routed network: it has one in each subnet that it serves. It costs nothing.
+
+**Not confirmed in the lab.** The one run with the fix, on an overloaded machine, applied the repair and then timed out while neutron's switch agent started. It reached no assertion.

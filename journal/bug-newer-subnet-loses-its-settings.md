@@ -28,3 +28,5 @@ The report names each newer subnet that is left with no gateway or no IPv6 mode.
 **Cost.** That one refusal, and one for a gateway outside its range that has been removed.
 
 **Limit.** No report tells a subnet with no gateway from one that shares the gateway inside a sibling's range. It gets none, and the report says so.
+
+**Not confirmed in the lab.** The one run with the fix, on an overloaded machine, applied the repair and then timed out while neutron's switch agent started. It reached no assertion.

@@ -27,3 +27,5 @@ Comparing all `features` would lock unchanged VMs after a hard reboot, since a h
 **Cost.** One more attribute on a VM with several CPUs, and one on a VM with a guest agent. An older agent reports neither.
 
 **Limit.** A rebuild that names no other image still goes unnoticed if it changes only something else, such as the topology or the video card.
+
+**Not confirmed in the lab.** The one run with the fix, on an overloaded machine, applied the repair and then timed out while neutron's switch agent started. It reached no assertion.
