@@ -2,7 +2,9 @@
 
 import pytest
 
-from tests.sim.test_change_shows_late import POLL_S, PROMISED_S, just_after_an_answer
+from rollcall.gateway.core.effects import ProbeStore, Submit
+from rollcall.model.protocol.gateway import LEASE_S, Renew
+from tests.sim.test_change_shows_late import POLL_S, PROMISED_S, just_after_an_answer, stays_live
 
 DIES_AFTER_S, DELIVERS_AFTER_S = 3.35, 5.95  # From the host's last message.
 OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-named-host-shows-late.md")
@@ -32,7 +34,7 @@ def test_the_gateway_dies_with_a_replica(victim):
     assert seconds_stale(sim, hung_at) <= PROMISED_S
 
 
-@pytest.mark.parametrize("delivers", [False, pytest.param(True, marks=OPEN)])
+@pytest.mark.parametrize("delivers", [False, True])
 def test_the_gateway_leaves_a_stalled_link_and_dies(delivers):
     sim, gateway = just_after_an_answer(gateways=1)
     (peer,) = (peer for peer in gateway.core.peers.values() if peer.host == "hv1")
@@ -46,3 +48,48 @@ def test_the_gateway_leaves_a_stalled_link_and_dies(delivers):
     if delivers:
         sim.network.cut.remove(link)
     assert seconds_stale(sim, hung_at) <= PROMISED_S
+
+
+def renewals_of(sim, gateway, seconds):
+    """All that it sends meanwhile, each with the kind of its effect."""
+    sent, take = [], gateway.core.take_effects
+
+    def watched():
+        for effect in (effects := take()):
+            if isinstance(effect, ProbeStore):
+                sent.append((ProbeStore, effect.renew))
+            elif isinstance(effect, Submit) and isinstance(effect.message, Renew):
+                sent.append((Submit, effect.message))
+        return effects
+
+    gateway.core.take_effects = watched
+    sim.clock.run(seconds)
+    return sent
+
+
+def deliver(sim, renew):
+    store = sim.leader().store
+    store.front.on_gateway(next(sim.ids), renew, store.wall)
+    store.flush()
+
+
+@pytest.mark.parametrize("kind", [Submit, ProbeStore])
+def test_an_overtaken_renewal_does_not_prolong_a_dead_gateways_lease(kind):
+    sim, gateway = just_after_an_answer(gateways=1)
+    sim.network.cut.add((gateway.name, 0))  # It moves, and then probes its first store.
+    old = next(renew for each, renew in renewals_of(sim, gateway, 10) if each is kind)
+    gateway.kill()
+    sim.clock.run(4)
+    deliver(sim, old)
+    sim.clock.run(LEASE_S + 1 - 4)
+    assert sim.read("vm", "v").startswith("unknown")
+
+
+def test_a_renewal_with_no_number_still_counts():
+    """As the probes of earlier releases' gateways have none."""
+    sim, gateway = just_after_an_answer(gateways=1)
+    renew = Renew(gateway.core.uplink.id, 0, gateway.core.uplink.position)
+    gateway.paused_until = sim.clock.now + 30
+    sim.clock.run(4)
+    deliver(sim, renew)
+    stays_live(sim, 5)

@@ -224,8 +224,8 @@ class Uplink:
         if (overdue or self._holding) and now >= self._probed_at + PROBE_AFTER_S:
             self._probe(now)
         if self._store and self._home_at <= now:
-            self._home_at = now + HOME_EVERY_S
-            renew = Renew(self.id, 0, self.position, doubts=self.doubts(now))
+            self._numbers, self._home_at = self._numbers + 1, now + HOME_EVERY_S
+            renew = Renew(self.id, self._numbers, self.position, doubts=self.doubts(now))
             self._effects.append(ProbeStore(self._stores[0], renew))
 
     def _renew(self, now: float) -> None:

@@ -65,6 +65,7 @@ class Renewal(msgspec.Struct, frozen=True, array_like=True):
     awaited: bool = False  # Later reads wait for that entry.
     # Entries for the leader to add after so many seconds, unless another renewal has come. Reads wait for them too.
     fallbacks: tuple[tuple[float, bytes], ...] = ()
+    number: int = 0  # Rises in the order in which the holder sent them. 0: that order is not known.
 
 
 class RenewLease(Message, frozen=True):

@@ -72,7 +72,7 @@ class Front:
             self.to_gateways.append((link, gateway.Pending()))
         data = entries.encode(replace(renew, doubts=()), wall) if renew.logged or renew.behind else b""
         fallbacks = tuple((after_s, _silencing(renew, silent, wall + after_s)) for after_s, silent in renew.doubts)
-        renewal = log.Renewal(renew.gateway, wall, data, bool(renew.behind), fallbacks)
+        renewal = log.Renewal(renew.gateway, wall, data, bool(renew.behind), fallbacks, renew.number)
         self.to_leader.append(log.RenewLease(self._asked, renewal))
 
 

@@ -24,6 +24,7 @@ class _Lease:
     until: float | None = None  # Set at the next tick, since the last one may have been long ago.
     doubted: bool = False  # The log may say that it is silent.
     fallbacks: tuple[tuple[float, bytes], ...] = ()  # Of the latest renewal, and not yet due.
+    number: int = 0  # The highest of the renewals counted.
 
 
 class Leases:
@@ -45,11 +46,17 @@ class Leases:
         self.awaited = self._add("member", leases.encode(leases.Holders(0, None, {}, _A_MOMENT_S, gap)))
 
     def renew(self, renewal: Renewal) -> int:
-        """Returns the index since which this name has held its lease."""
+        """Returns the index since which this name has held its lease.
+
+        A renewal that a later one has overtaken prolongs nothing. It is still confirmed: its holder counts from when it
+        was sent, and the later one has given at least as much.
+        """
         lease = self._held.setdefault(renewal.name, _Lease(self._ended_at, doubted=bool(self._inherited)))
-        lease.until, lease.fallbacks, self._wall = None, renewal.fallbacks, renewal.at
-        if lease.doubted:  # The next leader would go on counting, so the log must hear of this first.
-            lease.doubted, lease.since = False, self._list(self._member.clock)
+        if not renewal.number or renewal.number > lease.number:
+            lease.number = max(lease.number, renewal.number)
+            lease.until, lease.fallbacks, self._wall = None, renewal.fallbacks, renewal.at
+            if lease.doubted:  # The next leader would go on counting, so the log must hear of this first.
+                lease.doubted, lease.since = False, self._list(self._member.clock)
         if renewal.data:
             index = self._add("data", renewal.data)
             self.awaited = index if renewal.awaited else self.awaited
