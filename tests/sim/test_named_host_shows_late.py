@@ -4,7 +4,7 @@ import pytest
 
 from rollcall.gateway.core.effects import ProbeStore, Submit
 from rollcall.model.protocol.gateway import LEASE_S, Renew
-from tests.sim.test_change_shows_late import POLL_S, PROMISED_S, just_after_an_answer, stays_live
+from tests.sim.test_change_shows_late import POLL_S, PROMISED_S, hang_after_renewing, just_after_an_answer, stays_live
 
 DIES_AFTER_S, DELIVERS_AFTER_S = 3.35, 5.95  # From the host's last message.
 OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-named-host-shows-late.md")
@@ -48,6 +48,30 @@ def test_the_gateway_leaves_a_stalled_link_and_dies(delivers):
     if delivers:
         sim.network.cut.remove(link)
     assert seconds_stale(sim, hung_at) <= PROMISED_S
+
+
+@OPEN
+def test_the_gateway_dies_before_it_has_left_the_stalled_link():
+    """Nothing has overtaken its last renewal."""
+    sim, gateway = just_after_an_answer(gateways=1)
+    hung_at, link = hang(sim), (gateway.name, gateway.uplinks[0].other.owner.name)
+    sim.clock.run(DIES_AFTER_S - 1.3)
+    sim.network.cut.add(link)
+    sim.clock.run(1.3)
+    gateway.kill()
+    sim.clock.run(DELIVERS_AFTER_S - DIES_AFTER_S)
+    sim.network.cut.remove(link)
+    assert seconds_stale(sim, hung_at) <= PROMISED_S
+
+
+def test_a_host_that_answers_again_outlasts_an_election_and_a_stall_of_its_gateway():
+    """To the new leader, this looks like a gateway that has died with the old one."""
+    sim, gateway = just_after_an_answer(gateways=1)
+    sim.agents["hv1"].paused_until = sim.clock.now + 3.5
+    sim.clock.run(DIES_AFTER_S)
+    hang_after_renewing(sim, gateway, 4)
+    sim.leader().kill()
+    stays_live(sim, 10)
 
 
 def renewals_of(sim, gateway, seconds):
