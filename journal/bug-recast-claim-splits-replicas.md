@@ -12,4 +12,8 @@ At the restarted one it stays open, and is `uncertain`. A free address of s read
 So a replica that looked before misses t among the `candidates`, and one that looks afresh finds it. Since [a witness makes its subnet a neighbour](bug-stray-witness-and-a-dark-host.md),
 `jobs.reserve` asks for t's proof on the second alone.
 
-**Test.** `tests/outsider/test_recast_claim_splits_replicas.py` is a strict expected failure. It passes with no restart, and on the commit before that change.
+**Fix.** `Claims.made_holds` counts such rows, and `_refresh` starts again when it changes. No other code turns an old row into a witness.
+
+**Cost.** The first question after a claim has become a hold looks up the port of every witness again. That was not timed.
+
+**Test.** `tests/outsider/test_recast_claim_splits_replicas.py`, which failed before.

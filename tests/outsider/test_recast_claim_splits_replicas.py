@@ -2,8 +2,6 @@
 
 import uuid
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, guest, provision, rebuilt, roll_call, setting_up, state
@@ -24,9 +22,6 @@ def machines():
     return hypervisors | {"dhcp": ("switch", {"ips": [lease]}), "sw": ("switch", {"subnets": SUBNETS[:1]})}
 
 
-@pytest.mark.xfail(
-    not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-recast-claim-splits-replicas.md"
-)
 def test_a_restarted_replica_agrees_on_a_provision_after_a_claim_became_a_hold(tmp_path):
     wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s", "ip": IP}
     with rebuilt(tmp_path, machines(), {"subnets": SUBNETS}, dark=["dark"]) as cloud:

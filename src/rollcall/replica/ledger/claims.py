@@ -57,6 +57,7 @@ class Claims(Reported):
         self.redescribed: set[str] = set()  # Subnets whose rows have changed.
         self.watched_keys, self.watched_parents = Watch(), Watch()
         self.numbering = 0  # How often the rows have been renumbered.
+        self.made_holds = 0  # How often an old row has become a witness.
         self.claimed = bytearray()  # For `Claimants`: new claims, as `Revealer.claims` gives them,
         self.unclaimed: set[tuple[int, int]] = set()  # and the subnets and sources of those that are no more.
         self._start_intake()
@@ -321,6 +322,7 @@ class Claims(Reported):
         if role == CLAIM:
             self.note_claims(rows)
         else:
+            self.made_holds += 1
             self.unclaimed.add((self.subnet[claim.number], claim.source.id))
         self.touch_rows("ips", rows)
 

@@ -20,7 +20,8 @@ class HeldAstray:
         self._under = defaultdict[str, set[str]](set)  # By network: the subnets under which its ports have held any.
         self._strays: dict[str, tuple[str, ...]] = {}  # Those of them that state another.
         self._examples: dict[tuple[str, crossings.Place], Key] = {}  # An address that last showed `holds_on`.
-        self._numbering, self._screened = claims.numbering, (0, 0)  # How many addresses and ports it has looked at.
+        self._screened = 0, 0  # How many addresses and ports it has looked at,
+        self._old_rows = claims.numbering, claims.made_holds  # and what would make it look again.
         self._basis: object = None
 
     def find(self, networks: Iterable[str], ip: str) -> list[Claim]:
@@ -56,8 +57,8 @@ class HeldAstray:
 
     def _refresh(self) -> None:
         claims = self._claims
-        if self._numbering != claims.numbering:
-            self._numbering, self._screened = claims.numbering, (0, 0)
+        if self._old_rows != (old_rows := (claims.numbering, claims.made_holds)):
+            self._old_rows, self._screened = old_rows, (0, 0)
         if (lengths := (claims.length("ips"), claims.length("ports"))) != self._screened:
             for name, (network, _) in crossings.held_places(claims, *self._screened):
                 self._under[network].add(name)
