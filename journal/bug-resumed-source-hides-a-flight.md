@@ -11,4 +11,6 @@ Someone resumes what is left on a, and deletes it after a roll call. The VM read
 [the copy is forgotten](bug-deleted-after-an-abort.md). `Notes.unshown_stops` likewise records no pause.
 A migration that is aborted while its source is paused gives the same reports. To count a pause as a break would leave that VM `unknown` once it is deleted.
 
-**Test.** `tests/outsider/test_resumed_source_hides_a_flight.py` is a strict expected failure. With a stopped source the VM reads `unknown`, as it did with a paused one before that fix.
+**Fix.** The change that caused it was [undone](bug-deleted-after-an-abort.md), so its needless `unknown` is back.
+
+**Test.** `tests/outsider/test_resumed_source_hides_a_flight.py`, which failed with that change.

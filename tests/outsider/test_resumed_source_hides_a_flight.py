@@ -1,13 +1,10 @@
 """See journal/bug-resumed-source-hides-a-flight.md. In the control, the source is left stopped, not paused."""
 
-import pytest
-
 from tests.outsider.estate import row
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, guest, roll_call, setting_up
 
 IP, SUBNET = "10.1.0.5", row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
-BUG = "journal/bug-resumed-source-hides-a-flight.md"
 
 
 def web(host, power="running"):
@@ -16,7 +13,6 @@ def web(host, power="running"):
     return tables
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason=BUG)
 def test_a_vm_between_hosts_is_not_absent_once_its_paused_source_is_resumed_and_deleted(tmp_path):
     registrar = {"subnets": [SUBNET], "ips": [row("ips", "s", IP, "port-web", "sw", "false")]}
     hypervisors = {"a": ("hypervisor", web("a")), "b": ("hypervisor", {}), "c": ("hypervisor", {})}

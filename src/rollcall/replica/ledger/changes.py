@@ -10,7 +10,7 @@ from rollcall.model.machine import Why
 from rollcall.model.protocol.agent import Report
 from rollcall.model.tables import COLUMNS, Row, Tables, row_key
 from rollcall.model.travellers import Traveller, travellers
-from rollcall.replica.ledger import aborts, cards, removals, renumbered, stays
+from rollcall.replica.ledger import cards, removals, renumbered, stays
 from rollcall.replica.ledger.absences import NO_PROOF
 from rollcall.replica.ledger.state import Ending, SavedReport, Source
 from rollcall.replica.ledger.world import World
@@ -84,8 +84,6 @@ def _change_rows(world: World, saved: SavedReport) -> None:
     claims, state, report, origin = world.claims, world.state, saved.report, saved.origin
     source, index = state.sources[origin.source], origin.log_index
     state.changed_index = state.index
-    if report.passages:
-        aborts.forget_outlasted(world, source, saved)
     travelled = stays.take_passages(world, source, saved) if report.passages else set()
     if origin.first and not report.departures:  # Nearly every report of a rebuild.
         return claims.add(report.added, origin)

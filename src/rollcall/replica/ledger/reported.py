@@ -55,7 +55,6 @@ class Notes(msgspec.Struct):
     # turns it on, so that the log before it keeps its meaning.
     thorough: bool = False
     across: bool = False  # Likewise: whether each `unbind` is put to `unbinding`, and a `detach` to its volume's node.
-    unshown_stops: dict[str, int] = {}  # By host: the last report within which a VM was stopped and started again.
 
 
 class Reported:
