@@ -77,6 +77,21 @@ def test_but_not_across_a_power_cut(events):
     assert vanished(events).read("vm", "v") == "absent"
 
 
+@pytest.mark.parametrize(
+    ("events", "verdict"),
+    [
+        ("cold report cold advance", "unknown moving"),
+        ("cold report cold cold objection advance", "unknown moving"),
+        ("cold report objection vouching cold advance", "unknown moving"),
+        ("cold report vouching cold objection advance", "absent"),
+        ("cold report vouching advance cold advance", "absent"),
+    ],
+)
+def test_a_further_cold_start_ends_the_doubt_only_if_every_agent_had_vouched(events, verdict):
+    """See journal/bug-second-cut-hides-a-departure.md."""
+    assert vanished(events).read("vm", "v") == verdict
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wiped-host-hides-a-restore.md")
 def test_it_is_moving_too_if_no_agent_remembers_the_lost_history():
     """The log is that of a power cut in the test above, so no rule of the store can pass both."""

@@ -19,6 +19,7 @@ from rollcall.replica.ledger import (
     reports,
     runs,
     sessions,
+    stays,
     terms,
 )
 from rollcall.replica.ledger.decisions import order
@@ -59,6 +60,8 @@ def start_cold(world: World) -> None:
     """Every disk may be old: believe no agent reachable until it vouches for this history."""
     state = world.state
     state.unvouched |= {source.id for source in state.sources.values() if source.reachable}
+    if not state.rolled_back and made.all_have_vouched(world):
+        stays.note_no_loss(world)
     state.cold = state.index
     made.note_never_heard(world)
     for job in state.jobs.values():

@@ -333,7 +333,8 @@ def _succeed(world: World, job: Job, *, is_unordered: bool = False) -> None:
     world.reserved.remove(job)
     del world.state.jobs[job.request.vm]
     digest, lost = terms.digest(job.request), is_unordered or made.is_after_a_loss(world, job)
-    record = Created(digest, sys.intern(job.host), job.ip, job.proof, by_request=True, after_a_loss=lost)
+    index = world.state.index if job.heedful else 0
+    record = Created(digest, sys.intern(job.host), job.ip, job.proof, by_request=True, after_a_loss=lost, index=index)
     for forgotten in remember(world.state.created, job.request.vm, record, MAX_CREATED):
         terms.spend_vm_id(world.state, forgotten)
     _conclude(world, job, None)

@@ -53,6 +53,14 @@ def is_unordered(world: World, job: Job) -> bool:
     return not (_has_ordered_a_create(job) and (job.ip in ips or not ips))
 
 
+def has_half_made(world: World, job: Job) -> bool:
+    """The VM under its id is from its own create, and no lost history can have handed it to a caller."""
+    if not _has_ordered_a_create(job) or is_unordered(world, job) or is_after_a_loss(world, job):
+        return False
+    here, is_marked = world.claims.current("vms", (job.request.vm,)), has_trace(world, job)
+    return bool(here) and all(each.source.host == job.host and (is_marked or _is_unstarted(each.row)) for each in here)
+
+
 def _is_anothers(world: World, job: Job) -> bool:
     """For a job that `is_unordered`. Its VM is older than the request, or has never been reported as it asked."""
     request = job.request
@@ -94,7 +102,10 @@ def may_have_other_maker(world: World, asking: Job) -> bool:
             return True
         in_a_copy = job.revived and not (asking.heedful and _met_only_power_cuts(world, job))
         return in_a_copy or bool(state.rolled_back) or (not job.host and by_a_lost_request(world, asking))
-    return state.created[vm].after_a_loss
+    created = state.created[vm]
+    # A lost history has told it `created` if it had the maker's terms. A store's first cold start loses nothing.
+    is_in_a_copy = bool(state.rolled_back) or max(created.index, state.terms[0][0]) < state.cold_before_advance
+    return created.after_a_loss or (asking.heedful and is_in_a_copy and created.terms == terms.digest(asking.request))
 
 
 def _has_other_terms(world: World, job: Job) -> bool:

@@ -256,6 +256,7 @@ class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
     proof: str
     by_request: bool = False  # Its requests' ids are in `created_terms`. Versions before 0.4.0 kept none.
     after_a_loss: bool = False  # A lost history may have made it, and for another request.
+    index: int = 0  # Of the entry that concluded it. 0 unless its job was `heedful`.
 
 
 class Proof(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):

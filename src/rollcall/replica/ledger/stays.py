@@ -83,14 +83,22 @@ def take_untold(
 
 
 def note_loss(world: World) -> None:
-    """The last cold start was a restore, or nobody can now prove that it was. Some hosts may have reported before,
-    and one with an old or empty disk would not have objected."""
+    """A cold start that not every agent has vouched for was a restore, or nobody can now prove that it was. Some
+    hosts may have reported before, and one with an old or empty disk would not have objected."""
     for table, itineraries in world.state.itineraries.items():
         for name, itinerary in itineraries.items():
             for stay in itinerary.stays:
-                if stay.in_a_loss and not stay.why and stay.left > world.state.cold:
+                if stay.in_a_loss and not stay.why and stay.left:
                     stay.why, stay.wary, stay.came_after = flights.MIDWAY, True, stay.after
                     world.claims.touch(table, (name,))
+
+
+def note_no_loss(world: World) -> None:
+    """Every agent has vouched for the history so far, so a later loss casts no doubt on what has vanished by now."""
+    for itineraries in world.state.itineraries.values():
+        for itinerary in itineraries.values():
+            for stay in itinerary.stays:
+                stay.in_a_loss &= bool(stay.why)
 
 
 def _spans_a_loss(world: World, source: Source, cold: int) -> bool:

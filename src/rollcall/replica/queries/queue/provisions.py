@@ -10,6 +10,7 @@ from rollcall.replica.queries.queue.items import command, make_item
 _ADVICE = [
     "What each has reserved stays reserved. One whose VM is reported whole and running clears by itself.",
     "Otherwise delete whatever it has half made. Once you know that no VM of it runs anywhere, `abandon` it.",
+    "If no deletion is offered, a VM with its id may be somebody else's. `abandon` leaves that VM as it is.",
 ]
 
 
@@ -19,7 +20,6 @@ def provision_items(world: World) -> Iterator[QueueItem]:
     named = [job.request.vm for job in doubted[:3]]
     evidence = [f"VM {job.request.vm}: {job.doubt}." for job in doubted[:3]] + _ADVICE
     commands = [command("explain", "vm", named[0])]
-    own = [job.request.vm for job in doubted[:3] if made.may_be_its_own(world, job)]
-    commands += [command("plan", "delete", vm) for vm in own if world.claims.current("vms", (vm,))]
+    commands += [command("plan", "delete", job.request.vm) for job in doubted[:3] if made.has_half_made(world, job)]
     title = f"Provisions that may or may not have made a VM: {len(doubted):,}"
     yield make_item("uncertain-provisions", "", title, evidence, commands + [command("abandon", vm) for vm in named])
