@@ -12,4 +12,4 @@ It is refused once every hypervisor has answered, and no deletion is offered.
 
 **Test.** `test_a_request_for_an_older_vms_id_is_not_taken_to_have_made_that_vm` in tests/ledger/test_grants.py. The seed now passes.
 
-**Cost.** None. A VM that is newer than the backup and first reported after the request still leaves the request to `abandon`.
+**Cost.** None. A VM that is newer than the backup and first reported after the request still leaves the request to `abandon`, but [is not offered for deletion](bug-queue-offers-anothers-vm.md).
