@@ -1,0 +1,18 @@
+# The repair gives a silent host's renumbered guest its former address
+
+**Found by** an independent tester (a model), whose part was the newest fixes of the OpenStack repair. Open.
+
+**How it shows.** A port's fixed address is changed after the dump, and its host is silent during the repair. DHCP's agent reports the new address under the port's MAC.
+After the repair, dnsmasq offers that MAC only the former address, which its host's firewall does not pass, so the guest is cut off when it renews.
+The report says that the port may have been renumbered only if a rule names its group, and asks for no DHCP agent to stay stopped.
+
+It does not end when the host reports. The second repair gives the port both addresses and locks the VM. dnsmasq then lists both, and rules for its group admit both.
+
+**Promise.** 1 and 3: nothing running is renumbered, and the backup never overwrites an agent's report.
+
+**Cause.** `Assignments.repair` follows DHCP only for reported ports, and `Ports._add_stand_ins` skips the entry because the dump's port has that MAC.
+In the second repair, `Assignments._drop_stale` keeps the former address because DHCP lists it, which the first repair brought about.
+
+**What to do.** Before the DHCP agents start, compare their `host` files with the unseen ports, and correct those. This was not run.
+
+**Test.** `test_dhcp_offers_a_guest_just_the_address_that_it_has` in tests/real/cloud/test_withheld_member.py. Its `renumbered` cases are expected to fail, and `steady` passes.
