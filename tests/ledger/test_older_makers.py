@@ -8,16 +8,20 @@ from rollcall.replica.ledger import entries
 from rollcall.replica.ledger.proofs import port_id
 from tests.ledger.desk import new_id, rows
 from tests.ledger.test_grants import IP, advance, cloud, come_back, new_term, obey, said, sent
-from tests.ledger.test_lost_history import ending, restored
+from tests.ledger.test_lost_history import ending, never_heard, restored
 
 VM = new_id("web")
+IMPLIED = {"base": {"features": "backing-store"}, "alias": {"alias_of": "v"}}
 
 
-def report_the_vm(desk, **reported):
+def report_the_vm(desk, volumes="", **reported):
     cells = {"vm": VM, "port": port_id(VM), "host": "a", "subnet": "s", "ip": IP, "power": "running"}
     cells |= {"vcpus": "2", "ram_mb": "1024"} | reported
     desk.connect("a")
-    desk.report("a", rows(**{t: [{c: cells.get(c, "") for c in COLUMNS[t]}] for t in ("vms", "ports", "ips")}))
+    tables = {t: [{c: cells.get(c, "") for c in COLUMNS[t]}] for t in ("vms", "ports", "ips")}
+    if volumes:
+        tables["attachments"] = [{"volume": v, "vm": VM, "host": "a"} | IMPLIED.get(v, {}) for v in volumes.split()]
+    desk.report("a", rows(**tables))
 
 
 def after_a_restore():
@@ -99,3 +103,122 @@ def test_a_rival_of_an_open_request_is_refused_only_once_every_agent_has_vouched
     if story == "a has the VM":
         report_the_vm(desk, vcpus="3")
     assert said(desk, desk.ask("web", vcpus=3)).startswith("refused" if story == "all vouch" else "uncertain")
+
+
+def ask(desk, heedful=True, **terms):
+    """Without `heedful`, as in an older log."""
+    fields = {"request": f"at-{desk.world.state.index}", "vm": VM, "subnet": "s", "vcpus": 2, "ram_mb": 1024} | terms
+    desk.commit(entries.Ask(request := requests.Provision(**fields), wary=True, heedful=heedful))
+    return request
+
+
+def assert_only_an_older_log_refuses(desk):
+    desk.restart()
+    assert said(desk, ask(desk, vcpus=3)) == "uncertain history-lost"
+    assert said(desk, ask(desk, heedful=False, vcpus=3)) == "refused vm-exists"
+
+
+def test_a_vm_that_is_older_than_the_request_is_not_its_own_although_it_is_as_asked():
+    desk = after_a_restore()
+    report_the_vm(desk)
+    other = ask(desk)
+    cut_the_power(desk)
+    assert said(desk, other) == "uncertain made-before"
+
+
+def test_an_older_log_refuses_a_rival_while_a_host_is_silent_since_a_restore():
+    desk = after_a_restore()
+    ask(desk)
+    assert_only_an_older_log_refuses(desk)
+
+
+@pytest.mark.parametrize("older", ["neither", "the open one", "its rival"])
+def test_an_older_log_keeps_its_doubt_although_every_agent_has_vouched(older):
+    desk = cloud("sw")
+    ask(desk, heedful=older != "the open one")
+    new_term(desk, "cold")
+    come_back(desk, "a", "b", "sw", "st")
+    rival = ask(desk, heedful=older != "its rival", vcpus=3)
+    assert said(desk, rival) == ("refused vm-exists" if older == "neither" else "uncertain history-lost")
+
+
+def test_a_hypervisor_that_has_never_reported_has_not_vouched():
+    desk = never_heard()
+    ask(desk)
+    new_term(desk, "cold")
+    come_back(desk, "b", "sw", "st")
+    assert said(desk, ask(desk, vcpus=3)) == "uncertain history-lost"
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_the_maker_is_not_refused_while_a_host_that_is_not_in_the_copy_is_silent(is_restored):
+    """See journal/bug-rival-has-the-maker-refused.md, also for the next three."""
+    desk = restored() if is_restored else cloud("sw")
+    advance(desk)
+    come_back(desk, "a")
+    desk.report("sw", rows(links=[{"host": "sw", "peer": "c"}]))
+    ask(desk)
+    if is_restored:
+        assert_only_an_older_log_refuses(desk)
+    else:
+        assert said(desk, ask(desk, vcpus=3)) == "refused vm-exists"
+
+
+@pytest.mark.parametrize("binding", ["comes first", "is gone", "comes once the other has reserved"])
+def test_nor_in_a_new_store_if_its_port_has_a_binding(binding):
+    desk, bound = never_heard(), rows(ips=[{"subnet": "s", "ip": "10.0.0.77", "port": port_id(VM), "host": "sw"}])
+    ask(desk, ip=IP)
+    if "reserved" in binding:
+        sent(desk, "sw")
+    desk.report("sw", bound)
+    if binding == "is gone":
+        desk.report("sw", removed=bound)
+    assert_only_an_older_log_refuses(desk)
+
+
+def test_nor_if_its_vm_is_reported_once_the_other_has_reserved():
+    desk = never_heard()
+    ask(desk, ip=IP)
+    sent(desk, "sw")
+    report_the_vm(desk, subnet="t", ip="10.9.0.7")
+    assert_only_an_older_log_refuses(desk)
+
+
+def test_but_what_the_open_request_has_ordered_leaves_no_doubt():
+    desk = cloud("sw")
+    ask(desk, host="a")
+    obey(desk, "sw", sent(desk, "sw"))
+    assert said(desk, ask(desk, vcpus=3)) == "refused vm-exists"
+    desk.report("a", sent(desk, "a").rows)
+    assert said(desk, ask(desk, vcpus=3)) == "refused vm-exists"
+
+
+@pytest.mark.parametrize("is_in_the_copy", [False, True])
+@pytest.mark.parametrize(
+    ("asked", "has"), [("", "v"), ("v", ""), ("v", "w"), ("v", "v w"), ("v", "v"), ("v", "v base alias")]
+)
+def test_a_request_is_not_credited_with_a_vm_that_has_other_volumes(asked, has, is_in_the_copy):
+    """See journal/bug-credited-despite-a-volume.md, also for the next two."""
+    desk = cloud("sw") if is_in_the_copy else after_a_restore()
+    other = ask(desk, volume=asked)
+    if is_in_the_copy:
+        new_term(desk, "cold")
+        advance(desk)
+    cut_the_power(desk, volumes=has)
+    assert said(desk, other) == (f"created {IP}" if has in ("v", "v base alias") and asked else "uncertain made-before")
+
+
+def test_but_it_is_in_an_older_log():
+    desk = after_a_restore()
+    other = ask(desk, heedful=False)
+    cut_the_power(desk, volumes="v")
+    assert said(desk, other) == f"created {IP}"
+
+
+def test_a_vm_that_this_history_has_ordered_is_its_own_although_it_has_gained_a_volume():
+    desk = cloud("sw")
+    request = ask(desk, host="a", ip=IP)
+    obey(desk, "sw", sent(desk, "sw"))
+    sent(desk, "a")
+    cut_the_power(desk, volumes="v")
+    assert said(desk, request) == f"created {IP}"

@@ -11,7 +11,6 @@ from tests.outsider.small_cloud import VOLUME, provision, rebuilt, setting_up
 from tests.outsider.test_power_cut_credits_another_request import outcome
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-credited-despite-a-volume.md")
 MACHINES = {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]}), "st": ("storage", {"volumes": [VOLUME]})}
 TRIES = 3  # On a slow machine, the request may end before the VM is reported.
 
@@ -38,7 +37,7 @@ def answer_to_another_request(folder, makers_terms):
         return None if (told["problem"] or {}).get("code") == "history-lost" else told
 
 
-@pytest.mark.parametrize("terms", [{"ram_mb": 2}, pytest.param({"volume": "v"}, marks=BUG)], ids=["size", "volume"])
+@pytest.mark.parametrize("terms", [{"ram_mb": 2}, {"volume": "v"}], ids=["size", "volume"])
 def test_a_request_is_not_credited_with_a_lost_vm_that_has_other_terms(tmp_path, terms):
     answers = (answer_to_another_request(tmp_path / str(number), terms) for number in range(TRIES))
     if not (told := next(filter(None, answers), None)):

@@ -13,7 +13,6 @@ from tests.outsider.small_cloud import provision, rebuilt, setting_up
 from tests.outsider.test_power_cut_credits_another_request import outcome
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-rival-has-the-maker-refused.md")
 TRIES = 4  # On a slow machine, the rival may have ended before the repeat comes.
 UNBOUND = row("subnets", "s", "n", "10.1.0.0/24", "", "")
 MACHINES = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
@@ -49,7 +48,7 @@ def repeat_beside_a_rival(cloud, makers):
     raise RuntimeError("no rival stayed open")
 
 
-@pytest.mark.parametrize("is_in_the_copy", [True, pytest.param(False, marks=BUG)])
+@pytest.mark.parametrize("is_in_the_copy", [True, False])
 def test_after_a_restore_while_its_host_is_silent(tmp_path, is_in_the_copy):
     with setting_up(), Cloud(tmp_path) as cloud:
         cloud.add_agents(MACHINES | {"sw": ("switch", {"links": [row("links", "sw", "a")]})})
@@ -74,7 +73,7 @@ def test_after_a_restore_while_its_host_is_silent(tmp_path, is_in_the_copy):
     assert repeated["outcome"] != "refused", repeated
 
 
-@pytest.mark.parametrize("has_a_rival", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("has_a_rival", [False, True])
 def test_in_a_new_store_while_its_host_is_silent_and_its_port_is_bound(tmp_path, has_a_rival):
     for name in ("lost", "new"):
         (tmp_path / name).mkdir()

@@ -46,7 +46,11 @@ def is_unordered(world: World, job: Job) -> bool:
 
     A mere power cut loses no order, so a lost history has made that port, perhaps before the request came.
     """
-    if not (job.heedful and job.revived and has_trace(world, job)):
+    return job.heedful and job.revived and _has_unordered_port(world, job)
+
+
+def _has_unordered_port(world: World, job: Job) -> bool:
+    if not has_trace(world, job):
         return False
     port = proofs.port_id(job.request.vm)
     ips = [claim.row[1] for claim in world.claims.children_of("ips", port) if claim.role == "claim"]
@@ -67,7 +71,25 @@ def _is_anothers(world: World, job: Job) -> bool:
     hosts = [claim.source.host for claim in world.claims.find("vms", (request.vm,))]
     if hosts and not _has_ordered_a_create(job) and (job.met_a_vm or request.host not in ("", *hosts)):
         return True
-    return _has_other_terms(world, job)
+    return _has_other_terms(world, job) or _has_other_volumes(world, job)
+
+
+def _comes_with_another(attachment: Row) -> bool:
+    """A volume's other id, or an image that it rests on."""
+    about = unpack_attributes(attachment[-1])
+    return "alias_of" in about or "backing-store" in about.get("features", "").split()
+
+
+def _has_other_volumes(world: World, job: Job) -> bool:
+    """A VM with its id has had a volume that it did not ask for, or has an address but never had the one it did."""
+    request, claims = job.request, world.claims
+    asked = claims.names.all(request.volume) if request.volume else ()
+    had = [claim.row for claim in claims.children_of("attachments", request.vm)]
+    if any(row[0] not in asked and not _comes_with_another(row) for row in had):
+        return True
+    if any(row[0] in asked for row in had):
+        return False
+    return bool(asked and claims.find("vms", (request.vm,)) and claims.children_of("ips", proofs.port_id(request.vm)))
 
 
 def _is_any_unheard_since(world: World, cold: int) -> bool:
@@ -94,11 +116,28 @@ def _met_only_power_cuts(world: World, job: Job) -> bool:
     return all_have_vouched(world) and not _is_any_unheard_since(world, world.state.cold)
 
 
+def _may_have_met_a_lost_vm(world: World, job: Job) -> bool:
+    """A host that could have it is unheard, or its port has been made or bound, and not for this job.
+
+    The planner allows for the same. `apply` may not read the notes by which that rules out some harmless cases.
+    """
+    state, vm = world.state, job.request.vm
+    if _is_any_unheard_since(world, cold := state.cold_before_advance):
+        return True
+    # Whenever a host is named, it may have been put in during a lost history. A store's first cold start loses nothing.
+    if cold > state.terms[0][0] and any(_is_never_heard(world, name) for name in world.topology.hosts):
+        return True
+    bound = (each.row[1] for each in world.claims.bindings_to(proofs.port_id(vm), since=0, changed=True))
+    return (_has_unordered_port(world, job) or any(ip != job.ip for ip in bound)) and not terms.is_spent_vm_id(
+        state, vm
+    )
+
+
 def may_have_other_maker(world: World, asking: Job) -> bool:
     """Whether this request may have made its VM in a lost history, although another request has the id now."""
     state, vm = world.state, asking.request.vm
     if job := state.jobs.get(vm):
-        if asking.heedful and _is_any_unheard_since(world, state.cold_before_advance):
+        if asking.heedful and _may_have_met_a_lost_vm(world, job):
             return True
         in_a_copy = job.revived and not (asking.heedful and _met_only_power_cuts(world, job))
         return in_a_copy or bool(state.rolled_back) or (not job.host and by_a_lost_request(world, asking))
