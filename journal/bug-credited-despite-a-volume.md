@@ -12,4 +12,12 @@ The other way round, which was run once, the second request asks for a volume th
 **Cause.** `made._has_other_terms` compares size, labels, subnet and address, but no attachments. `made.whole` looks for an attachment only if the request names a volume.
 By the code, a request that was open in the copy meets the same. It is what remains of [an earlier bug](bug-power-cut-credits-another-request.md).
 
-**Test.** `tests/outsider/test_credited_despite_a_volume.py`, a strict expected failure. In the control, the size differs.
+**Fix.** `made._has_other_volumes` compares the attachments, both ways, for a request whose VM this history has not ordered. It then gets `made-before`. A volume's other id, and an image that it rests on, do not count.
+The rule hangs on `Ask.heedful`, so older logs keep their answers.
+
+A VM whose create is in the copy, and that has the address reserved there, is still taken for the request's own, whatever its volumes. By the code, that is wrong if the create failed in the lost history,
+and another request then got the same VM id, size and address. Nobody has run that.
+
+**Cost.** A request that made its VM only in a lost history gets `made-before`, not `created`, if that VM has since been given a further volume.
+
+**Test.** `tests/outsider/test_credited_despite_a_volume.py`. In the control, the size differs. `tests/ledger/test_older_makers.py` has both directions, and a request that was open in the copy.
