@@ -74,3 +74,11 @@ def test_a_witnesss_pairs_behind_a_live_address():
     said = witness("sw", "10.0.0.5", port="one-port", pairs="10.8.0.0/16,mac")
     found = unshown(sw=merged(said, witness("sw", "10.0.0.6", hostname="pairs")), a=vm("one", "a", ip="10.0.0.5"))
     assert found["pairs"] == [{"port": "one-port", "pairs": "10.8.0.0/16,mac"}]
+
+
+def test_the_leases_of_a_port_that_no_host_reports():
+    claim = rows(vms=[{"vm": "one", "host": "a"}], ports=[{"port": "p", "host": "a", "vm": "one", "mac": "02:01"}])
+    dhcp = merged(witness("sw", "10.0.0.5", mac="02:01"), witness("sw", "10.0.0.6", mac="02:02"))
+    assert unshown(a=claim, sw=dhcp)["unseen_leases"] == [
+        {"host": "sw", "mac": "02:02", "subnet": "s", "ip": "10.0.0.6"}
+    ]

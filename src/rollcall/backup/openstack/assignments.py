@@ -1,5 +1,7 @@
 """Which addresses each reported port has after the repair, and which others it may use."""
 
+from collections.abc import Callable
+
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.addresses import Addresses
 from rollcall.backup.openstack.evidence import Address, Fact
@@ -88,6 +90,21 @@ class Assignments:
             if self._is_replaced(row, ip, leases):
                 self._drop(row, subnet, ip)
         return leases
+
+    def follow_unseen(self, row: schema.Port, leases: set[str], is_vacant: Callable[[schema.Port, str], bool]) -> bool:
+        """DHCP must go on offering a silent host's guest what it does now. Returns whether the port has changed."""
+        before = self._own(row)
+        self.work.script.about(f"Corrected: the addresses of unseen port {row.id}")
+        for ip in sorted(leases - before):
+            if self.addresses.give(row, ip, take=is_vacant(row, ip)):
+                self.work.note(Topic.CORRECTED, f"port {row.id} is unseen, and has {ip}, which DHCP gives it")
+            else:
+                why = f"lacks {ip}, which DHCP gives it, and which {self._rival(row, ip)}"
+                self.work.note(Topic.LOST, f"Port {row.id} is unseen, and {why}.")
+        for subnet, ip in list(self.addresses.of_port[row.id]):
+            if self._is_replaced(row, ip, leases & self._own(row)):
+                self._drop(row, subnet, ip)
+        return self._own(row) != before
 
     def _is_remembered(self, fact: Fact) -> bool:
         return fact["owned_by"] in ("flows", "ovn") and not self.work.evidence.is_in_use(fact)

@@ -10,6 +10,7 @@ from sys import intern
 import msgspec
 
 from rollcall.model.errors import BadInput
+from rollcall.model.ids import subnet_id
 from rollcall.model.tables import MAX_FIELD_BYTES
 
 
@@ -72,6 +73,7 @@ class Unshown(msgspec.Struct, frozen=True):
     pairs: list[dict[str, str]] = []
     acls: list[dict[str, str]] = []
     leases: list[dict[str, str]] = []
+    unseen_leases: list[dict[str, str]] = []
     routers: list[dict[str, str]] = []
     dhcp: list[dict[str, str]] = []
     metadata: list[dict[str, str]] | None = None  # An older export does not say.
@@ -102,6 +104,8 @@ class Evidence:
         self.pairs = {each["port"]: each["pairs"] for each in unshown.pairs}  # As OVN's northbound database has them.
         self.acls = [each["acls"] for each in unshown.acls if self.hosts.get(each["host"], Fact()).live]
         self.leases_by_mac = _group(map(Fact, unshown.leases), "mac")  # Where nova's metadata may be out of date.
+        answering = (each for each in unshown.unseen_leases if self.hosts.get(each["host"], Fact()).live)
+        self._unseen_leases = _group(map(Fact, answering), "mac")
         self.on_routers = list(map(Fact, unshown.routers))  # The addresses that routers have now.
         self.ports_by_vm = _group((port for port in self.ports.values() if port.reported), "vm")
         # An agent reports a migrated volume a second time, under its image's id, so that nobody is given that.
@@ -138,6 +142,14 @@ class Evidence:
     @property
     def may_hide_volumes(self) -> bool:
         return self.has_blind_spot or self._is_unsure_of_attachments
+
+    def leases_if_unseen(self, port: str, network: str, mac: str) -> set[str]:
+        """What DHCP gives to a port of the dump that a silent host may have."""
+        fact = self.ports.get(port, Fact())
+        found = self._unseen_leases.get(mac.lower(), ())
+        if not found or fact.reported or fact.absent or not self.has_blind_spot:
+            return set()
+        return {each["ip"] for each in found if each["subnet"] == subnet_id(network, each["ip"])}
 
     def is_in_use(self, port: Fact) -> bool:
         """If not, what is known of it comes from its VM's definition, which may be older than the dump."""

@@ -19,7 +19,7 @@ def repair_caches(work: Work, ports: Ports) -> None:
     for vm in sorted(changed):
         old = {entry["id"]: entry for entry in msgspec.json.decode(before.get(vm) or "[]", type=list[Entry])}
         entries = [_entry(ports, port, old.pop(port.row.id, {})) for port in in_order(ports.plugged[vm])]
-        entries += [entry for port, entry in old.items() if ports.is_still_of(str(port), vm)]
+        entries += [_renumbered(ports, entry) for port, entry in old.items() if ports.is_still_of(str(port), vm)]
         work.script.about(f"nova's copy of the ports of VM {vm}")
         sql = work.writer(work.servers[vm].cell)
         sql.update("instance_info_caches", {"instance_uuid": vm}, {"network_info": entries})
@@ -33,6 +33,10 @@ def _repair_unreported(work: Work, ports: Ports) -> None:
         for row in (row for row in cell.current(schema.InfoCache) if row.instance_uuid in changed):
             vm, sql = row.instance_uuid, work.writer(cell)
             old = {str(entry["id"]): entry for entry in msgspec.json.decode(row.network_info or "[]", type=list[Entry])}
+            if renumbered := old.keys() & ports.renumbered:
+                old |= {port: _renumbered(ports, old[port]) for port in renumbered}
+                work.script.about(f"nova's copy of the ports of VM {vm}")
+                sql.update("instance_info_caches", {"instance_uuid": vm}, {"network_info": list(old.values())})
             for port in [port for port in old if not ports.is_still_of(port, vm)]:
                 work.change(Topic.CORRECTED, f"VM {vm} has port {port} no more")
                 del old[port]
@@ -40,14 +44,25 @@ def _repair_unreported(work: Work, ports: Ports) -> None:
                 sql.update("instance_info_caches", {"instance_uuid": vm}, {"network_info": list(old.values())})
 
 
+def _renumbered(ports: Ports, entry: Entry) -> Entry:
+    port, network = str(entry["id"]), entry.get("network")
+    if port not in ports.renumbered or not isinstance(network, dict):
+        return entry
+    return entry | {"network": network | {"subnets": _subnets(ports, port)}}
+
+
+def _subnets(ports: Ports, port: str) -> list[Entry]:
+    held = ports.addresses.of_port.get(port, ())
+    return [_subnet(subnet, [ip for at, ip in held if at == subnet]) for subnet in dict(held)]
+
+
 def _entry(ports: Ports, port: Plugged, old: Entry) -> Entry:
     network = ports.networks.by_id[port.row.network_id]
     segment = network.segment_of(port.fact) or schema.Segment("", "", "", "", "")
     details = msgspec.json.decode(port.binding.vif_details or "{}", type=Entry)
-    held = ports.addresses.of_port.get(port.row.id, ())
     meta = {"injected": False, "tenant_id": network.row.project_id, "mtu": int(network.row.mtu or 1500)}
     meta |= {"physical_network": segment.physical_network or None, "tunneled": segment.network_type in TUNNELS}
-    subnets = [_subnet(subnet, [ip for at, ip in held if at == subnet]) for subnet in dict(held)]
+    subnets = _subnets(ports, port.row.id)
     bridge = details.get("bridge_name", "br-int")
     new: Entry = {
         "id": port.row.id,

@@ -39,10 +39,17 @@ class Ports:
         self.rows = {port.id: port for port in database.rows(schema.Port)}
         self._by_mac = {(port.network_id, port.mac_address.lower()): port.id for port in self.rows.values()}
         self._by_nic = {(port.device_id, port.mac_address.lower()): port.id for port in self.rows.values()}
-        self.bindings, self.security = Bindings(work, networks), Security(work, networks, addresses)
+        self._leases = {  # Of the guests' ports that a silent host may have.
+            port.id: leases
+            for port in self.rows.values()
+            if (leases := work.evidence.leases_if_unseen(port.id, port.network_id, port.mac_address))
+            and port.device_owner.partition(":")[0] in ("", "compute")
+        }
+        self.bindings, self.security = Bindings(work, networks), Security(work, networks, addresses, self._leases)
         self.assignments = Assignments(work, addresses)
         self.plugged: dict[str, list[Plugged]] = defaultdict(list)  # By VM.
         self.changed_vms: set[str] = set()
+        self.renumbered: set[str] = set()  # Unseen ports.
         self._stand_ins: set[str] = set()
         self._unplugged: set[tuple[str, str]] = set()
 
@@ -68,6 +75,11 @@ class Ports:
                 self._of_dhcp_server(port, fact)
         for port, fact in reported.items():
             self._guard(port, fact)
+        for port, leases in self._leases.items():
+            row = self.rows[port] if port in self.rows and port not in reported else None
+            if row and self.assignments.follow_unseen(row, leases, self._is_vacant):
+                self.changed_vms.add(row.device_id)
+                self.renumbered.add(port)
         self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
         self.security.compare(sorted(self._stand_ins))
 

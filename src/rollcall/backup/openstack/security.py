@@ -103,7 +103,8 @@ class View(NamedTuple):
 
 
 class Security:
-    def __init__(self, work: Work, networks: Networks, addresses: Addresses) -> None:
+    def __init__(self, work: Work, networks: Networks, addresses: Addresses, leases: dict[str, set[str]]) -> None:
+        """`leases` are the addresses that DHCP gives to unseen ports, which those are about to get."""
         self.work, self.addresses, self.sql, self.revision = work, addresses, networks.sql, networks.revision
         database = work.databases.one("neutron")
         self._default = {row.project_id: row.security_group_id for row in database.rows(schema.DefaultSecurityGroup)}
@@ -147,7 +148,9 @@ class Security:
                 self._further[port] += [ip for subnet, ip in held if (subnet.space, ip) in work.evidence.released]
                 fact = work.evidence.ports.get(port, Fact())
                 if work.evidence.has_blind_spot and fact["vm"] and not fact.absent:
-                    self._unseen[group][port] = {ip for _, ip in held}
+                    given = leases.get(port, set())
+                    families = {":" in ip for ip in given}
+                    self._unseen[group][port] = given | {ip for _, ip in held if (":" in ip) not in families}
         # The members that forward for anyone, each with its own addresses. Only those tell their lists apart.
         self._gateways = {
             port: {ip for ip in map(_network, own) if any(text == _ANY[ip.version] for text in self._usable(port))}
@@ -264,15 +267,22 @@ class Security:
         asked = product(lists.get(group, ()), map(_network, map(_as_listed, addresses)))
         return {_admitted(rule).may_have(ip) for rule, ip in asked if rule.version == str(ip.version)}
 
+    def _has_left(self, port: str, group: str, addresses: set[str]) -> bool:
+        """An empty group has no list. Then an earlier repair's finding stands, unless the port has been renumbered."""
+        if answers := self._answers(group, addresses, port):
+            return answers == {False}
+        held = {ip for _, ip in self.addresses.of_port.get(port, ())}
+        return (port, group) in self._lifted and bool(held) and held <= addresses
+
     def _drop_former_members(self) -> None:
         """A port has left a group if hosts enforce rules for that group, and none of those admits the port."""
-        for group in sorted(self._lists.keys() | self._all_lists.keys()):
+        for group in sorted(self._lists.keys() | self._all_lists.keys() | {group for _, group in self._lifted}):
             for port, addresses in sorted(self._unseen[group].items()):
-                if self._answers(group, addresses, port) == {False}:
+                if self._has_left(port, group, addresses):
                     self._withhold(port, group)
             for port in sorted(self._ports[group] & self._shown.keys()):
                 fact = self.work.evidence.ports[port]
-                has_left = self._answers(group, self._shown[port], port) == {False}
+                has_left = self._has_left(port, group, self._shown[port])
                 if has_left and (server := self.work.servers.get(fact["vm"])):
                     self.work.change(Topic.LOST, f"Port {port} leaves security group {group}: no host has it in that.")
                     self._leave(port, {group})

@@ -22,6 +22,7 @@ def unshown(world: World) -> dict[str, Rows]:
         "pairs": _pairs(world),
         "acls": _acls(world),
         "leases": _leases(world),
+        "unseen_leases": _unseen_leases(world),
         "routers": _on_routers(world),
         "dhcp": _held_as(world, "role", "dhcp"),
         "metadata": _held_as(world, "owner", "network:distributed"),
@@ -80,6 +81,15 @@ def _leases(world: World) -> Rows:
     macs = {lease["mac"] for lease in leases if lease["mac"] in remembered or not is_listed(lease)}
     found = {(lease["mac"], lease["subnet"], lease["ip"]) for lease in leases if lease["mac"] in macs}
     return [{"mac": mac, "subnet": subnet, "ip": ip} for mac, subnet, ip in sorted(found)]
+
+
+def _unseen_leases(world: World) -> Rows:
+    """All that DHCP now gives to a MAC that no reported port has. The tables also show what it used to give."""
+    leases = [each for each in _current(world, "ips", "mac") if "mac" in each and "seen" not in each]
+    macs = {each.get("mac") for each in _current(world, "ports")} if leases else set()
+    names = "host", "mac", "subnet", "ip"
+    found = {tuple(each.get(name, "") for name in names) for each in leases if each["mac"] not in macs}
+    return [dict(zip(names, each, strict=True)) for each in sorted(found)]
 
 
 def _on_routers(world: World) -> Rows:
