@@ -6,7 +6,7 @@ from rollcall.backup.openstack.work import derived_id
 from tests.openstack.samples import Export
 from tests.openstack.test_differences import ipv4, unshow
 from tests.openstack.test_groups import left, scene, without_default
-from tests.openstack.test_kept_from_the_dump import add_rule, lost
+from tests.openstack.test_kept_from_the_dump import add_rule, lost, tcp_rule
 from tests.openstack.test_understood import port_of, statements
 
 NEW = "198.51.100.30"
@@ -109,3 +109,13 @@ def test_it_returns_if_it_was_unlisted_for_having_been_renumbered(complete, repa
     complete.change("ips", {"ip": old["ip"]}, ip=NEW)
     script, _ = repair(complete, withheld(complete, complete))
     assert [old["port"], "web"] not in left(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-withheld-port-returns.md")
+def test_a_renumbered_one_stays_out_if_its_host_lacks_the_groups_rules(complete, repair):
+    old = ipv4(complete, "mover")
+    complete.change("ips", {"ip": old["ip"]}, ip=NEW)
+    complete.isolate("@unrestored")
+    head = "INSERT INTO `securitygrouprules` VALUES\n"
+    text = withheld(complete, complete).replace(head, f"{head}{tcp_rule('web', 80, 80)},\n")
+    assert [old["port"], "web"] in left(repair(complete, text)[0])

@@ -21,8 +21,6 @@ GUESTS = {
     "quitter": ("hv2", 13, "app"),
 }
 NEW = "198.51.100.111"
-RENUMBERED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unseen-port-is-renumbered.md")
-RETURNS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-withheld-port-returns.md")
 
 
 def look(tenant):
@@ -85,7 +83,7 @@ def test_the_first_repair_admits_the_same_addresses(outcome):
 
 
 @pytest.mark.parametrize("repair", ["first", "second"])
-@pytest.mark.parametrize("label", ["steady", pytest.param("renumbered", marks=RENUMBERED)])
+@pytest.mark.parametrize("label", ["steady", "renumbered"])
 def test_dhcp_offers_a_guest_just_the_address_that_it_has(outcome, label, repair):
     assert getattr(outcome, repair).offered[label] == outcome.before.offered[label]
 
@@ -95,12 +93,12 @@ def test_a_member_keeps_its_group(outcome, label):
     assert outcome.second.groups[label] == {"web"}
 
 
-@pytest.mark.parametrize(("label", "group"), [("leaver", "web"), pytest.param("quitter", "app", marks=RETURNS)])
+@pytest.mark.parametrize(("label", "group"), [("leaver", "web"), ("quitter", "app")])
 def test_a_former_member_stays_out(outcome, label, group):
     """Between the repairs, app has lost its last member, and web has not."""
     assert group not in outcome.second.groups[label]
 
 
-@pytest.mark.parametrize("label", ["db", pytest.param("cache", marks=RETURNS)])
+@pytest.mark.parametrize("label", ["db", "cache"])
 def test_a_vm_that_admits_its_former_group_keeps_its_own(outcome, label):
     assert label in outcome.second.groups[label]
