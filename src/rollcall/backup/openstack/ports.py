@@ -76,9 +76,9 @@ class Ports:
         for port, fact in reported.items():
             self._guard(port, fact)
         for port, leases in self._leases.items():
-            row = self.rows[port] if port in self.rows and port not in reported else None
-            if row and self.assignments.follow_unseen(row, leases, self._is_vacant):
-                self.changed_vms.add(row.device_id)
+            unseen = None if port in reported else self.rows.get(port)
+            if unseen and self.assignments.follow_unseen(unseen, leases, self._is_vacant):
+                self.changed_vms.add(unseen.device_id)
                 self.renumbered.add(port)
         self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
         self.security.compare(sorted(self._stand_ins))
