@@ -12,7 +12,7 @@ The request still gets `created`, with a second VM on another host and a second 
 passed through `Planner._allowing_for_a_loss`. `choose` allows for that only if `inherited.is_any_unheard`, which is false in a new store.
 
 **Fix.** `try_choices` drops the choice if the VM's port has or has had a binding. The planner then weighs that binding, as for a request that came with no choice.
-The rule hangs on `Ask.heedful`, so a stored log keeps its answers.
+The rule hangs on `Ask.heedful`, so a stored log keeps its answers. [Other checks were skipped in the same way](bug-early-choice-skips-the-planner.md).
 
 **Cost.** One index look-up for each choice. A request whose port was bound before, such as a retry, takes one more commit, and waits for the planner's next look (`LOOK_AGAIN_S`, 0.1 s). Not measured.
 

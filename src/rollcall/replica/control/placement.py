@@ -166,6 +166,8 @@ class Placement:
             return None
         if inherited.is_any_unheard(world):  # The registrar's answer may yet bring a binding to its port.
             return None
+        if state.cold_before_loss:  # An answer may yet name a host that the lost history has used.
+            return None
         if not all(each.is_sure for each in world.spaces.possible_neighbours(grant.subnet)):
             return None  # Only the planner waits for their proofs.
         if request.host and proofs.check_host(world, grant.subnet, request.host, job, wary=True):

@@ -87,10 +87,24 @@ def try_choices(world: World) -> None:
             choice.call.pop()
         if choice.call or state.awaits_vouching or proofs.answering(world, choice.host, "hypervisor", job.asked):
             continue
-        if job.heedful and world.claims.bindings_to(proofs.port_id(vm), since=0, changed=True):
-            del state.choices[vm]  # An answer may have brought it. Only the planner weighs whose it is.
+        if job.heedful and _needs_the_planner(world, job, choice.host):
+            del state.choices[vm]
         else:
             reserve(world, entries.Reserve(vm, job.asked, job.tries, choice.host, choice.ip))
+
+
+def _needs_the_planner(world: World, job: Job, host: str) -> bool:
+    """Since the choice was made, something has come that `reserve` does not weigh. An answer may have brought it."""
+    request = job.request
+    subnet = world.topology.subnet(request.subnet)
+    return bool(
+        not subnet
+        or not (world.state.has_settled and job.generation == world.state.generation)
+        or world.claims.bindings_to(proofs.port_id(request.vm), since=0, changed=True)
+        or proofs.may_no_longer_be_shared(world, request)
+        or proofs.check_host(world, subnet, host, job, wary=True)
+        or not all(each.is_sure for each in world.spaces.possible_neighbours(subnet))
+    )
 
 
 def _waiting(state: State, entry: entries.Reserve | entries.Refuse) -> Job | None:

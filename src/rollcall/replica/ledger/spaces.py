@@ -307,8 +307,9 @@ class Spaces:
         return [found[name] for name in sorted(found)]
 
     def possible_neighbours(self, subnet: Subnet, sample: Sample | None = None, ip: str = "") -> list[Neighbour]:
-        """Also those that may be neighbours, since one of the two states no network. Not for `apply`: stored logs
-        were written without them. Thousands may have one range, so whoever asks for each subnet takes a `sample`."""
+        """Also those that may be neighbours, since one of the two states no network. Stored logs were written
+        without them, so `apply` asks only for a `heedful` job. Thousands may have one range, so whoever asks for each
+        subnet takes a `sample`."""
         found = self._with_witnesses(subnet, self._by_claims(subnet))
         found = [each for each in found if not ip or ranges.holds(each.spans, ip)]
         if not (self._loose and subnet.name and self._index_ranges()):
