@@ -4,7 +4,7 @@ import dataclasses
 import ipaddress
 from collections import defaultdict
 from dataclasses import dataclass
-from itertools import count
+from itertools import chain, count
 
 from msgspec.structs import replace
 
@@ -37,6 +37,7 @@ class Subnet:
     gateway: str
     ipam: str  # Its id in the tables that hand out addresses.
     is_stateless: bool = False  # Each address follows from a port's MAC, and none can be asked for.
+    segment: str = ""  # Only on a routed network.
 
     @property
     def space(self) -> str:
@@ -92,8 +93,11 @@ class Networks:
             ipam = self.links.get(row.id) or self.links.get(unlinked(row.id), "")
             is_stateless = row.ipv6_address_mode in ("slaac", "dhcpv6-stateless")
             cidr = ipaddress.ip_network(row.cidr, strict=False)
-            subnet = Subnet(row.id, row.network_id, cidr, row.gateway_ip, ipam, is_stateless)
+            subnet = Subnet(row.id, row.network_id, cidr, row.gateway_ip, ipam, is_stateless, row.segment_id)
             self.subnets[subnet.space].append(subnet)
+        self._dumped: dict[str, list[Subnet]] = defaultdict(list)  # By network.
+        for subnet in chain.from_iterable(self.subnets.values()):
+            self._dumped[subnet.network].append(subnet)
         self._without_dhcp = {row.id for row in database.rows(schema.Subnet) if row.enable_dhcp == "0"}
         self._next_hops = {(row.subnet_id, row.nexthop) for row in database.rows(schema.SubnetRoute)}
         self._pools: dict[str, list[schema.Pool]] = defaultdict(list)
@@ -113,12 +117,41 @@ class Networks:
         for network, plugged in sorted(ports.items()):
             if network not in self.by_id:
                 self._add_network(network, plugged)
+                if network in self.by_id:  # It was given one segment, and may have more.
+                    self._check_segments(self.by_id[network], plugged)
             elif self.by_id[network].row.name == _name(network) and not self.by_id[network].row.project_id:
                 self._give_owner(network, self._owner(plugged))
         for space in self.work.evidence.subnets.values():
             if space.reported:
                 self._add_subnets(space, ports.get(space["network"], []))
                 self._correct_network(space, ports.get(space["network"], []))
+        for network in sorted(self.work.evidence.dhcp_servers.keys() & self.by_id.keys()):
+            if len(self.by_id[network].segments) > 1:
+                self._follow_servers(network, ports.get(network, []))
+
+    def _follow_servers(self, network: str, ports: list[Fact]) -> None:
+        """The export has one server's list of ranges, and neutron tells a server only of changes in its own segment."""
+        for host, ip in sorted(self.work.evidence.dhcp_servers[network]):
+            if subnet := self.subnet_of(network, ip):
+                self._switch_on(subnet)
+                continue
+            why = f"the subnet of {ip}, which {host} serves, is not added, because the export lacks its range"
+            guests = (each for port in ports if port["vm"] for each in self._addresses_in_use(port))
+            if any((":" in each) == (":" in ip) and not self.subnet_of(network, each) for each in guests):
+                self.work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {network}: {why}")
+            else:
+                self.work.note(Topic.LOST, f"In network {network}, {why}.")
+
+    def _addresses_in_use(self, port: Fact) -> list[str]:
+        evidence = self.work.evidence
+        held = evidence.addresses_by_port.get(port["port"], ()) if evidence.is_in_use(port) else ()
+        return [each.ip for each in held if each.claimed]
+
+    def _switch_on(self, subnet: Subnet) -> None:
+        if subnet.id in self._without_dhcp:
+            self._without_dhcp.remove(subnet.id)
+            self.work.change(Topic.CORRECTED, f"subnet {subnet.id} ({subnet.range}) has DHCP")
+            self.sql.update("subnets", {"id": subnet.id}, {"enable_dhcp": 1})
 
     def _check_segments(self, network: Network, ports: list[Fact]) -> None:
         """neutron's agents wire every port anew from the database when they start."""
@@ -231,7 +264,33 @@ class Networks:
                 uuid = ids.get(cidr) or derived_id("subnet", space["network"], cidr)
                 gateway, is_stateless = self._gateway_of(space, range_), self._is_stateless(space, range_, ports)
                 ipam = derived_id("ipam", uuid)
-                self._add_subnet(Subnet(uuid, space["network"], range_, gateway, ipam, is_stateless))
+                subnet = Subnet(uuid, space["network"], range_, gateway, ipam, is_stateless)
+                self._add_subnet(dataclasses.replace(subnet, segment=self._segment_for(subnet, ports)))
+
+    def _segment_for(self, subnet: Subnet, ports: list[Fact]) -> str:
+        """That of a newer subnet. On a routed network, no DHCP agent serves one that has none."""
+        segments = {_place(each): each.id for each in self.by_id[subnet.network].segments}
+        siblings = self._dumped.get(subnet.network, [])
+        is_routed = any(each.segment for each in siblings)  # neutron gives one to all of its subnets, or to none.
+        if not is_routed and (siblings or len(segments) <= 1):
+            return ""
+        servers = self.work.evidence.dhcp_servers.get(subnet.network, set())
+        hosts = {host for host, ip in servers if ip in subnet}
+        told = (port for port in ports if port["network_type"] and _place_seen(port) != OVNS_OWN)
+        wired = [(port, segments.get(_place_seen(port), "")) for port in told if self.work.evidence.is_in_use(port)]
+        found = {segment for port, segment in wired if any(ip in subnet for ip in self._addresses_in_use(port))}
+        if not found:  # A server has addresses only in the subnets of its host's segment.
+            found = {segment for port, segment in wired if port["host"] in hosts}
+            found |= {each.segment for each in siblings for host, ip in servers if host in hosts and ip in each}
+        if not found and not hosts:  # A server that nothing places may be on a newer segment.
+            found = set(segments.values())
+        segment = found.pop() if is_routed and len(found) == 1 else ""
+        about = f"the DHCP hosts of network {subnet.network}: subnet {subnet.id} ({subnet.range})"
+        if not segment:
+            self.work.note(Topic.KEEP_STOPPED, f"{about} gets no segment. Set its `segment_id`, if it had one")
+        elif not hosts and any(port["owner"] == "dhcp" and own == segment for port, own in wired):
+            self.work.note(Topic.KEEP_STOPPED, f"{about} gets DHCP, but its segment's server has no address in it")
+        return segment
 
     def _gateway_of(self, space: Fact, range_: Range) -> str:
         """That of a newer subnet."""
@@ -288,9 +347,8 @@ class Networks:
         # On a routed network the list may be another segment's, whose server is told of no change in this one.
         servers = self.work.evidence.dhcp_servers.get(subnet.network, ())
         is_hearsay = len(self.by_id[subnet.network].segments) > 1 and bool(servers)
-        if subnet.id in self._without_dhcp and (not is_hearsay or any(ip in subnet for _, ip in servers)):
-            self.work.change(Topic.CORRECTED, f"{about} has DHCP")
-            self.sql.update("subnets", {"id": subnet.id}, {"enable_dhcp": 1})
+        if not is_hearsay:
+            self._switch_on(subnet)
         listed = as_reported(space, "gateways").split()
         named = _paired_gateway(space, subnet.range).split() or [ip for ip in listed if ip in subnet]
         # For want of a gateway, DHCP names the next hop of a default route. It names none for IPv6.
@@ -337,7 +395,8 @@ class Networks:
         shape = {"ip_version": subnet.range.version, "cidr": str(subnet.range), "gateway_ip": subnet.gateway or None}
         # The mode of advertising acts only on a router, which cannot be added without it.
         modes = dict.fromkeys(("ipv6_address_mode", "ipv6_ra_mode") if subnet.is_stateless else (), "dhcpv6-stateless")
-        insert_resource(self.sql, "subnets", {**row, **shape, **modes}, self.revision)
+        segment = {"segment_id": subnet.segment} if subnet.segment else {}
+        insert_resource(self.sql, "subnets", {**row, **shape, **modes, **segment}, self.revision)
         self.sql.insert("ipamsubnets", {"id": subnet.ipam, "neutron_subnet_id": subnet.id})
         for first, last in _pools(subnet):
             self._add_pool(subnet, first, last)

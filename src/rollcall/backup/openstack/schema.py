@@ -242,6 +242,7 @@ class Subnet(Record, frozen=True):
     ipv6_address_mode: str = ""
     ipv6_ra_mode: str = ""
     enable_dhcp: str = ""
+    segment_id: str = ""
 
 
 class SubnetRoute(Record, frozen=True):
