@@ -1,17 +1,30 @@
-# On a routed network, the repair ends DHCP for running guests
+# On a routed network, the repair ended DHCP for running guests
 
-**Found by** an independent tester (a model), whose part was the newest fixes of the OpenStack repair. Open.
+**Found by** an independent tester (a model), whose part was the newest fixes of the OpenStack repair. Fixed.
 
-**How it shows.** A network has two segments, each with a DHCP server of its own. The cloud reads `complete`, the repair is not refused, and no VM is locked.
-After step 9 of the checklist, no dnsmasq has a range or an address in the subnet, so its running guests cannot renew their leases.
+**How it showed.** A network has two segments, each with a DHCP server of its own. The cloud read `complete`, the repair was not refused, and no VM was locked.
+After step 9 of the checklist, no dnsmasq had a range or an address in the subnet, so its running guests could not renew their leases.
 
 | Since the dump | After the repair | Cause |
 | --- | --- | --- |
-| A subnet was added to a segment | It has DHCP but no `segment_id`, and neutron's agents do not serve it. The report says only that it lost its name, pools, DNS servers and routes | `Networks._add_subnet` writes no segment |
-| A subnet's DHCP was switched on | It is off, and the report does not name the subnet | neutron tells only the subnet's own segment, and the export has one server's list of ranges. `Networks._correct_subnet` is reached only for a range in that list, although the manifest's `dhcp` has the server's address in it |
+| A subnet was added to a segment | It had DHCP but no `segment_id`, and neutron's agents did not serve it | `Networks._add_subnet` wrote no segment |
+| A subnet's DHCP was switched on | It was off, and the report did not name the subnet | neutron tells only the subnet's own segment, and the export has one server's list of ranges. Only a range in that list was corrected |
 
-**Promise.** 1: nothing running is cut off or changed. docs/openstack.md says that the repair adds the subnets that agents have seen.
+**Promise.** 1: nothing running is cut off or changed.
 
-**What to do.** Before the DHCP agents start, switch DHCP on again, and set a newer subnet's `segment_id` in neutron's database. This was not run.
+**Fix.** On a network with several segments, DHCP is switched on wherever a server has an address, whatever the list says.
+A newer subnet of a routed network gets the segment of the running ports that have its addresses. With no such port, it gets that of its server's host, as the host's ports and the server's other subnets tell it.
 
-**Test.** `test_dhcp_is_as_it_ran` in tests/real/cloud/test_routed_network.py. Its `on-` and `new-` cases are expected to fail. `early` makes the same changes before the dump, and passes.
+The repair is refused, and names the network, where the machines do not tell:
+
+- Nothing shows a newer subnet's segment, or its ports disagree. That includes a network with several segments and no subnet in the dump, which may or may not be routed.
+- A newer subnet is in the list, but its own segment's server has no address in it.
+- A server has an address in a subnet that neither the dump nor the list has, and so may a running guest. With no such guest, the report only lists it.
+- A newer network has running ports on several segments. A developer (a model) found this by reading: it was given the first port's segment alone.
+
+**Cost.** Those cases need an operator, where the repair was wrong in silence. An unchanged network needs none.
+
+**Not done.** A gateway is still read from one server's list, which may be another segment's and out of date. That comes from reading the code, and was not run.
+Where only `dnsmasq` reports a server, its address in such a subnet is withheld and listed, so neutron gives the server another.
+
+**Tests.** tests/openstack/test_routed_networks.py, of which 10 cases failed without the fix, and tests/real/cloud/test_routed_network.py on real neutron. Only the former has the refusals.

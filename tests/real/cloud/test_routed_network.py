@@ -13,7 +13,6 @@ from tests.real.lab.openstack import LOST_DATABASES, Cloud, together
 SIDES = {"hv1": "east", "net1": "east", "hv2": "west"}
 HOSTS = {"east": "hv1", "west": "hv2"}
 CASES = ("same", "was-off", "on-east", "on-west", "off-east", "off-west", "new-east", "new-west", "early")
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-routed-subnets-lose-dhcp.md")
 
 
 class Routed(Cloud):
@@ -139,9 +138,7 @@ def outcome(cloud, operator):
         return SimpleNamespace(tenant=tenant, before=before, after=tenant.look(), refusal=refusal)
 
 
-@pytest.mark.parametrize(
-    "case", [pytest.param(each, marks=[OPEN] * each.startswith(("on-", "new-"))) for each in CASES]
-)
+@pytest.mark.parametrize("case", CASES)
 def test_dhcp_is_as_it_ran(outcome, case):
     before, after = (
         {key: row for key, row in each.items() if key[0] == case} for each in (outcome.before, outcome.after)
@@ -152,3 +149,7 @@ def test_dhcp_is_as_it_ran(outcome, case):
 
 def test_no_operator_is_needed_for_an_unchanged_network(outcome):
     assert not any(outcome.tenant.networks[case] in outcome.refusal for case in ("same", "was-off", "early"))
+
+
+def test_none_is_needed_where_the_machines_tell_the_change(outcome):
+    assert not outcome.refusal
