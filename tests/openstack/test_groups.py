@@ -127,12 +127,15 @@ def test_members_on_a_silent_host_are_not_admitted_anew_unannounced(tmp_path, co
         add_rule(dark, "steady", f"ingress,4,6,22,22,@{'+'.join(ipv4(complete, n)['ip'] for n in names.split())}")
     members = "holder mover" + " steady" * ("steady" in names)
     script, report = repair(dark, scene(dark, {"web": members}, [(22, "web")]))
+    unseen = {each["port"] for each in dark.rows("ports") if each["source"] == "backup" and each["vm"]}
+    withheld = [each for each, group in left(script) if group == DEFAULT]  # No host lists anybody in that.
+    assert len(withheld) == 4 and set(withheld) <= unseen
     assert [each for each in left(script) if each[1] != DEFAULT] == {
         "": [[port, "own"]],
         "holder steady": [[mover, "web"]],
         "holder mover": [],
     }[names]
-    assert (f"{mover} is unseen, and is kept out of security group web" in report) == ("steady" in names)
+    assert (f"{mover} is unseen, and is kept out of security group web" in lost(report)) == ("steady" in names)
 
 
 def test_a_former_member_on_a_silent_host_is_not_admitted_again(tmp_path, complete, repair):
