@@ -15,8 +15,9 @@ By the code, a request that was open in the copy meets the same. It is what rema
 **Fix.** `made._has_other_volumes` compares the attachments, both ways, for a request whose VM this history has not ordered. It then gets `made-before`. A volume's other id, and an image that it rests on, do not count.
 The rule hangs on `Ask.heedful`, so older logs keep their answers.
 
-A VM whose create is in the copy, and that has the address reserved there, is still taken for the request's own, whatever its volumes. By the code, that is wrong if the create failed in the lost history,
-and another request then got the same VM id, size and address. Nobody has run that.
+**Still open.** A VM whose create is in the copy, and that has the address reserved there, is still taken for the request's own, whatever its volumes. That is wrong if the create failed in the lost history,
+and another request then got the same VM id, size and address. The second test of `tests/ledger/test_rival_requests.py` shows it in the ledger, and is expected to fail. In its control, the size differs.
+Nobody has run it on real processes, and no fix was tried.
 
 **Cost.** A request that made its VM only in a lost history gets `made-before`, not `created`, if that VM has since been given a further volume.
 

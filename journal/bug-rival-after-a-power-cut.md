@@ -17,3 +17,6 @@ The last test of `tests/ledger/test_older_makers.py` has the cases that stay `un
 the VM's port. The first request itself goes on with less evidence. The rule hangs on `Ask.heedful`.
 
 **Cost.** None. Until then the store cannot tell a power cut from a restore, and the answer stays `history-lost`, which the API's manual now says.
+
+**Still open.** A second request that comes while a rack is dark keeps `history-lost`, even if it is repeated once every agent has vouched. It makes nothing.
+The last test of `tests/ledger/test_rival_requests.py` shows it, and is expected to fail. In its control, the rack is back first. No fix was tried.

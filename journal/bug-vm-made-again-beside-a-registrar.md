@@ -45,4 +45,5 @@ a registrar after a proved loss, which is the very grant that doubles a VM. It n
   owes it a grant. A range that is added again can also give out the silent host's address, but `subnet add` is the word that it was never used.
 - The VM id is sent again with another subnet, which does not reach the host, and no binding to its port was seen. To stop that, one dark host would have to close the whole cloud.
 - Under load (seed 51023), a developer (a model) saw the first case with another request for the same VM id, in a second subnet that reaches the host. The binding was at the first subnet's
-  registrar, which was dark with its rack, so the store saw none. The first request then went from `created` to `refused`. This variant has no test of its own, and no fix was tried.
+  registrar, which was dark with its rack, so the store saw none. The first request then went from `created` to `refused`. No fix was tried. The first test of `tests/ledger/test_rival_requests.py`
+  shows the second grant, and is expected to fail. In its controls, that registrar reports, or an agent objects before the advance.
