@@ -1,0 +1,13 @@
+# Under OVN, one port's router becomes its subnet's gateway
+
+**Found by** an independent tester (a model), whose part was the newest fixes to the OpenStack repair.
+
+**How it shows.** Nothing has changed since the dump. A network has two IPv4 subnets, and the second has no DHCP or no gateway.
+A port of the first has a `router` of its own in `extra_dhcp_opts`. If that address comes before the gateway in text order, the repair makes it the subnet's gateway, and the report says so.
+
+**Promise.** docs/openstack.md: the repair corrects what has changed since the dump.
+
+**Cause.** neutron gives such a port its own row of `DHCP_Options`, so the agent lists two gateways for one range and none for the other.
+`_paired_gateway` pairs the lists because they are equally long. It came with [the fix for a newer subnet's gateway](bug-newer-subnet-loses-its-settings.md).
+
+**Test.** tests/openstack/test_ports_own_router.py. It passes without the second subnet, and without the port's option.
