@@ -350,7 +350,9 @@ class Networks:
         if not is_hearsay:
             self._switch_on(subnet)
         listed = as_reported(space, "gateways").split()
-        named = _paired_gateway(space, subnet.range).split() or [ip for ip in listed if ip in subnet]
+        # Among several ranges, a gateway outside this one may be another's, or the router of a single port.
+        is_alone = len(as_reported(space, "cidrs").split()) == 1
+        named = [ip for ip in listed if ip in subnet] or (listed if is_alone and len(listed) == 1 else [])
         # For want of a gateway, DHCP names the next hop of a default route. It names none for IPv6.
         is_a_route = not subnet.gateway and all((subnet.id, ip) in self._next_hops for ip in named)
         if subnet.range.version == 6 or subnet.gateway in named or is_a_route:
