@@ -10,4 +10,11 @@ A port of the first has a `router` of its own in `extra_dhcp_opts`. If that addr
 **Cause.** neutron gives such a port its own row of `DHCP_Options`, so the agent lists two gateways for one range and none for the other.
 `_paired_gateway` pairs the lists because they are equally long. It came with [the fix for a newer subnet's gateway](bug-newer-subnet-loses-its-settings.md).
 
-**Test.** tests/openstack/test_ports_own_router.py. It passes without the second subnet, and without the port's option.
+**Fix.** The lists are no longer paired for a subnet of the dump. It takes a gateway outside its range only if its network lists one range and one gateway.
+
+**Cost.** If such a gateway has changed on a network with several ranges, the DHCP agents must stay stopped until it is corrected by hand.
+
+**Tried, and taken out.** Not pairing for a newer subnet either, when one range holds two gateways. A gateway that lies in a sibling's range gives the same lists, and
+tests/openstack/test_settings_shown.py expects that to be restored. So, by reading, a newer subnet with no gateway can still get one from a sibling's port. That was not run.
+
+**Test.** tests/openstack/test_ports_own_router.py, whose last case failed before.

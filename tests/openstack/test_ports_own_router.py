@@ -10,7 +10,6 @@ from tests.openstack.test_understood import statements
 
 CIDR, GATEWAY, OTHER = "198.51.100.0/27", "198.51.100.30", "198.51.100.10"
 SIBLING = Range("203.0.113.128/28")  # It has no DHCP, so only its ports' masks show it.
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-ports-router-becomes-the-gateway.md")
 
 
 class Witness(dict):
@@ -25,9 +24,7 @@ class Witness(dict):
         self.update(fields)
 
 
-@pytest.mark.parametrize(
-    ("has_sibling", "has_router"), [(False, True), (True, False), pytest.param(True, True, marks=BUG)]
-)
+@pytest.mark.parametrize(("has_sibling", "has_router"), [(False, True), (True, False), (True, True)])
 def test_an_unchanged_subnet_keeps_its_gateway(complete, repair, has_sibling, has_router):
     ranges = [Range(CIDR, V4_ID, GATEWAY), *[Range(CIDR, V4_ID, OTHER)] * has_router, *[SIBLING] * has_sibling]
     add_subnets(told := Witness(), told, NETWORK, set(ranges), "1450")
