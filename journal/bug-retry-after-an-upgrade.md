@@ -8,4 +8,6 @@
 **Cause.** It is a cost of [doubting every binding that this history did not order](bug-lost-vm-made-beside-its-binding.md). Earlier builds did not record which they had ordered,
 so their snapshots cannot tell a failed create's binding from that of a VM between hosts.
 
-**Open.** No fix was tried, and it has no test. The changelog gives the step. By reading, hosts whose migrations overlap, as under libvirt, are exempt.
+**Open.** No fix was tried. The changelog gives the step. By reading, hosts whose migrations overlap, as under libvirt, are exempt.
+
+**Test.** `test_nor_one_that_an_earlier_version_ordered_in_vain` in tests/ledger/test_lost_request.py, expected to fail.

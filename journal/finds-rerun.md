@@ -10,11 +10,12 @@ Independent testers (models) wrote the scripts. Each has a control, which leaves
 | 924dfd4 | With triggers | 182 | 4 | 14 |
 | 031e453 | With triggers | 193 | 3 | 4 |
 | d5dab94 | With triggers | 193 | 3 | 4 |
+| 75610cb | With triggers | 194 | 3 | 3 |
 
 Each count takes a script's last result, after the changes below. A script was run again only after its set-up had changed. At 74a8771 only
 the controls of the ten scripts that read dumps were run, and they are right. The row for 924dfd4 is before the last three adaptations below.
 With them, the twelve scripts that had stopped being right were run again at that commit, without controls, and are right.
-The row for 031e453 is before the two adaptations in guards/, and that for d5dab94 is before the one of `view`. Neither had its controls run.
+The row for 031e453 is before the two adaptations in guards/, and that for d5dab94 is before the one of `view`. Neither had its controls run, nor did 75610cb.
 
 ## Not right
 

@@ -112,6 +112,18 @@ def test_but_not_one_that_such_a_store_ordered_in_vain(events):
     assert ending(desk, host="b") == "created"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retry-after-an-upgrade.md")
+def test_nor_one_that_an_earlier_version_ordered_in_vain():
+    come_back(desk := after(""), "a")
+    desk.ask("web", host="b", request="first")
+    obey(desk, "sw", sent(desk, "sw"))
+    desk.report("b", outcomes=[Outcome(sent(desk, "b").id, False, "no")])
+    desk.world.state.own_bindings.clear()  # As in that version's snapshot.
+    desk.restart()
+    desk.run(3)
+    assert ending(desk, host="b") == "created"
+
+
 def test_no_choice_is_made_before_the_answer_that_may_bring_the_binding():
     request = requests.Provision(request="r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1)
     assert Placement(Random(1)).choose(after("cold").world, request)
