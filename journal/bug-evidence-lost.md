@@ -7,7 +7,8 @@
 **How it shows.** A VM migrates to a host, and is deleted. It reads `moving` until `abandon`, if that host's agent was cut off and lost its disk, or if
 the store was restored from an older copy and the agent had restarted.
 
-**Cause.** Only that agent knew of the arrival, its id or the end. It keeps them on disk until a store has saved them, and in memory for a minute more.
+**Cause.** Only that agent knew of the arrival, its id or the end. It keeps them on disk until a store has saved them, and in memory until a minute after the change.
+So a restore can lose them with no restart too. An independent tester (a model) saw ten VMs stay `moving` so under load, and repeated that in the simulator only.
 
 **No fix is possible.** `tests/ledger/test_same_reports.py` pairs each loss with a story in which the VM lives: it has yet to arrive, it has migrated on, or what
 was deleted was a twin. The two logs are equal byte for byte. Keeping saved passages on disk for longer would only move the line, since a copy may be of any age.
