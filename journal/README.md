@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, what was tried, and why the winner won. Figures here are those of the
 day; current ones are in [docs/performance.md](../docs/performance.md). Options that were built and lost are in
-[experiments/](../experiments). Each bug, fixed or open, has a file `bug-*.md`: who found it, how it showed, its cause, the fix, its test and its cost.
+[experiments/](../experiments). Each bug, fixed or open, has a file in [bugs/](bugs): who found it, how it showed, its cause, the fix, its test and its cost.
 
 | Entry | Question |
 | --- | --- |

@@ -49,4 +49,4 @@ agent, which it could do anyway by writing to the log.
 
 A token is a document signed with the operator's key, holding the root certificate, an expiry and a list of
 hosts. Replicas need no list of tokens. A token cannot be made single-use, hence the default life of one hour. At first
-enrolment needed no quorum either, which [revoking tokens](bug-keys-cannot-be-withdrawn.md) has ended.
+enrolment needed no quorum either, which [revoking tokens](bugs/keys-cannot-be-withdrawn.md) has ended.

@@ -71,7 +71,7 @@ size bounds what that adds.
 
 ## What stays bold, and why
 
-The last row has since gone to the safe side ([bug-passes-for-a-deletion.md](bug-passes-for-a-deletion.md)).
+The last row has since gone to the safe side ([passes-for-a-deletion.md](bugs/passes-for-a-deletion.md)).
 
 In each pair the two worlds give the same reports, and the design demands the bold answer of the first.
 

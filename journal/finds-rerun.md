@@ -21,15 +21,15 @@ The row for 031e453 is before the two adaptations in guards/, and that for d5dab
 
 | Script | Reason | Journal |
 | --- | --- | --- |
-| field/router_pair_reads_as_conflict | Shows at both commits. Fixed since, and right with its control | [bug-router-pair](bug-router-pair.md) |
-| machines/dnsmasq_second_server_closes_subnet | The grant that it expects could give an address twice | [bug-silent-dhcp-server](bug-silent-dhcp-server.md) |
-| machines/repair_locks_skipped_host | Since a7f034e, the one VM whose volume goes into `maintenance` is locked, though not put in `ERROR`. The script expects no lock | [bug-held-volume-fails-a-resize](bug-held-volume-fails-a-resize.md) |
-| log/deaf_replica_blocks_cold_start, and its control | It expects four of five to end a cold start, which can lose a write | [bug-cold-start-left-one-out](bug-cold-start-left-one-out.md) |
+| field/router_pair_reads_as_conflict | Shows at both commits. Fixed since, and right with its control | [router-pair](bugs/router-pair.md) |
+| machines/dnsmasq_second_server_closes_subnet | The grant that it expects could give an address twice | [silent-dhcp-server](bugs/silent-dhcp-server.md) |
+| machines/repair_locks_skipped_host | Since a7f034e, the one VM whose volume goes into `maintenance` is locked, though not put in `ERROR`. The script expects no lock | [held-volume-fails-a-resize](bugs/held-volume-fails-a-resize.md) |
+| log/deaf_replica_blocks_cold_start, and its control | It expects four of five to end a cold start, which can lose a write | [cold-start-left-one-out](bugs/cold-start-left-one-out.md) |
 | The controls of log/full_disk_blocks_cold_start and log/full_disk_blocks_rejoin | They kill the fifth replica, so likewise. With the full disk both are right | The same |
 | operator/downgraded_replica_counts_as_upgraded, rebuild_in_mid_upgrade_splits_rules and rules_stay_split_after_upgrade | They cannot run: replicas of two versions refuse each other | [migration](migration.md) |
-| machines/dnsmasq_registrar_misses_conflict | Shows at b5546ad only | [bug-dnsmasq-binds-cards](bug-dnsmasq-binds-cards.md) |
-| operator/upgrade_from_first_release | Shows at b5546ad only | [bug-first-release-replayed](bug-first-release-replayed.md) |
-| operator/doctor_reads_unloaded_certificate | Shows at b5546ad only | [bug-doctor-reads-unloaded-certificate](bug-doctor-reads-unloaded-certificate.md) |
+| machines/dnsmasq_registrar_misses_conflict | Shows at b5546ad only | [dnsmasq-binds-cards](bugs/dnsmasq-binds-cards.md) |
+| operator/upgrade_from_first_release | Shows at b5546ad only | [first-release-replayed](bugs/first-release-replayed.md) |
+| operator/doctor_reads_unloaded_certificate | Shows at b5546ad only | [doctor-reads-unloaded-certificate](bugs/doctor-reads-unloaded-certificate.md) |
 
 ## What was adapted
 
@@ -48,9 +48,9 @@ another reason than its own. The environment needs `libvirt-python`, also for fi
 | clients/killed_convert_passes_for_backup, clients/dump_beside_table_ignored | The dump gets those of `agents`, `subnets`, `ports`, `allowedaddresspairs` and the two above that it lacks, and a pool if it has a subnet | The same |
 | clients/openstack_export_not_staged | Its dump is tests/openstack/data/zed.sql.gz | Its own lacks tables |
 | field/router_pair_reads_as_conflict | Each card has a `virtualport` with an `interfaceid` | A card with no port id keeps `cloud` from being complete, in the control too |
-| guards/multiattach_from_backup_refused | The backup lists the first VM's attachment | With nothing to [bear the flag out](bug-multiattach-from-the-backup.md), the refusal is right: the same reports come from a volume whose type has changed |
+| guards/multiattach_from_backup_refused | The backup lists the first VM's attachment | With nothing to [bear the flag out](bugs/multiattach-from-the-backup.md), the refusal is right: the same reports come from a volume whose type has changed |
 | guards/restore_past_advance_goes_unnoticed | The store is copied while paused, not while stopped | Or a cold start, an advance and an unheard host make its first provision `history-lost`, before its own case begins |
-| log/rig.py `view` | It waits 3 s, not 1 | A replica that has just lost its quorum [holds a handshake](bug-late-request-undoes-newer.md) for 1.5 s. returner_undoes_override took no answer for a leader that had stepped down, and could not run in 4 of 5 tries |
+| log/rig.py `view` | It waits 3 s, not 1 | A replica that has just lost its quorum [holds a handshake](bugs/late-request-undoes-newer.md) for 1.5 s. returner_undoes_override took no answer for a leader that had stepped down, and could not run in 4 of 5 tries |
 | log/returner_reads_old_history | It waits for three connections, and stalls the two quieter ones | Replicas have a third lane |
 | machines/rig.py `repair`, clients/openstack_export_not_staged | After `hosts-not-isolated`, export again with the `--isolated` options that it names | The refusal would hide what the repair writes |
 | machines/rig.py `Site.hypervisor` | `neutron_removed` for dnsmasq_port_option_* and libvirtd_restart_created_* | Or no VM is made on neutron's VLAN |

@@ -55,17 +55,17 @@ Each seed ran once, on the newest main at its start, at load averages of about 2
 | 8213 | 8cac8d6 | `--seconds 110 --ids 1 --heat 0.9 --racks 2 --hosts 3 --only kill_agent,dark_rack,zombie --without agent_disks` | 27,845 | 46 | 102 restart, 1 P |
 
 - **P.** An export has an `unknown` row for a pending provision and calls its scopes `open`, while `get` at the same log position says
-  `absent` or `complete`. That is [deliberate](bug-export-complete-with-unknown.md), and in [the manual](../docs/export.md).
+  `absent` or `complete`. That is [deliberate](bugs/export-complete-with-unknown.md), and in [the manual](../docs/export.md).
   The difference in scopes came with 7ce0600. The checker still counts it.
 - **Lost disk.** Three VMs arrived on a cut-off host and were deleted there. Then its agent lost its disk. No evidence is left, so they
   stay `moving`, by rule 4.
 - **Restart.** As above, but the agent only restarted, with its disk. It keeps an unsaved arrival but not a deletion, so it drops
-  both. This is what remains of [a bug](bug-restart-drops-arrival.md), and it breaks promise 6. The known issue names only libvirt, but this
+  both. This is what remains of [a bug](bugs/restart-drops-arrival.md), and it breaks promise 6. The known issue names only libvirt, but this
   was an `exec` source with migration ids. Alone, with two hosts, it showed in two runs of two, and in neither of two without the restart.
 - **Retired host.** A VM that had migrated was lost with a retired host, and stays `moving`. So does its volume, which the load then
   attached to another VM. That is rule 4 too.
 - **Twin.** A VM that moved with no id read `absent` after its twin was deleted. It is a wrong answer, and a
-  [known issue](bug-passes-for-a-deletion.md).
+  [known issue](bugs/passes-for-a-deletion.md).
 
 **Seed 7110.** Its 126 readings of `live` behind a silent agent did not come back, with three faults of the kind that was blamed.
 The race in the proxy is real. Tested alone, the proxy without its fix left a connection to the old target in 17 of 100 switches, and with
@@ -84,7 +84,7 @@ Each ran once on b5546ad, while the load was being adapted. These are its own fi
 | 7102 | `--seconds 120 --replicas 3` | 18,550 | 11 E, 20 stopped |
 | 7103 | `--seconds 150 --ids 1` | 19,075 | 5 E, 29 A |
 | 7104 | `--seconds 150 --ids 0` | 19,463 | 13 E |
-| 7105 | `--seconds 600 --without stopped_moves_with_no_id` | 40,413 | 53 E, 37 A, 42 of a deletion whose cause died with its agent, 3 [loading store](bug-status-counts-a-loading-store.md) |
+| 7105 | `--seconds 600 --without stopped_moves_with_no_id` | 40,413 | 53 E, 37 A, 42 of a deletion whose cause died with its agent, 3 [loading store](bugs/status-counts-a-loading-store.md) |
 | 7106 | `--seconds 150 --ids 1 --heat 0.9 --replay --racks 2 --hosts 4 --ballast 16` | 17,841 | 4 E |
 | 7107 | `--seconds 150 --ids 1 --only restart_store,override,damaged_disk,full_disk,hung_disk,old_disk,empty_disk --ballast 24` | 18,612 | 7 E, 1 traceback of a snapshot on a full disk |
 | 7108 | `--seconds 150 --ids 0 --heat 0.9 --racks 2 --hosts 3 --only kill_agent,dark_rack,zombie,retire_host --without stopped_moves_with_no_id` | 28,658 | 5 E, 277 A |
@@ -98,9 +98,9 @@ Each ran once on b5546ad, while the load was being adapted. These are its own fi
 | 7116 | `--seconds 150 --ids 0 --ending 1500 --ballast 2 --heat 0.9 --racks 2 --without kill_agent,retire_host,attest_host,stopped_moves_with_no_id` | 9,583 | None |
 | 7117 | `--seconds 150 --ids 0.5 --replay --only restore_store,dark_rack,pause_agent,blind_agent --without add_subnet,zombie,replace_backup,advance,stopped_moves_with_no_id --ballast 0` | 34,273 | 7 E, 12 twin |
 | 7118 | `--seconds 180 --ids 0.5 --only retire_host,attest_host,dark_rack --without stopped_moves_with_no_id --ballast 0 --heat 0.7 --racks 3 --hosts 4` | 33,049 | 6 E, 33 A |
-| 7119 | `--seconds 130 --ids 1 --only zombie,dark_rack,kill_agent --racks 3` | 16,802 | 5 E, 36 [silent former client](bug-silent-former-client.md) |
+| 7119 | `--seconds 130 --ids 1 --only zombie,dark_rack,kill_agent --racks 3` | 16,802 | 5 E, 36 [silent former client](bugs/silent-former-client.md) |
 | 7120 | `--seconds 130` | 20,885 | 4 E, 85 stopped |
 
-**E** is [an export's pending row](bug-export-complete-with-unknown.md), mostly in a `complete` scope. **A** is
-[an arrival dropped in a restart](bug-restart-drops-arrival.md); that label also covered agents that had lost their disks.
+**E** is [an export's pending row](bugs/export-complete-with-unknown.md), mostly in a `complete` scope. **A** is
+[an arrival dropped in a restart](bugs/restart-drops-arrival.md); that label also covered agents that had lost their disks.
 **Stopped** is a stopped VM that moved with no id, which needs `abandon` by rule 4.

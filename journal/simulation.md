@@ -426,10 +426,10 @@ The first two ran for a fixed time on 200 machines, each with its own range, so 
   definition. The store saw one stay that had run, so its deletion ended a later flight. A VM that is found stopped, with no passage
   to say how, now ends its stay with no cause (`test_what_stopped_unseen_...`). The naive model's test allows the `unknown` port that
   follows from this. If the definition is started again unseen, it is a running twin, which nothing can tell from the original.
-- **99002210 failed, and we wrongly blamed the check** ([the fix](bug-passes-for-a-deletion.md)). A running twin was seen to start and be deleted, and its
+- **99002210 failed, and we wrongly blamed the check** ([the fix](bugs/passes-for-a-deletion.md)). A running twin was seen to start and be deleted, and its
   binding went. The other copy moved with no id to a host that never answered, and the address read `reserved`. One VM that moved
   and was deleted gives the same reports. The check excuses this only while the copy is in flight or has stayed put. We left it strict.
-- **99108541 failed** ([the fix](bug-hosts-not-awaited.md)). After a cloned host was retired, several things stayed `unknown` for 40 s. It is no
+- **99108541 failed** ([the fix](bugs/hosts-not-awaited.md)). After a cloned host was retired, several things stayed `unknown` for 40 s. It is no
   wrong answer, and it fails without the last two fixes too. `long` 10080348 passes on b16a53c.
 
 ## Each rule, removed

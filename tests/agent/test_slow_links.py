@@ -1,4 +1,4 @@
-"""See journal/bug-create-never-begins-on-a-slow-link.md."""
+"""See journal/bugs/create-never-begins-on-a-slow-link.md."""
 
 import pytest
 

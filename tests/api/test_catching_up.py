@@ -1,4 +1,4 @@
-"""A connection counts from when its replica's store has caught up. See journal/bug-late-request-undoes-newer.md."""
+"""A connection counts from when its replica's store has caught up. See journal/bugs/late-request-undoes-newer.md."""
 
 import asyncio
 import time

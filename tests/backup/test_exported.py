@@ -160,7 +160,7 @@ def test_an_exported_table_on_its_own_must_end_its_last_line(tmp_path):
         read_backup([path])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-cut-export-passes-for-whole.md")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/cut-export-passes-for-whole.md")
 def test_an_exported_table_on_its_own_that_lacks_its_last_row_is_refused(export, tmp_path):
     (path := tmp_path / "ips.csv").write_bytes(b"".join((export / "ips.csv").read_bytes().splitlines(True)[:-1]))
     with pytest.raises(BadInput):

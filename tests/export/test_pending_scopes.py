@@ -1,4 +1,4 @@
-"""See journal/bug-export-complete-with-unknown.md."""
+"""See journal/bugs/export-complete-with-unknown.md."""
 
 from tests.export.test_writing import exported, records
 from tests.ledger.test_parts_in_flight import cloud

@@ -1,4 +1,4 @@
-"""An address whose agent cannot see that it is shared. See journal/bug-router-pair.md."""
+"""An address whose agent cannot see that it is shared. See journal/bugs/router-pair.md."""
 
 import pytest
 

@@ -86,7 +86,7 @@ def test_one_that_nobody_has_is_given_to_many_at_once_and_later():
     assert is_given(desk, volume="data")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-multiattach-from-the-backup.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/multiattach-from-the-backup.md")
 def test_one_whose_type_has_changed_and_that_nobody_has_is_given_out_once():
     """Its reports are those of the test above."""
     desk = with_volume(SHARED, exports="open-only")

@@ -7,7 +7,7 @@ from tests.ledger.test_cables import SHARED, fleet, rack_of_one, without
 from tests.ledger.test_second_machine import WEB, first_machine, succeed
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
-unseen = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-what-nobody-knows.md")
+unseen = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/what-nobody-knows.md")
 
 
 @unseen
@@ -30,7 +30,7 @@ def test_a_rack_is_not_complete_without_a_silent_host_that_its_switch_misses():
     assert desk.read("scope", "rack:r1") != "complete"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-clone-of-a-paused-host.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clone-of-a-paused-host.md")
 def test_a_second_machine_that_shows_the_firsts_hardware_does_not_prove_its_vms_gone():
     """The first is cut off, and still runs the VM."""
     desk = first_machine("hv1", WEB)
@@ -38,7 +38,7 @@ def test_a_second_machine_that_shows_the_firsts_hardware_does_not_prove_its_vms_
     assert desk.read("vm", "web") != "absent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-hosts-not-awaited.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hosts-not-awaited.md")
 def test_a_volume_that_moved_to_a_silent_hypervisor_as_its_first_is_not_absent():
     desk = Desk(rows(hosts=[host_row(host) for host in ("hv", "dark", "st")], volumes=[{"volume": "v", "host": "st"}]))
     desk.join("hv")
@@ -47,7 +47,7 @@ def test_a_volume_that_moved_to_a_silent_hypervisor_as_its_first_is_not_absent()
     assert desk.read("volume", "v") != "absent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-refuses-made-vm.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-refuses-made-vm.md")
 def test_a_restored_store_does_not_refuse_a_request_whose_vm_is_on_a_silent_host():
     """It is from before the request, which made its VM on `dark`."""
     desk = Desk(rows(hosts=[host_row("hv"), host_row("dark")], subnets=[SUBNET]))
@@ -56,14 +56,14 @@ def test_a_restored_store_does_not_refuse_a_request_whose_vm_is_on_a_silent_host
     assert desk.provision("made", subnet="s").outcome != "refused"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-bundle-keeps-old-rack.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bundle-keeps-old-rack.md")
 def test_hosts_that_all_left_a_rack_with_no_switch_on_record_take_no_vm_of_that_rack():
     """`a` and `x` are now in r2, but their settings say r1. The two racks might as well share a switch."""
     desk = fleet(SHARED, racks=without("sw1"), dark=())
     assert desk.provision("new", subnet="s1", host="x").outcome != "created"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-bundle-keeps-old-rack.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bundle-keeps-old-rack.md")
 def test_a_rack_of_one_that_uses_anothers_switch_needs_no_roster():
     """Here the story is the harmless one, and the answer is needless doubt."""
     assert rack_of_one().provision("new", subnet="s2").outcome == "created"

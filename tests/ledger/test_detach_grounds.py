@@ -180,12 +180,12 @@ def test_the_step_lapses_if_its_kind_has_come_into_doubt_but_an_older_log_keeps_
     assert sent(desk) == steps
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-detach-beside-a-dark-node.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/detach-beside-a-dark-node.md")
 def test_no_detach_is_offered_if_disks_that_were_defined_by_hand_lack_the_mark():
     """The volume has become multi-attach since the backup. The reports are those of a true double attachment."""
     assert not [line for line in conflict(shared(DISK, DISK)).commands if "resolve" in line]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-detach-on-a-blank.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/detach-on-a-blank.md")
 def test_no_detach_is_offered_if_a_script_leaves_out_the_kind_of_a_volume_that_has_become_multiattach():
     assert not [line for line in conflict(shared({}, {}, volume(""))).commands if "resolve" in line]

@@ -1,4 +1,4 @@
-"""A port on network n holds an address under subnet t, which states m. See journal/bug-stray-witness-is-unbound.md."""
+"""A port on network n holds an address under subnet t, which states m. See journal/bugs/stray-witness-is-unbound.md."""
 
 from itertools import permutations
 

@@ -1,4 +1,4 @@
-"""A departure that only a lost history was told of. See journal/bug-restore-loses-a-departure.md."""
+"""A departure that only a lost history was told of. See journal/bugs/restore-loses-a-departure.md."""
 
 from random import Random
 from types import SimpleNamespace
@@ -88,11 +88,11 @@ def test_but_not_across_a_power_cut(events):
     ],
 )
 def test_a_further_cold_start_ends_the_doubt_only_if_every_agent_had_vouched(events, verdict):
-    """See journal/bug-second-cut-hides-a-departure.md."""
+    """See journal/bugs/second-cut-hides-a-departure.md."""
     assert vanished(events).read("vm", "v") == verdict
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wiped-host-hides-a-restore.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/wiped-host-hides-a-restore.md")
 def test_it_is_moving_too_if_no_agent_remembers_the_lost_history():
     """The log is that of a power cut in the test above, so no rule of the store can pass both."""
     assert vanished("cold report vouching advance").read("vm", "v") == "unknown moving"
@@ -184,13 +184,13 @@ def test_nor_once_history_has_dropped_the_row_that_the_binding_had(events, was_i
     assert desk.provision("other").outcome == "created"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-loses-a-departure.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-loses-a-departure.md")
 def test_nor_is_one_whose_vm_is_between_hosts_and_has_no_binding():
     """The lost history made it, and nothing reports it or its port. So the log is that of a new request."""
     assert through(cloud("sw"), RESTORES[0], "sw").provision("web").outcome != "created"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-loses-a-departure.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-loses-a-departure.md")
 def test_nor_is_one_whose_vm_the_lost_history_made_and_saw_deleted():
     """Its binding went with it, and no agent remembers either."""
     lost, restored = cloud("sw"), through(cloud("sw"), RESTORES[0], "sw")

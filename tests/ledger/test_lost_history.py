@@ -180,7 +180,7 @@ def test_nor_does_it_go_on_after_an_advance_that_came_before_every_agent_had_vou
     assert desk.provision("other").outcome == "created"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-power-cut-passes-for-a-restore.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/power-cut-passes-for-a-restore.md")
 def test_a_request_that_was_open_through_a_power_cut_and_a_prompt_advance_is_decided():
     """The log is that of the test above, so no rule can pass both."""
     desk = cloud("sw")

@@ -112,7 +112,7 @@ def test_but_not_one_that_such_a_store_ordered_in_vain(events):
     assert ending(desk, host="b") == "created"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retry-after-an-upgrade.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/retry-after-an-upgrade.md")
 def test_nor_one_that_an_earlier_version_ordered_in_vain():
     come_back(desk := after(""), "a")
     desk.ask("web", host="b", request="first")
@@ -182,7 +182,7 @@ def test_nor_does_a_later_power_cut_count_as_certain():
     assert ending(desk) == "created"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-vm-made-again-beside-a-registrar.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/vm-made-again-beside-a-registrar.md")
 @pytest.mark.parametrize("story", ["its binding is gone", "its range is added again", "it names another subnet"])
 def test_nor_is_it_made_again_where_the_store_has_no_sign(story):
     """The lost history made it on `a`. In the first two, a mere power cut leaves the same log, and owes a grant."""

@@ -24,6 +24,6 @@ def extents_read(count, monkeypatch):
     return len(calls)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-many-stray-subnets.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/many-stray-subnets.md")
 def test_four_times_the_subnets_take_about_four_times_the_work(monkeypatch):
     assert extents_read(40, monkeypatch) <= 6 * extents_read(10, monkeypatch)

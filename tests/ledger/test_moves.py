@@ -309,7 +309,7 @@ def test_an_overtaken_row_of_a_silent_host_is_unreachable():
     assert after("kill:a +b b! call").readings() == ["unknown unreachable"] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-moves-that-never-end.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/moves-that-never-end.md")
 def test_a_vm_that_passed_through_a_retired_host_and_was_deleted_is_absent():
     racks = after("a>b#m1 slow:b +b#m1 b>c#m2 +c#m2")
     retire(racks, "b")

@@ -1,4 +1,4 @@
-"""See journal/bug-power-cut-credits-another-request.md. `a` has a VM that a lost request made."""
+"""See journal/bugs/power-cut-credits-another-request.md. `a` has a VM that a lost request made."""
 
 import pytest
 
@@ -92,7 +92,7 @@ def test_an_older_log_keeps_its_answer():
 
 @pytest.mark.parametrize("story", ["all vouch", "a is silent", "sw is silent", "an early advance", "a has the VM"])
 def test_a_rival_of_an_open_request_is_refused_only_once_every_agent_has_vouched(story):
-    """See journal/bug-rival-after-a-power-cut.md."""
+    """See journal/bugs/rival-after-a-power-cut.md."""
     desk = cloud("sw")
     desk.ask("web", host="a", ip=IP)
     sent(desk, "sw")
@@ -152,7 +152,7 @@ def test_a_hypervisor_that_has_never_reported_has_not_vouched():
 
 @pytest.mark.parametrize("is_restored", [True, False])
 def test_the_maker_is_not_refused_while_a_host_that_is_not_in_the_copy_is_silent(is_restored):
-    """See journal/bug-rival-has-the-maker-refused.md, also for the next three."""
+    """See journal/bugs/rival-has-the-maker-refused.md, also for the next three."""
     desk = restored() if is_restored else cloud("sw")
     advance(desk)
     come_back(desk, "a")
@@ -198,7 +198,7 @@ def test_but_what_the_open_request_has_ordered_leaves_no_doubt():
     ("asked", "has"), [("", "v"), ("v", ""), ("v", "w"), ("v", "v w"), ("v", "v"), ("v", "v base alias")]
 )
 def test_a_request_is_not_credited_with_a_vm_that_has_other_volumes(asked, has, is_in_the_copy):
-    """See journal/bug-credited-despite-a-volume.md, also for the next two."""
+    """See journal/bugs/credited-despite-a-volume.md, also for the next two."""
     desk = cloud("sw") if is_in_the_copy else after_a_restore()
     other = ask(desk, volume=asked)
     if is_in_the_copy:

@@ -87,7 +87,7 @@ def test_a_twin_that_ran_and_is_told_late_gives_the_log_of_an_arrival():
 
 
 @pytest.mark.usefixtures("timed")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-earlier-copy-ends-midway.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/earlier-copy-ends-midway.md")
 def test_a_twin_that_ran_and_is_told_late_does_not_end_a_midway_flight():
     assert after(LATE_TWIN, "b").readings() == MOVING
 
@@ -204,7 +204,7 @@ def test_but_a_departure_that_may_be_new_is_new(story):
 
 
 @pytest.mark.usefixtures("timed")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retold-departures.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/retold-departures.md")
 def test_nor_does_it_keep_a_vm_moving_that_was_back_on_that_host():
     assert forgotten().play("+a call kill:a start:a call a! call").readings() == GONE
 

@@ -28,11 +28,11 @@ def test_no_release_frees_the_true_address(desk, terms):
     assert desk.read("ip", TRUE, "s") != "absent" and refusal(desk, ip=TRUE) == "ip-taken"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-metadata-address-reads-live.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/metadata-address-reads-live.md")
 def test_the_old_address_does_not_read_live(desk):
     assert desk.read("ip", OLD, "s") != "live"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-metadata-address-reads-live.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/metadata-address-reads-live.md")
 def test_the_true_address_does_not_read_as_no_ports(desk):
     assert desk.read("ip", TRUE, "s") != "reserved"

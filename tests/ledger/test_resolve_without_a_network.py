@@ -1,4 +1,4 @@
-"""See journal/bug-resolve-lapses-half-way.md."""
+"""See journal/bugs/resolve-lapses-half-way.md."""
 
 import pytest
 

@@ -15,7 +15,7 @@ def open_bug(story, name):
 
 @pytest.mark.parametrize(
     "story",
-    [open_bug("the registrar is dark", "bug-vm-made-again-beside-a-registrar"), "it reports", "an agent objects"],
+    [open_bug("the registrar is dark", "bugs/vm-made-again-beside-a-registrar"), "it reports", "an agent objects"],
 )
 def test_a_lost_vm_is_not_made_again_in_another_subnet_that_reaches_its_host(story):
     """The lost history made it on `a`, in `s`, and bound it at `sw1`. Their rack is dark."""
@@ -42,7 +42,7 @@ def test_a_lost_vm_is_not_made_again_in_another_subnet_that_reaches_its_host(sto
     assert ending(desk, subnet="wide") == LOST
 
 
-@pytest.mark.parametrize("story", [open_bug("a volume", "bug-credited-despite-a-volume"), "another size"])
+@pytest.mark.parametrize("story", [open_bug("a volume", "bugs/credited-despite-a-volume"), "another size"])
 def test_a_create_that_is_in_the_copy_is_not_credited_with_a_later_requests_vm(story):
     """In the lost history it failed, and another request got its VM id, host and address."""
     desk = cloud("sw")
@@ -58,7 +58,7 @@ def test_a_create_that_is_in_the_copy_is_not_credited_with_a_later_requests_vm(s
     assert said(desk, request) == "uncertain made-before"
 
 
-@pytest.mark.parametrize("story", [open_bug("a rack is dark", "bug-rival-after-a-power-cut"), "it is back"])
+@pytest.mark.parametrize("story", [open_bug("a rack is dark", "bugs/rival-after-a-power-cut"), "it is back"])
 def test_after_a_mere_power_cut_a_rival_is_refused_in_the_end(story):
     """It may be in doubt while `b` is dark, but not once `b` has vouched and it is repeated."""
     desk = cloud("sw")

@@ -38,7 +38,7 @@ def test_a_vm_that_escaped_a_retired_host_unseen_gives_the_log_of_one_that_died_
     assert lost_with_a("").readings() == GONE
 
 
-@undecidable("bug-passes-for-a-deletion")
+@undecidable("bugs/passes-for-a-deletion")
 def test_a_vm_that_escaped_a_retired_host_unseen_is_not_absent():
     assert "absent" not in lost_with_a(ESCAPE).readings()
 
@@ -62,7 +62,7 @@ def test_a_vm_whose_evidence_was_lost_waits_for_abandon(name):
     assert gone.readings() == GONE
 
 
-@undecidable("bug-evidence-lost")
+@undecidable("bugs/evidence-lost")
 def test_a_deleted_vm_whose_evidence_was_lost_is_absent():
     assert unheard(f"{LOST['its arrival and end'][0]} call").readings() == GONE
 
@@ -77,7 +77,7 @@ def test_a_vm_that_passed_through_a_retired_host_gives_the_log_of_a_twin_that_di
     assert through_b("+b#m1 b>c#m2").desk.log == through_b("+b b>c#m2 +b#m1 b>#m3").desk.log
 
 
-@undecidable("bug-evidence-lost")
+@undecidable("bugs/evidence-lost")
 def test_an_agent_that_names_no_place_and_has_lost_its_disk_is_not_taken_for_a_second_machine():
     """Its predecessor died with no close of its connection, and the VM was then deleted. A second machine that was
     given only the credentials says the same: see `test_lookalikes`."""

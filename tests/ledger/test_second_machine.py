@@ -1,4 +1,4 @@
-"""See journal/bug-second-machine-with-definitions.md."""
+"""See journal/bugs/second-machine-with-definitions.md."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""See journal/bug-usurped-flight-never-ends.md and journal/bug-usurper-ends-volumes.md.
+"""See journal/bugs/usurped-flight-never-ends.md and journal/bugs/usurper-ends-volumes.md.
 
 These agents take over another machine's rows, as in a log from before the rule of test_second_machine.py.
 """

@@ -1,4 +1,4 @@
-"""See journal/bug-queue-offers-anothers-vm.md and journal/bug-second-id-refused-after-a-restore.md."""
+"""See journal/bugs/queue-offers-anothers-vm.md and journal/bugs/second-id-refused-after-a-restore.md."""
 
 import pytest
 

@@ -7,7 +7,7 @@ import pytest
 from tests.machines.test_unseen import A, cloud, is_given, plug, read, switch
 
 BY_HAND = "10.1.0.99"
-INVISIBLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-address-set-by-hand.md")
+INVISIBLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/address-set-by-hand.md")
 
 
 @pytest.mark.parametrize(

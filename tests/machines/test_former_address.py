@@ -141,7 +141,7 @@ def test_a_list_that_makes_no_sense_changes_nothing(cloud, words):
     assert cloud.is_in_conflict()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stopped-vm-keeps-old-address.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stopped-vm-keeps-old-address.md")
 def test_an_agent_that_did_not_see_the_renumbering_knows_it_too(passed_on):
     passed_on.source = dnsmasq.Dnsmasq("sw", passed_on.described)
     passed_on.lists(RENUMBERED)

@@ -1,4 +1,4 @@
-"""nova's own `disk`, on a file server and not open. See journal/bug-novas-disk-on-a-file-server.md."""
+"""nova's own `disk`, on a file server and not open. See journal/bugs/novas-disk-on-a-file-server.md."""
 
 import contextlib
 
@@ -39,7 +39,7 @@ def test_its_reader_may_time_out_at_no_cost_to_a_volumes_header(look):
     assert look("../_base/0123abcd", spare_s=1e-9) == (["template"], [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-novas-disk-on-a-file-server.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/novas-disk-on-a-file-server.md")
 def test_a_volume_under_it_is_held_or_in_doubt_if_its_header_is_unread(look):
     found, doubts = look(f"volume-{VOLUME}", spare_s=0)
     assert VOLUME in found or doubts

@@ -105,7 +105,7 @@ def test_under_ovn_a_missing_address_alone_switches_nothing_off(complete, repair
     assert not switched(repair(complete, text)[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-dhcp-comes-back.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/dhcp-comes-back.md")
 def test_under_ovn_it_stays_off_in_a_subnet_with_no_metadata_address(complete, repair):
     assert switched(repair(complete, under_ovn(complete, V6, has_address=True))[0]) == {V6_ID}
 

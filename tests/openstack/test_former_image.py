@@ -100,7 +100,7 @@ def test_a_disk_with_no_base_locks_a_vm_that_may_have_been_rebuilt(complete, rep
 
 
 UNSHOWN = {"image_os_secure_boot": "optional", "image_os_type": "windows", "image_hw_watchdog_action": "reset"}
-STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-old-unshelving-locks.md")
+STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old-unshelving-locks.md")
 
 
 @pytest.mark.parametrize(

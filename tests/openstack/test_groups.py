@@ -184,7 +184,7 @@ def test_an_unread_port_is_held_if_other_members_show_that_a_rule_has_gone(compl
     assert port in held(report) and complete.vm("steady") in locked(report)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unread-firewall-reopens.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unread-firewall-reopens.md")
 def test_a_deleted_rule_does_not_return_to_a_group_whose_ports_are_all_unread(complete, repair):
     complete.change("ports", {"owner": ""}, firewall="")
     port, script, report = with_a_deleted_rule(complete, repair)

@@ -29,7 +29,7 @@ def test_a_volume_that_was_attached_anew_outlives_its_vm(complete, repair, chang
     assert is_kept == bool(change) == ("delete_on_termination" in lost(report))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-reattached-volume-is-deleted.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reattached-volume-is-deleted.md")
 def test_so_does_one_that_was_attached_anew_under_the_same_device(complete, repair):
     """No report tells it from a volume that never left, which the test above requires to keep its flag."""
     volume = complete.one("attachments", vm=complete.vm("mover"))["volume"]

@@ -126,14 +126,14 @@ def test_what_no_image_gave_locks_nothing(complete, repair, giver):
     assert vm not in locked(repair(complete, text)[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unseen-change-of-hardware.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unseen-change-of-hardware.md")
 def test_a_rebuild_that_changes_only_the_topology_is_noticed(complete, repair):
     vm = rebooted(complete, "", cpu_topology="1 2 1")
     script, report = repair(complete)
     assert vm in locked(report) or statements(script, vm, "'image_hw_cpu_cores', '2'")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-newer-subnet-loses-its-settings.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/newer-subnet-loses-its-settings.md")
 def test_a_newer_subnet_keeps_a_gateway_that_it_shares(complete, repair):
     """An agent lists it once, just as if only the sibling had it."""
     complete.change("subnets", NEWER, gateways="203.0.113.65")

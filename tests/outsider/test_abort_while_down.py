@@ -1,4 +1,4 @@
-"""See journal/bug-abort-while-down.md. With `ROLLCALL_CONTROL=1` the destination's agent runs throughout."""
+"""See journal/bugs/abort-while-down.md. With `ROLLCALL_CONTROL=1` the destination's agent runs throughout."""
 
 import pytest
 
@@ -13,7 +13,7 @@ def web(host, power="running"):
     return tables
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-abort-while-down.md")
+@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bugs/abort-while-down.md")
 def test_a_migration_that_its_destinations_crash_aborted_does_not_keep_a_deleted_vm_moving(tmp_path):
     machines = {host: ("hypervisor", web(host) if host == "a" else {}) for host in "abc"}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:

@@ -1,4 +1,4 @@
-"""See journal/bug-arrival-then-deletion.md."""
+"""See journal/bugs/arrival-then-deletion.md."""
 
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict

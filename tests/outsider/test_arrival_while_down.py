@@ -1,4 +1,4 @@
-"""See journal/bug-arrival-while-down.md."""
+"""See journal/bugs/arrival-while-down.md."""
 
 import json
 

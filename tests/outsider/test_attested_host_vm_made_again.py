@@ -1,4 +1,4 @@
-"""See journal/bug-attested-host-vm-made-again.md. In the control, the store is restarted and not restored."""
+"""See journal/bugs/attested-host-vm-made-again.md. In the control, the store is restarted and not restored."""
 
 import json
 

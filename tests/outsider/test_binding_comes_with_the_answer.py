@@ -1,4 +1,4 @@
-"""See journal/bug-binding-comes-with-the-answer.md. In the control, a roll call brings the binding first."""
+"""See journal/bugs/binding-comes-with-the-answer.md. In the control, a roll call brings the binding first."""
 
 import json
 import uuid

@@ -1,4 +1,4 @@
-"""See journal/bug-binding-of-a-held-address-removed.md. In the control, the address is held under the binding's id."""
+"""See journal/bugs/binding-of-a-held-address-removed.md. In the control, the address is held under the binding's id."""
 
 import pytest
 

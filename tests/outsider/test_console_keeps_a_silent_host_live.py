@@ -1,4 +1,4 @@
-"""See journal/bug-console-keeps-a-silent-host-live.md."""
+"""See journal/bugs/console-keeps-a-silent-host-live.md."""
 
 import contextlib
 import re

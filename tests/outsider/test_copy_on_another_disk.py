@@ -1,4 +1,4 @@
-"""See journal/bug-copy-on-another-disk.md. With `ROLLCALL_CONTROL=1` the copy's folders get other inode numbers."""
+"""See journal/bugs/copy-on-another-disk.md. With `ROLLCALL_CONTROL=1` the copy's folders get other inode numbers."""
 
 import json
 import subprocess

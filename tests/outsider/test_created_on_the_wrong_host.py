@@ -1,4 +1,4 @@
-"""See journal/bug-created-on-the-wrong-host.md. With `ROLLCALL_CONTROL=1` the store is restarted, but not restored."""
+"""See journal/bugs/created-on-the-wrong-host.md. With `ROLLCALL_CONTROL=1` the store is restarted, but not restored."""
 
 import contextlib
 import uuid

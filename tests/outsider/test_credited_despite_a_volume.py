@@ -1,4 +1,4 @@
-"""See journal/bug-credited-despite-a-volume.md."""
+"""See journal/bugs/credited-despite-a-volume.md."""
 
 import contextlib
 import signal

@@ -1,4 +1,4 @@
-"""See journal/bug-deleted-after-an-abort.md. In the control, the destination gives a cause for the end of its copy."""
+"""See journal/bugs/deleted-after-an-abort.md. In the control, the destination gives a cause for the end of its copy."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""See journal/bug-detach-beside-a-dark-node.md. In the control, the storage node answers."""
+"""See journal/bugs/detach-beside-a-dark-node.md. In the control, the storage node answers."""
 
 import json
 import shlex

@@ -1,4 +1,4 @@
-"""See journal/bug-detach-on-a-blank.md and journal/bug-detach-removes-its-own-ground.md."""
+"""See journal/bugs/detach-on-a-blank.md and journal/bugs/detach-removes-its-own-ground.md."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""See journal/bug-diff-pages-differ.md. With `ROLLCALL_CONTROL=1` one replica gives every page."""
+"""See journal/bugs/diff-pages-differ.md. With `ROLLCALL_CONTROL=1` one replica gives every page."""
 
 from tests.outsider.cloud import until
 from tests.outsider.estate import row

@@ -1,4 +1,4 @@
-"""See journal/bug-displaced-needs-an-operator.md. `ROLLCALL_CONTROL=1` omits the triggers."""
+"""See journal/bugs/displaced-needs-an-operator.md. `ROLLCALL_CONTROL=1` omits the triggers."""
 
 import json
 import shutil

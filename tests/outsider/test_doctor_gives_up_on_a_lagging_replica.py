@@ -1,4 +1,4 @@
-"""See journal/bug-doctor-gives-up-on-a-lagging-replica.md."""
+"""See journal/bugs/doctor-gives-up-on-a-lagging-replica.md."""
 
 import contextlib
 import json

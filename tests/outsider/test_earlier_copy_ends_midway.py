@@ -1,4 +1,4 @@
-"""See journal/bug-earlier-copy-ends-midway.md. `ROLLCALL_CONTROL=1` omits the triggers."""
+"""See journal/bugs/earlier-copy-ends-midway.md. `ROLLCALL_CONTROL=1` omits the triggers."""
 
 import pytest
 

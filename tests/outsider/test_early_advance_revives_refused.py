@@ -1,4 +1,4 @@
-"""See journal/bug-early-advance-revives-refused.md. In the control, an agent objects before the epoch advances."""
+"""See journal/bugs/early-advance-revives-refused.md. In the control, an agent objects before the epoch advances."""
 
 import contextlib
 import signal

@@ -1,4 +1,4 @@
-"""See journal/bug-early-repeat-makes-a-vm-again.md. In the control, the repeat comes once the store has a quorum."""
+"""See journal/bugs/early-repeat-makes-a-vm-again.md. In the control, the repeat comes once the store has a quorum."""
 
 import base64
 import os

@@ -1,4 +1,4 @@
-"""Expiry ends open links, and a wild clock costs only its own machine. See journal/bug-expired-agent-stays.md.
+"""Expiry ends open links, and a wild clock costs only its own machine. See journal/bugs/expired-agent-stays.md.
 
 Certificates here last a day, and the clocks of chosen processes are put forward under them.
 """

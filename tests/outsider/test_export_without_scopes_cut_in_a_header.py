@@ -1,4 +1,4 @@
-"""See journal/bug-cut-header-with-a-manifest.md. In the control, the copy broke off just after the first line."""
+"""See journal/bugs/cut-header-with-a-manifest.md. In the control, the copy broke off just after the first line."""
 
 import shutil
 

@@ -1,4 +1,4 @@
-"""See journal/bug-flights-that-end-too-soon.md."""
+"""See journal/bugs/flights-that-end-too-soon.md."""
 
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict

@@ -1,4 +1,4 @@
-"""See journal/bug-held-address-reads-absent.md. A running VM's port is on s's network, and holds an address under t."""
+"""journal/bugs/held-address-reads-absent.md. A running VM's port is on s's network, and holds an address under t."""
 
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import read_table, row, write_tables

@@ -1,4 +1,4 @@
-"""See journal/bug-held-for-after-a-release.md."""
+"""See journal/bugs/held-for-after-a-release.md."""
 
 from tests.outsider.estate import row, write_tables
 from tests.outsider.small_cloud import CONTROL, SUBNET, provision, rebuilt, roll_call, setting_up

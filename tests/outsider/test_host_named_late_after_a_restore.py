@@ -1,4 +1,4 @@
-"""See journal/bug-host-named-late-after-a-restore.md. In the controls, the host is named before the store settles."""
+"""See journal/bugs/host-named-late-after-a-restore.md. In the controls, the host is named before the store settles."""
 
 import json
 import shutil

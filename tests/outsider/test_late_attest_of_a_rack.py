@@ -1,4 +1,4 @@
-"""See journal/bug-late-attest-of-a-rack.md."""
+"""See journal/bugs/late-attest-of-a-rack.md."""
 
 import uuid
 

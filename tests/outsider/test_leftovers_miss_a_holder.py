@@ -1,4 +1,4 @@
-"""See journal/bug-leftovers-miss-a-holder.md. In the control, every subnet states its network, and no VM moves."""
+"""See journal/bugs/leftovers-miss-a-holder.md. In the control, every subnet states its network, and no VM moves."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""See journal/bug-leftovers-of-networkless-subnets.md. In the control, the subnets of both clouds state their networks.
+"""journal/bugs/leftovers-of-networkless-subnets.md. In the control, the subnets of both clouds state their networks.
 
 It compares the CPU time of two clouds, so neither a slow machine nor a busy one decides it.
 """

@@ -1,4 +1,4 @@
-"""See journal/bug-lingering-copy-ends-midway.md. In the control, a roll call lies between the two attempts."""
+"""See journal/bugs/lingering-copy-ends-midway.md. In the control, a roll call lies between the two attempts."""
 
 from tests.outsider.scripted import change, rebuilt
 from tests.outsider.small_cloud import CONTROL, SUBNET, roll_call, setting_up

@@ -1,4 +1,4 @@
-"""See journal/bug-long-roster-leaves-no-secret.md. `ROLLCALL_CONTROL=1` makes the roster one host shorter."""
+"""See journal/bugs/long-roster-leaves-no-secret.md. `ROLLCALL_CONTROL=1` makes the roster one host shorter."""
 
 import shutil
 

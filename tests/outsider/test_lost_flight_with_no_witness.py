@@ -1,4 +1,4 @@
-"""See journal/bug-wiped-host-hides-a-restore.md and journal/bug-address-of-a-lost-flight.md."""
+"""See journal/bugs/wiped-host-hides-a-restore.md and journal/bugs/address-of-a-lost-flight.md."""
 
 import json
 import shutil
@@ -42,7 +42,7 @@ def test_a_vm_that_left_a_host_whose_disk_was_then_wiped_is_not_absent_after_a_r
         assert found == "moving"
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bug-address-of-a-lost-flight.md")
+@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bugs/address-of-a-lost-flight.md")
 def test_the_address_of_a_vm_that_a_lost_history_made_is_not_given_out_while_it_is_between_hosts(tmp_path):
     """The subnet has no registrar. In the control the agent is not restarted, and so tells of the departure again."""
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {})}

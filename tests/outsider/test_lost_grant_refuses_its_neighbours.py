@@ -1,4 +1,4 @@
-"""See journal/bug-lost-grant-refuses-its-neighbours.md."""
+"""See journal/bugs/lost-grant-refuses-its-neighbours.md."""
 
 import signal
 import time

@@ -1,4 +1,4 @@
-"""See journal/bug-lost-request-vm-moved.md. In the control, the VM stays on the host that was asked for."""
+"""See journal/bugs/lost-request-vm-moved.md. In the control, the VM stays on the host that was asked for."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""See journal/bug-lost-vm-made-beside-its-binding.md."""
+"""See journal/bugs/lost-vm-made-beside-its-binding.md."""
 
 import json
 import uuid

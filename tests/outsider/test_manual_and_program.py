@@ -1,4 +1,4 @@
-"""Small things that the manual says (journal/bug-manual-and-program.md)."""
+"""Small things that the manual says (journal/bugs/manual-and-program.md)."""
 
 import uuid
 

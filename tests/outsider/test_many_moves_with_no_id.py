@@ -1,4 +1,4 @@
-"""See journal/bug-many-moves-with-no-id.md. In the control, the migrations have ids."""
+"""See journal/bugs/many-moves-with-no-id.md. In the control, the migrations have ids."""
 
 import random
 

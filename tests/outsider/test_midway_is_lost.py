@@ -1,4 +1,4 @@
-"""See journal/bug-midway-is-lost.md. `ROLLCALL_CONTROL=1` omits the triggers."""
+"""See journal/bugs/midway-is-lost.md. `ROLLCALL_CONTROL=1` omits the triggers."""
 
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict

@@ -1,4 +1,4 @@
-"""See journal/bug-mixed-builds-diverge.md."""
+"""See journal/bugs/mixed-builds-diverge.md."""
 
 import re
 import subprocess

@@ -1,4 +1,4 @@
-"""See journal/bug-observed-host-leaves-confirmed-list.md. In the control, a backup named the dark host."""
+"""See journal/bugs/observed-host-leaves-confirmed-list.md. In the control, a backup named the dark host."""
 
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import write_tables

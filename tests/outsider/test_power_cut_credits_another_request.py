@@ -1,4 +1,4 @@
-"""See journal/bug-power-cut-credits-another-request.md."""
+"""See journal/bugs/power-cut-credits-another-request.md."""
 
 import contextlib
 import signal

@@ -1,4 +1,4 @@
-"""See journal/bug-queue-offers-an-empty-plan.md. In the control, the registrar's source has an `act`."""
+"""See journal/bugs/queue-offers-an-empty-plan.md. In the control, the registrar's source has an `act`."""
 
 import re
 import shlex

@@ -1,4 +1,4 @@
-"""See journal/bug-queued-create-outlives-its-grant.md."""
+"""See journal/bugs/queued-create-outlives-its-grant.md."""
 
 import signal
 import time

@@ -1,4 +1,4 @@
-"""See journal/bug-rack-decision-takes-moved-host.md."""
+"""See journal/bugs/rack-decision-takes-moved-host.md."""
 
 import contextlib
 import shlex

@@ -1,4 +1,4 @@
-"""See journal/bug-recast-claim-splits-replicas.md. In the control, no replica restarts."""
+"""See journal/bugs/recast-claim-splits-replicas.md. In the control, no replica restarts."""
 
 import uuid
 

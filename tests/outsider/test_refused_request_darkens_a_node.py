@@ -1,4 +1,4 @@
-"""See journal/bug-refused-request-darkens-a-node.md. In the control, the refused request names no such volume."""
+"""See journal/bugs/refused-request-darkens-a-node.md. In the control, the refused request names no such volume."""
 
 import contextlib
 

@@ -1,4 +1,4 @@
-"""See journal/bug-registrars-guest-in-flight.md."""
+"""See journal/bugs/registrars-guest-in-flight.md."""
 
 from tests.outsider.estate import row
 from tests.outsider.scripted import change, rebuilt, verdict

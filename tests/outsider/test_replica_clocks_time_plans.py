@@ -1,4 +1,4 @@
-"""See journal/bug-replica-clocks-time-plans.md. With `ROLLCALL_CONTROL=1` every clock is right."""
+"""See journal/bugs/replica-clocks-time-plans.md. With `ROLLCALL_CONTROL=1` every clock is right."""
 
 import contextlib
 import re

@@ -1,4 +1,4 @@
-"""See journal/bug-resolve-lapses-half-way.md. In the control, the subnet states its network."""
+"""See journal/bugs/resolve-lapses-half-way.md. In the control, the subnet states its network."""
 
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, guest, rebuilt, setting_up

@@ -1,4 +1,4 @@
-"""See journal/bug-restart-drops-arrival.md."""
+"""See journal/bugs/restart-drops-arrival.md."""
 
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict

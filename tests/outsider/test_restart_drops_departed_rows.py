@@ -1,4 +1,4 @@
-"""See journal/bug-restart-drops-departed-rows.md."""
+"""See journal/bugs/restart-drops-departed-rows.md."""
 
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict

@@ -1,4 +1,4 @@
-"""See journal/bug-restore-credits-another-request.md. In the control, the second request has a new VM id."""
+"""See journal/bugs/restore-credits-another-request.md. In the control, the second request has a new VM id."""
 
 import contextlib
 import signal

@@ -1,4 +1,4 @@
-"""See journal/bug-restore-loses-a-departure.md. In the controls, the agent is not restarted, and so tells it again."""
+"""See journal/bugs/restore-loses-a-departure.md. In the controls, the agent is not restarted, and so tells it again."""
 
 import json
 

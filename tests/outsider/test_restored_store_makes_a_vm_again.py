@@ -1,4 +1,4 @@
-"""See journal/bug-restored-store-makes-a-vm-again.md."""
+"""See journal/bugs/restored-store-makes-a-vm-again.md."""
 
 import json
 import shutil

@@ -1,4 +1,4 @@
-"""See journal/bug-resumed-source-hides-a-flight.md. In the control, the source is left stopped, not paused."""
+"""See journal/bugs/resumed-source-hides-a-flight.md. In the control, the source is left stopped, not paused."""
 
 from tests.outsider.estate import row
 from tests.outsider.scripted import change, rebuilt, verdict

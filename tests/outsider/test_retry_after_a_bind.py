@@ -1,4 +1,4 @@
-"""See journal/bug-retry-after-a-bind.md. With `ROLLCALL_CONTROL=1` the second request has a new VM id."""
+"""See journal/bugs/retry-after-a-bind.md. With `ROLLCALL_CONTROL=1` the second request has a new VM id."""
 
 import re
 import uuid

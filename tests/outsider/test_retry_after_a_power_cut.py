@@ -1,4 +1,4 @@
-"""See journal/bug-retry-after-a-power-cut.md. In the control, the epoch is not advanced."""
+"""See journal/bugs/retry-after-a-power-cut.md. In the control, the epoch is not advanced."""
 
 import json
 import re

@@ -1,4 +1,4 @@
-"""See journal/bug-retry-beside-a-silent-host.md. In the control, there is no power cut."""
+"""See journal/bugs/retry-beside-a-silent-host.md. In the control, there is no power cut."""
 
 import re
 import uuid

@@ -1,4 +1,4 @@
-"""See journal/bug-retry-long-after-a-restore.md. In the control, the store is restarted and not restored."""
+"""See journal/bugs/retry-long-after-a-restore.md. In the control, the store is restarted and not restored."""
 
 import json
 import re

@@ -1,4 +1,4 @@
-"""See journal/bug-rival-after-a-power-cut.md."""
+"""See journal/bugs/rival-after-a-power-cut.md."""
 
 import json
 import re

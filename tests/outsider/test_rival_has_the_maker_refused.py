@@ -1,4 +1,4 @@
-"""See journal/bug-rival-has-the-maker-refused.md."""
+"""See journal/bugs/rival-has-the-maker-refused.md."""
 
 import contextlib
 import shutil

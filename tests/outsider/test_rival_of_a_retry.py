@@ -1,4 +1,4 @@
-"""See journal/bug-rival-of-a-retry.md."""
+"""See journal/bugs/rival-of-a-retry.md."""
 
 import re
 import uuid

@@ -1,4 +1,4 @@
-"""See journal/bug-roster-outlives-a-pulled-cable.md."""
+"""See journal/bugs/roster-outlives-a-pulled-cable.md."""
 
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row, write_tables

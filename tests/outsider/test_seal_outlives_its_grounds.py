@@ -1,4 +1,4 @@
-"""See journal/bug-seal-outlives-its-grounds.md. In the controls, a host that never reported is attested."""
+"""See journal/bugs/seal-outlives-its-grounds.md. In the controls, a host that never reported is attested."""
 
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, provision, rebuilt, roll_call, setting_up

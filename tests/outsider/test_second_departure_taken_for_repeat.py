@@ -1,4 +1,4 @@
-"""See journal/bug-second-departure-taken-for-repeat.md."""
+"""See journal/bugs/second-departure-taken-for-repeat.md."""
 
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict

@@ -1,4 +1,4 @@
-"""See journal/bug-second-machine-detaches.md. With `ROLLCALL_CONTROL=1` the second machine is empty."""
+"""See journal/bugs/second-machine-detaches.md. With `ROLLCALL_CONTROL=1` the second machine is empty."""
 
 import json
 import shutil

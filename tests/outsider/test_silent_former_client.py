@@ -1,4 +1,4 @@
-"""See journal/bug-silent-former-client.md."""
+"""See journal/bugs/silent-former-client.md."""
 
 from tests.outsider.cloud import until
 from tests.outsider.estate import row

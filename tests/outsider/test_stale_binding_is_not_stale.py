@@ -1,4 +1,4 @@
-"""See journal/bug-stale-binding-is-not-stale.md. In the control, the bound port's address is plainly reported."""
+"""See journal/bugs/stale-binding-is-not-stale.md. In the control, the bound port's address is plainly reported."""
 
 import json
 

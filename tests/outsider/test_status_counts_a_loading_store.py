@@ -1,4 +1,4 @@
-"""See journal/bug-status-counts-a-loading-store.md."""
+"""See journal/bugs/status-counts-a-loading-store.md."""
 
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, rebuilt, setting_up

@@ -1,4 +1,4 @@
-"""See journal/bug-stray-witness-and-a-dark-host.md. In the control, the row that shows the mismatch is a claim."""
+"""See journal/bugs/stray-witness-and-a-dark-host.md. In the control, the row that shows the mismatch is a claim."""
 
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, guest, provision, rebuilt

@@ -1,4 +1,4 @@
-"""See journal/bug-stray-witness-is-unbound.md. In the control, the VM's subnet states the network of its port."""
+"""See journal/bugs/stray-witness-is-unbound.md. In the control, the VM's subnet states the network of its port."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""See journal/bug-stray-witness-reads-absent.md. In the control, the VM's subnet states the network of its port."""
+"""See journal/bugs/stray-witness-reads-absent.md. In the control, the VM's subnet states the network of its port."""
 
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, provision, rebuilt, setting_up, state

@@ -1,4 +1,4 @@
-"""See journal/bug-subnet-absent-with-its-registrar.md."""
+"""See journal/bugs/subnet-absent-with-its-registrar.md."""
 
 import json
 

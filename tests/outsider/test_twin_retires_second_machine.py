@@ -1,4 +1,4 @@
-"""See journal/bug-twin-retires-second-machine.md. With `ROLLCALL_CONTROL=1` the machine has a name of its own."""
+"""See journal/bugs/twin-retires-second-machine.md. With `ROLLCALL_CONTROL=1` the machine has a name of its own."""
 
 import json
 import shutil

@@ -9,7 +9,7 @@ from tests.outsider.test_upgrade import SUBNETS, old, stop, vm_on  # noqa: F401
 from tests.outsider.test_upgrade_splits_a_stay import Telling
 
 pytestmark = slow
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-first-release-replayed.md")
+BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-release-replayed.md")
 
 
 def migrating(host, way):

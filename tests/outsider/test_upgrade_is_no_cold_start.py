@@ -1,4 +1,4 @@
-"""See journal/bug-upgrade-is-no-cold-start.md. In the controls, this version wrote the copy."""
+"""See journal/bugs/upgrade-is-no-cold-start.md. In the controls, this version wrote the copy."""
 
 import contextlib
 import shutil

@@ -1,4 +1,4 @@
-"""See journal/bug-upgrade-keeps-words-unwary.md. In the controls, this version took the operator's word."""
+"""See journal/bugs/upgrade-keeps-words-unwary.md. In the controls, this version took the operator's word."""
 
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import row, write_tables

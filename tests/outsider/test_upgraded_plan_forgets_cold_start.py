@@ -1,4 +1,4 @@
-"""See journal/bug-upgraded-plan-forgets-cold-start.md. In the control, this version wrote the copy."""
+"""See journal/bugs/upgraded-plan-forgets-cold-start.md. In the control, this version wrote the copy."""
 
 import signal
 

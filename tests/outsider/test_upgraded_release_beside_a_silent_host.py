@@ -1,4 +1,4 @@
-"""See journal/bug-upgraded-release-beside-a-silent-host.md."""
+"""See journal/bugs/upgraded-release-beside-a-silent-host.md."""
 
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import row

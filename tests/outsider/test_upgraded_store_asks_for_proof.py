@@ -57,7 +57,7 @@ def test_a_false_claim_stops_only_its_own_host(tmp_path, old):  # noqa: F811
 
 
 @latest
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-one-agent-stops-provisioning.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/one-agent-stops-provisioning.md")
 def test_so_does_one_that_is_the_hosts_first_word_to_the_upgraded_store(tmp_path, old):  # noqa: F811
     with Cloud(tmp_path, source=old) as cloud:
         with setting_up():

@@ -1,4 +1,4 @@
-"""See journal/bug-visit-while-down.md."""
+"""See journal/bugs/visit-while-down.md."""
 
 import json
 
@@ -11,7 +11,7 @@ from tests.outsider.test_arrival_while_down import has_kept, reconnect, restart
 from tests.outsider.test_departures import scanned, stop_gateway
 
 WEB = {host: guest("web", host, "10.1.0.5") for host in "abc"}
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-visit-while-down.md")
+BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/visit-while-down.md")
 
 
 @pytest.mark.parametrize("restarts_again", [False, pytest.param(True, marks=BUG)])

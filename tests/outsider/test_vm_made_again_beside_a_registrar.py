@@ -1,4 +1,4 @@
-"""See journal/bug-vm-made-again-beside-a-registrar.md. In the controls, the registrar's rows stay as they were."""
+"""See journal/bugs/vm-made-again-beside-a-registrar.md. In the controls, the registrar's rows stay as they were."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""See journal/bug-change-shows-late.md. The clock is simulated."""
+"""See journal/bugs/change-shows-late.md. The clock is simulated."""
 
 import pytest
 
@@ -75,13 +75,13 @@ def test_in_a_crowd_once_the_host_has_missed_a_ping(monkeypatch, renews_after_s)
     assert seconds_stale(renews_after_s, 30) <= PROMISED_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-change-shows-late.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/change-shows-late.md")
 def test_in_a_crowd_before_the_host_has_missed_a_ping(monkeypatch):
     monkeypatch.setattr(core, "CROWD", 1)
     assert seconds_stale(2.3, 30) <= PROMISED_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-change-shows-late.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/change-shows-late.md")
 def test_when_the_gateway_hangs_before_that_and_wakes_within_its_lease():
     assert seconds_stale(0.5, 5.5) <= PROMISED_S
 

@@ -1,4 +1,4 @@
-"""See journal/bug-named-host-shows-late.md. The clock is simulated."""
+"""See journal/bugs/named-host-shows-late.md. The clock is simulated."""
 
 import pytest
 
@@ -7,7 +7,7 @@ from rollcall.model.protocol.gateway import LEASE_S, Renew
 from tests.sim.test_change_shows_late import POLL_S, PROMISED_S, hang_after_renewing, just_after_an_answer, stays_live
 
 DIES_AFTER_S, DELIVERS_AFTER_S = 3.35, 5.95  # From the host's last message.
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-named-host-shows-late.md")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/named-host-shows-late.md")
 
 
 def hang(sim):

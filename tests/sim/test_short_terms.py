@@ -1,4 +1,4 @@
-"""See journal/bug-short-terms-keep-leases.md."""
+"""See journal/bugs/short-terms-keep-leases.md."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""See journal/bug-base-of-a-retired-host.md. With `ROLLCALL_CONTROL=1` the host is reinstalled but not retired."""
+"""See journal/bugs/base-of-a-retired-host.md. With `ROLLCALL_CONTROL=1` the host is reinstalled but not retired."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""See journal/bug-created-vm-serial.md. `ROLLCALL_CONTROL=1` omits the trigger."""
+"""See journal/bugs/created-vm-serial.md. `ROLLCALL_CONTROL=1` omits the trigger."""
 
 import uuid
 

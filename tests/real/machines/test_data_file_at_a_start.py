@@ -1,4 +1,4 @@
-"""See journal/bug-data-file-at-a-start.md. With `ROLLCALL_CONTROL=1` the start is over before the request."""
+"""See journal/bugs/data-file-at-a-start.md. With `ROLLCALL_CONTROL=1` the start is over before the request."""
 
 import subprocess
 

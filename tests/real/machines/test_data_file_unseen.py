@@ -1,4 +1,4 @@
-"""See journal/bug-data-file-at-an-exit.md and bug-novas-data-file.md. `ROLLCALL_CONTROL=1` omits the triggers."""
+"""See journal/bugs/data-file-at-an-exit.md and novas-data-file.md. `ROLLCALL_CONTROL=1` omits the triggers."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""See journal/bug-delete-erases-the-tpm.md."""
+"""See journal/bugs/delete-erases-the-tpm.md."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""See journal/bug-detach-behind-a-link.md. `ROLLCALL_CONTROL=1` names the volume by its own path."""
+"""See journal/bugs/detach-behind-a-link.md. `ROLLCALL_CONTROL=1` names the volume by its own path."""
 
 import contextlib
 

@@ -1,4 +1,4 @@
-"""See journal/bug-detach-beside-a-dark-node.md. The storage node cannot see the volume's kind, as with RBD and tgt."""
+"""See journal/bugs/detach-beside-a-dark-node.md. The storage node cannot see the volume's kind, as with RBD and tgt."""
 
 import tempfile
 

@@ -1,4 +1,4 @@
-"""See journal/bug-folder-closed-to-root.md. With `ROLLCALL_CONTROL=1` the file server admits root."""
+"""See journal/bugs/folder-closed-to-root.md. With `ROLLCALL_CONTROL=1` the file server admits root."""
 
 import json
 import sys

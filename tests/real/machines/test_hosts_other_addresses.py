@@ -1,4 +1,4 @@
-"""See journal/bug-hosts-other-addresses.md. `ROLLCALL_CONTROL=1` omits the triggers."""
+"""See journal/bugs/hosts-other-addresses.md. `ROLLCALL_CONTROL=1` omits the triggers."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""See journal/bug-image-with-a-suffix.md. `ROLLCALL_CONTROL=1` omits the trigger."""
+"""See journal/bugs/image-with-a-suffix.md. `ROLLCALL_CONTROL=1` omits the trigger."""
 
 from tests.machines.samples import Guest, some_uuid
 from tests.outsider.small_cloud import CONTROL, setting_up

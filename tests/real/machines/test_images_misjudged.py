@@ -1,4 +1,4 @@
-"""See journal/bug-images-misjudged.md. `ROLLCALL_CONTROL=1` omits the triggers."""
+"""See journal/bugs/images-misjudged.md. `ROLLCALL_CONTROL=1` omits the triggers."""
 
 import json
 import sys

@@ -1,4 +1,4 @@
-"""See journal/bug-leftovers-behind-a-foreign-one.md. `ROLLCALL_CONTROL=1` leaves no stale port of neutron's."""
+"""See journal/bugs/leftovers-behind-a-foreign-one.md. `ROLLCALL_CONTROL=1` leaves no stale port of neutron's."""
 
 import contextlib
 

@@ -1,4 +1,4 @@
-"""A scan's work is counted, and a real agent must then report every VM. See journal/bug-many-mounts.md."""
+"""A scan's work is counted, and a real agent must then report every VM. See journal/bugs/many-mounts.md."""
 
 import json
 import sys

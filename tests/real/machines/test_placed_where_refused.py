@@ -1,4 +1,4 @@
-"""See journal/bug-placed-where-refused.md. `ROLLCALL_CONTROL=1` sets `neutron_removed` on both hosts."""
+"""See journal/bugs/placed-where-refused.md. `ROLLCALL_CONTROL=1` sets `neutron_removed` on both hosts."""
 
 from tests.machines.samples import Guest
 from tests.outsider.small_cloud import CONTROL

@@ -1,4 +1,4 @@
-"""See journal/bug-running-data-file.md. With `ROLLCALL_CONTROL=1` the VM is switched off."""
+"""See journal/bugs/running-data-file.md. With `ROLLCALL_CONTROL=1` the VM is switched off."""
 
 import psutil
 import pytest

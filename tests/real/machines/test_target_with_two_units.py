@@ -1,4 +1,4 @@
-"""See journal/bug-target-with-two-units.md. `ROLLCALL_CONTROL=1` gives each volume a target of its own."""
+"""See journal/bugs/target-with-two-units.md. `ROLLCALL_CONTROL=1` gives each volume a target of its own."""
 
 import contextlib
 

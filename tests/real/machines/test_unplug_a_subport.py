@@ -1,4 +1,4 @@
-"""See journal/bug-unplug-a-subport.md. `ROLLCALL_CONTROL=1` gives the subport a MAC of its own."""
+"""See journal/bugs/unplug-a-subport.md. `ROLLCALL_CONTROL=1` gives the subport a MAC of its own."""
 
 import json
 

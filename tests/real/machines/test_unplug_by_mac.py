@@ -1,4 +1,4 @@
-"""See journal/bug-unplug-by-mac.md. `ROLLCALL_CONTROL=1` omits the trigger."""
+"""See journal/bugs/unplug-by-mac.md. `ROLLCALL_CONTROL=1` omits the trigger."""
 
 import contextlib
 

@@ -1,4 +1,4 @@
-"""See journal/bug-unplug-blocks-the-cloud.md. `ROLLCALL_CONTROL=1` has nova's older metadata, which lists no ports."""
+"""See journal/bugs/unplug-blocks-the-cloud.md. `ROLLCALL_CONTROL=1` has nova's older metadata, which lists no ports."""
 
 from tests.machines.samples import Guest
 from tests.outsider.small_cloud import CONTROL, setting_up

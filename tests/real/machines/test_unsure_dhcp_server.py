@@ -1,4 +1,4 @@
-"""See journal/bug-unsure-dhcp-server.md. `ROLLCALL_CONTROL=1` omits the trigger."""
+"""See journal/bugs/unsure-dhcp-server.md. `ROLLCALL_CONTROL=1` omits the trigger."""
 
 from tests.machines.samples import NETWORK, Guest
 from tests.outsider.small_cloud import CONTROL, setting_up

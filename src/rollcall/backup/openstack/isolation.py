@@ -1,7 +1,7 @@
 """No repair is written while a neutron agent could act on it to a running VM's harm.
 
 When neutron's Open vSwitch agent starts, it cuts off each port that the database lacks or binds elsewhere. No SQL can
-prevent that for a port that is unseen, or cannot be written. See journal/bug-restarted-neutron-agent.md.
+prevent that for a port that is unseen, or cannot be written. See journal/bugs/restarted-neutron-agent.md.
 """
 
 import shlex

@@ -1,6 +1,6 @@
 """When neutron's L3 agent starts, it makes its routers as the database has them.
 
-No machine tells enough to restore a router, so each difference only stops the repair. See journal/bug-newer-routers.md.
+No machine tells enough to restore a router, so each difference only stops the repair. journal/bugs/newer-routers.md.
 """
 
 import ipaddress
