@@ -4,8 +4,8 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from rollcall.backup.openstack import dump
-from rollcall.backup.openstack.dump import Wanted, read_dump
+from rollcall.backup.openstack.dump import statements
+from rollcall.backup.openstack.dump.statements import Wanted, read_dump
 from rollcall.model.errors import BadInput
 from tests.openstack.samples import CLOSING, OPENING
 
@@ -78,7 +78,7 @@ def test_a_cut_dump_is_refused_although_a_whole_one_follows(tmp_path):
 
 
 def test_statements_may_span_chunks(tmp_path, monkeypatch):
-    monkeypatch.setattr(dump, "CHUNK", len(OPENING))
+    monkeypatch.setattr(statements, "CHUNK", len(OPENING))
     inserts = "".join(f"INSERT INTO `t` VALUES ({n},'{'x' * n}','a');\n" for n in range(300))
     assert read(tmp_path, whole(inserts)) == [("a", str(n), "") for n in range(300)]
 
@@ -104,6 +104,6 @@ def test_a_bad_row_is_refused_without_being_quoted(tmp_path, row, problem):
 
 
 def test_an_endless_statement_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(dump, "MAX_STATEMENT", 1 << 20)
+    monkeypatch.setattr(statements, "MAX_STATEMENT", 1 << 20)
     with pytest.raises(BadInput, match="longer than 1 MiB"):
         read(tmp_path, OPENING + "x" * (3 << 20))

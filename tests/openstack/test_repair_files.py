@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.backup.openstack import sql
+from rollcall.backup.openstack.repair import sql
 from rollcall.model.errors import BadInput
 
 

@@ -8,7 +8,7 @@ import re
 import pytest
 
 from rollcall.backup import read_backup
-from rollcall.backup.openstack.work import derived_id
+from rollcall.backup.openstack.repair.work import derived_id
 from rollcall.model.errors import BadInput
 from tests.openstack.samples import DUMP, dump_text, locked, section
 from tests.openstack.test_convert import converted

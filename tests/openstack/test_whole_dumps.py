@@ -5,7 +5,8 @@ import re
 import pytest
 
 from rollcall.backup import read_backup
-from rollcall.backup.openstack import conversion, convert
+from rollcall.backup.openstack import convert
+from rollcall.backup.openstack.dump import conversion
 from rollcall.model.errors import BadInput
 from tests.openstack.samples import CLOSING, DUMP, OPENING, dump_text
 from tests.openstack.test_convert import converted, table, whole

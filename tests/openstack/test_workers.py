@@ -5,7 +5,8 @@ import os
 import psutil
 import pytest
 
-from rollcall.backup.openstack import convert, workers
+from rollcall.backup.openstack import convert
+from rollcall.backup.openstack.dump import workers
 from rollcall.model.errors import BadInput, RollcallError
 from tests.openstack.samples import dump_text
 

@@ -99,7 +99,7 @@ def _is_dump(path: Path) -> bool:
         return True
     if table_of(path) or not path.is_file():
         return False
-    from rollcall.backup.openstack.dump import (
+    from rollcall.backup.openstack.dump.statements import (
         begins_as_dump,  # Most backups have no dump, and start-up is on the clock.
     )
 

@@ -2,7 +2,7 @@
 
 import json
 
-from rollcall.backup.openstack.evidence import Evidence
+from rollcall.backup.openstack.repair.evidence import Evidence
 from tests.real.machines.cluster import Site
 from tests.real.machines.remote import RemoteMachine
 from tests.real.machines.test_network import A, one, ovn

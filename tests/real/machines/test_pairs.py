@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from rollcall.backup.openstack.evidence import Evidence
+from rollcall.backup.openstack.repair.evidence import Evidence
 from rollcall.model.tables import gathered
 from tests.machines.samples import NETWORK, SUBNET, Guest, addresses, one
 from tests.real.lab.nodes import wait_for

@@ -1,0 +1,1 @@
+"""Reads a dump of OpenStack's databases, and converts it to the tables of a backup."""

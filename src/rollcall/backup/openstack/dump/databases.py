@@ -1,0 +1,145 @@
+"""The databases in a set of dumps. They are told apart by their tables, since sites name them as they like."""
+
+from collections.abc import Collection, Iterable, Iterator
+from itertools import combinations
+from operator import attrgetter
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import zstandard
+
+from rollcall.backup.openstack.dump.statements import Statement, Wanted, read_dump
+from rollcall.backup.openstack.dump.workers import map_in_processes
+from rollcall.backup.openstack.schema import OF_SERVICE, ComputeNode, Instance, Record, SoftDeleted, Version
+from rollcall.model.errors import BadInput
+
+R = TypeVar("R", bound=Record)
+D = TypeVar("D", bound=SoftDeleted)
+
+SIGNATURES = {service: kinds[0].table for service, kinds in OF_SERVICE.items()}
+
+
+def is_deleted(record: SoftDeleted) -> bool:
+    return record.deleted not in ("0", "")
+
+
+def _pack(statement: Statement) -> tuple[str, str, bool, bytes]:
+    packed = zstandard.compress(msgspec.msgpack.encode(statement.rows), 1)
+    # The copy is needed: the result keeps the room that the uncompressed rows took.
+    return statement.database, statement.table, not statement.text, bytes(memoryview(packed))
+
+
+def unpack(batch: bytes, kind: type[R]) -> list[R]:
+    return msgspec.msgpack.decode(zstandard.decompress(batch), type=list[kind])  # type: ignore[valid-type]
+
+
+class Database:
+    """Rows rest compressed, and become objects only while they are read: millions of addresses fit in little room."""
+
+    def __init__(self, name: str, is_named: bool = True) -> None:
+        self.name = name
+        self.is_named = is_named  # By the dump. If not, the name is taken from the file's.
+        self.has_rows = False
+        self.origins: dict[str, Path] = {}  # The file that each table came from.
+        self.batches: dict[str, list[bytes]] = {}
+
+    def rows(self, kind: type[R]) -> Iterator[R]:
+        for batch in self.batches.get(kind.table, ()):
+            yield from unpack(batch, kind)
+
+    def current(self, kind: type[D]) -> Iterator[D]:
+        return (record for record in self.rows(kind) if not is_deleted(record))
+
+    def column(self, kind: type[Record], name: str) -> Iterator[str]:
+        return map(attrgetter(name), self.rows(kind))
+
+    def serves(self, service: str) -> bool:
+        # nova keeps empty tables from the time when placement was part of it.
+        is_remnant = service == "placement" and (self.serves("nova_api") or self.serves("nova"))
+        return SIGNATURES[service] in self.batches and not is_remnant
+
+
+class Databases:
+    def __init__(self, files: Iterable[Path], kinds: Iterable[type[Record]]) -> None:
+        self._all: list[Database] = []
+        self._latest: dict[str | Path, Database] = {}  # By name, or by file for one that has none.
+        wanted = {kind.table: _wanted(kind) for kind in kinds}
+        for path in dict.fromkeys(files):
+            self._read(path, wanted)
+        self._refuse_repeats()
+        self._refuse_bare_schemas()
+        for database in self._all:
+            _refuse_gaps(database, wanted.keys())
+
+    def _read(self, path: Path, wanted: dict[str, Wanted]) -> None:
+        for name, table, is_definition, packed in map_in_processes(_pack, read_dump(path, wanted)):
+            database = self._latest.get(name or path)
+            # A table that comes again is another database's: cells on different servers are often all called nova.
+            if database is None or (table in database.origins and (is_definition or database.origins[table] != path)):
+                database = self._latest[name or path] = Database(name or path.name.partition(".")[0], bool(name))
+                self._all.append(database)
+            database.origins[table] = path
+            database.batches.setdefault(table, []).append(packed)
+            database.has_rows |= not is_definition
+
+    def _refuse_repeats(self) -> None:
+        """Only cells may share a name, and no two cells have a VM or a hypervisor in common."""
+        for first, second in combinations(self._all, 2):
+            if first.serves("nova") and second.serves("nova"):
+                is_repeat = first.name == second.name and not _members(first).isdisjoint(_members(second))
+            else:
+                is_repeat = first.name == second.name and first.is_named and second.is_named
+            if is_repeat and (tables := sorted(first.origins.keys() & second.origins.keys())):
+                table = tables[0]
+                raise BadInput(
+                    f"table {table} of {first.name} is both in {first.origins[table]} and again in "
+                    f"{second.origins[table]}",
+                    next_step="Give one dump of each database.",
+                )
+
+    def _refuse_bare_schemas(self) -> None:
+        """Even a database that was never used has one row: its schema's version."""
+        ours = [database for database in self._all if any(map(database.serves, SIGNATURES))]
+        for database in ours:
+            if not database.has_rows and (Version.table in database.batches or not any(d.has_rows for d in ours)):
+                raise BadInput(
+                    f"{next(iter(database.origins.values()))} has the tables of {database.name}, but no rows",
+                    next_step="Give a dump that was made without --no-data or --tab.",
+                )
+
+    def all(self, service: str) -> list[Database]:
+        return [database for database in self._all if database.serves(service)]
+
+    def one(self, service: str) -> Database:
+        """The service's database, or an empty one with no name if the dumps lack it."""
+        found = self.all(service)
+        if len(found) > 1:
+            names = " and ".join(database.name for database in found)
+            raise BadInput(f"{names} are each a {service} database", next_step="Give the dumps of one cloud only.")
+        return found[0] if found else Database("")
+
+
+def _refuse_gaps(database: Database, wanted: Collection[str]) -> None:
+    """With --force or --ignore-table, a dump lacks a table and still ends as usual."""
+    for service, (first, second, *rest) in OF_SERVICE.items():
+        sign = [first] if second.table in database.batches else []  # No other service has the second table either.
+        needed = [second, *rest] if database.serves(service) else sign
+        if lacking := [kind.table for kind in needed if kind.table in wanted and kind.table not in database.batches]:
+            raise BadInput(
+                f"{next(iter(database.origins.values()))} lacks {service}'s table {lacking[0]} in {database.name}, "
+                "or the columns that it should have",
+                next_step="Give a dump of every table, made without --force.",
+            )
+
+
+def _members(cell: Database) -> set[str]:
+    return {row.uuid for row in cell.current(Instance)} | {row.host for row in cell.current(ComputeNode)}
+
+
+def _wanted(kind: type[Record]) -> Wanted:
+    fields = msgspec.structs.fields(kind)
+    return Wanted(
+        columns=tuple(field.encode_name for field in fields),
+        required=frozenset(field.encode_name for field in fields if field.required),
+    )

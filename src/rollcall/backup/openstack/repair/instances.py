@@ -1,0 +1,234 @@
+"""The rows that nova needs for a VM that the dump does not have."""
+
+import json
+import re
+from contextlib import suppress
+from datetime import datetime
+
+import msgspec
+
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.repair import topology
+from rollcall.backup.openstack.repair.evidence import Fact
+from rollcall.backup.openstack.repair.flavors import Flavor, no_key_pairs, request_spec
+from rollcall.backup.openstack.repair.sql import NOW, Columns, Raw, Writer, label
+from rollcall.backup.openstack.repair.work import Server, derived_id
+
+NEW: Columns = {"created_at": NOW, "deleted": 0}  # The default of `deleted` is NULL, which nova does not see.
+GONE: Columns = {"deleted": Raw("id"), "deleted_at": NOW}
+CHILD_TABLES = (
+    *("instance_extra", "instance_info_caches", "block_device_mapping", "virtual_interfaces"),
+    "instance_metadata",
+)
+# What nova builds if a VM's system metadata does not say.
+USUAL_HARDWARE = {
+    "image_hw_disk_bus": "virtio",
+    "image_hw_cdrom_bus": "ide",
+    "image_hw_machine_type": "pc",
+    "image_hw_firmware_type": "bios",
+    "image_hw_scsi_model": "lsilogic",
+    "image_hw_vif_model": "virtio",
+}
+_SHAPE = ("image_hw_video_model", *(f"image_hw_cpu_{part}" for part in topology.PARTS))
+_REQUESTED_IMAGE = ("nova_object.data", "image", "nova_object.data")
+# The names of the files in which nova keeps a VM's local disks.
+_BESIDE_THE_ROOT = re.compile(r"disk\.(?:config|swap|local|eph\d+)$")
+_MAPPED_EPHEMERAL = re.compile(r"disk\.eph(\d+)$")  # nova opens disk.local only if no mapping names such a disk.
+
+
+class Disk(msgspec.Struct, frozen=True):
+    device: str = ""
+    bus: str = ""
+    kind: str = "disk"
+    source: str = ""
+    volume: str = ""
+    protocol: str = ""
+    unit: str = ""
+    base: str | None = None  # The name of the file that it rests on. An older agent does not say.
+
+
+def disks(vm: Fact) -> list[Disk]:
+    return msgspec.json.decode(vm["disks"] or "[]", type=list[Disk])
+
+
+def root_disk(vm: Fact) -> Disk | None:
+    """The first device of its bus. The domain's order tells nothing: nova lists a config drive before any volume."""
+    fitting = (disk for disk in disks(vm) if not (vm["image"] and disk.volume))
+    firsts = [disk for disk in fitting if disk.device[2:] == "a" and not _BESIDE_THE_ROOT.search(disk.source)]
+    return firsts[0] if len(firsts) == 1 else None
+
+
+def config_drive(vm: Fact) -> Disk | None:
+    return next((disk for disk in disks(vm) if disk.source.endswith("disk.config")), None)
+
+
+def instance_id(vm: Fact) -> int | None:
+    """nova names a domain after its row's id. With another id, it would look for the domain's files in vain."""
+    named = re.fullmatch(r"instance-([0-7][0-9a-f]{7})", vm["domain"])
+    return int(named[1], 16) if named else None
+
+
+def size_columns(flavor: Flavor) -> Columns:
+    sizes = {name: getattr(flavor, name) for name in ("vcpus", "memory_mb", "root_gb", "ephemeral_gb")}
+    return sizes | {"instance_type_id": flavor.id}
+
+
+def flavor_column(flavor: Flavor) -> Columns:
+    return {"flavor": {"cur": flavor.primitive(), "old": None, "new": None}}
+
+
+def insert_instance(
+    sql: Writer, server: Server, flavor: Flavor, number: int | None, state: Columns, ports: list[Fact]
+) -> None:
+    vm, uuid = server.fact, server.fact["vm"]
+    row: dict[str, object] = {**NEW, "id": number, "uuid": uuid, **state, **size_columns(flavor)}
+    row |= {"created_at": _created(vm), "launch_index": 0, **launch_columns(server)}
+    row |= {"project_id": server.project, "user_id": server.user, "availability_zone": server.zone}
+    row |= {"display_name": label(vm["name"]), "hostname": _hostname(vm), "reservation_id": f"r-{uuid[:8]}"}
+    row |= {"image_ref": vm["image"], "kernel_id": "", "ramdisk_id": ""}
+    row |= dict.fromkeys(("locked", "progress", "auto_disk_config", "shutdown_terminate", "disable_terminate"), 0)
+    sql.insert("instances", row | {"cleaned": 0, "hidden": 0})
+    child = {**NEW, "instance_uuid": uuid}
+    sql.insert("instance_extra", {**child, **flavor_column(flavor), "pci_requests": [], "keypairs": no_key_pairs()})
+    sql.insert("instance_info_caches", {**child, "network_info": []})
+    for key, value in (_system_metadata(vm, ports) | shape_of(vm, flavor, {})).items():
+        sql.insert("instance_system_metadata", {**child, "key": key, "value": label(value)})
+    insert_local_devices(sql, vm, flavor)
+
+
+def launch_columns(server: Server) -> Columns:
+    """What nova fills in as it builds a VM. It refuses most requests for one that has no `launched_at`."""
+    vm = server.fact
+    drive = "True" if config_drive(vm) else ""
+    launch = {"launched_at": _created(vm), "launched_on": server.host}
+    return launch | {"root_device_name": f"/dev/{_root(vm).device}", "config_drive": drive}
+
+
+def insert_local_devices(sql: Writer, vm: Fact, flavor: Flavor) -> None:
+    for device in _local_devices(vm, _root(vm), disks(vm), flavor):
+        key = {"instance_uuid": vm["vm"], "uuid": derived_id(vm["vm"], str(device["device_name"]))}
+        sql.insert("block_device_mapping", {**NEW, **key, **device})
+
+
+def changed_hardware(vm: Fact, ports: list[Fact], recorded: dict[str, str], buses: dict[str, str]) -> dict[str, str]:
+    """Where a hard reboot would build another machine than the domain, as after a rebuild from another image.
+
+    `buses` are those that the VM's own mappings name, by device. A rebuild leaves them, and they overrule the image's.
+    """
+    usual = USUAL_HARDWARE | ({"image_hw_cdrom_bus": "sata"} if "q35" in vm["machine_type"] else {})
+    seen, recorded = hardware_of(vm, ports), usual | recorded
+    root = _root(vm)
+    if not vm["image"] or buses.get(f"/dev/{root.device}") == root.bus:  # A volume's bus is always in its mapping.
+        seen = {key: value for key, value in seen.items() if not key.endswith("_bus")} | _drive_bus(vm)
+    if vm["machine_type"]:
+        seen.setdefault("image_hw_firmware_type", "bios")
+    if ("q35" in vm["machine_type"]) == ("q35" in recorded["image_hw_machine_type"]):
+        seen.pop("image_hw_machine_type", None)  # The domain has a version where the record has its alias.
+    return {key: value for key, value in seen.items() if value != recorded.get(key, value)}
+
+
+def image_metadata(vm: Fact) -> dict[str, str]:
+    """nova takes no snapshot of a VM whose image has no format. It tells only `iso` and `ami` from the others."""
+    if not vm["image"]:
+        return {}
+    formats = {"image_disk_format": "iso" if _root(vm).kind == "cdrom" else "raw", "image_container_format": "bare"}
+    return {"image_base_image_ref": vm["image"], "image_min_disk": vm["root_gb"] or "0", **formats}
+
+
+def restore_instance(sql: Writer, instance: schema.Instance) -> None:
+    """Undo a deletion that never reached the host. nova would otherwise destroy the domain and erase its disk."""
+    back: Columns = {"deleted": 0, "deleted_at": None}
+    sql.update("instances", {"uuid": instance.uuid}, {**back, "terminated_at": None, "cleaned": 0})
+    for table in ("instance_extra", "instance_info_caches"):
+        sql.update(table, {"instance_uuid": instance.uuid}, back)
+    # Volumes are left to the evidence: some of the deleted mappings were detached long before.
+    sql.update("block_device_mapping", {"instance_uuid": instance.uuid, "destination_type": "local"}, back)
+
+
+def set_properties(sql: Writer, api: Writer, uuid: str, changes: dict[str, str]) -> None:
+    """An empty value removes one. A hard reboot goes by the system metadata, and a resize by the request spec."""
+    vm = {"instance_uuid": uuid}
+    for key, value in changes.items():
+        entry = {**vm, "key": key, "deleted": 0}
+        sql.delete("instance_system_metadata", entry)
+        path = (*_REQUESTED_IMAGE, "properties", "nova_object.data", key.removeprefix("image_"))
+        if not value:
+            api.remove_json("request_specs", vm, "spec", path)
+            continue
+        sql.insert("instance_system_metadata", {**NEW, **entry, "value": label(value)})
+        if key in USUAL_HARDWARE or key in _SHAPE:
+            api.merge_json("request_specs", vm, "spec", path, json.dumps(value))
+
+
+def request_image(api: Writer, vm: Fact) -> None:
+    key = {"instance_uuid": vm["vm"]}
+    api.merge_json("request_specs", key, "spec", (*_REQUESTED_IMAGE, "id"), json.dumps(vm["image"]))
+
+
+def map_instance(api: Writer, server: Server, flavor: Flavor, cell_id: int, ports: list[Fact]) -> None:
+    key = {"instance_uuid": server.fact["vm"]}
+    api.delete("instance_mappings", key)
+    owner = {"project_id": server.project, "user_id": server.user}
+    api.insert("instance_mappings", {"created_at": NOW, **key, **owner, "cell_id": cell_id, "queued_for_delete": 0})
+    hardware = hardware_of(server.fact, ports) | shape_of(server.fact, flavor, {})
+    spec = request_spec(server.fact, flavor, server.project, server.user, hardware)
+    api.insert("request_specs", {"created_at": NOW, **key, "spec": spec}, unless=key)
+
+
+def _created(vm: Fact) -> object:
+    with suppress(ValueError):
+        return f"{datetime.fromisoformat(vm['created']):%Y-%m-%d %H:%M:%S}"
+    return NOW
+
+
+def _hostname(vm: Fact) -> str:
+    return re.sub(r"[^a-z0-9]+", "-", vm["name"].lower())[:63].strip("-") or f"server-{vm['vm']}"
+
+
+def _root(vm: Fact) -> Disk:
+    return root_disk(vm) or Disk(device="vda")
+
+
+def _system_metadata(vm: Fact, ports: list[Fact]) -> dict[str, str]:
+    entries = image_metadata(vm) | hardware_of(vm, ports)
+    entries |= {"owner_user_name": vm["user_name"], "owner_project_name": vm["project_name"]}
+    return {key: value for key, value in entries.items() if value}
+
+
+def _drive_bus(vm: Fact) -> dict[str, str]:
+    """A config drive has no mapping, so its bus is always that of the image's property."""
+    drive = config_drive(vm)
+    return {f"image_hw_{drive.kind}_bus": drive.bus} if drive and drive.bus else {}
+
+
+def hardware_of(vm: Fact, ports: list[Fact]) -> dict[str, str]:
+    """nova rebuilds the domain from these at a hard reboot."""
+    root = _root(vm)
+    entries = _drive_bus(vm) | {f"image_hw_{root.kind}_bus": root.bus}
+    entries |= {"image_hw_machine_type": vm["machine_type"], "image_hw_firmware_type": vm["firmware"]}
+    models = {port["model"] for port in ports} - {""}
+    entries |= {"image_hw_scsi_model": vm["scsi_model"], "image_hw_vif_model": models.pop() if len(models) == 1 else ""}
+    return {key: value for key, value in entries.items() if value}
+
+
+def shape_of(vm: Fact, flavor: Flavor, recorded: dict[str, str]) -> dict[str, str]:
+    """The video card and the CPU topology, where the flavor and the recorded properties do not give them."""
+    shape = {"image_hw_video_model": vm["video_model"]} if vm["video_model"] else {}
+    shape |= topology.properties_for(vm["cpu_topology"], flavor.extra_specs, recorded)
+    return {key: value for key, value in shape.items() if value != recorded.get(key)}
+
+
+def _local_devices(vm: Fact, root: Disk, found: list[Disk], flavor: Flavor) -> list[Columns]:
+    def device(disk: Disk, **columns: object) -> Columns:
+        place = {"device_name": f"/dev/{disk.device}", "disk_bus": disk.bus or None, "device_type": disk.kind}
+        return {**place, "destination_type": "local", "delete_on_termination": 1, "no_device": 0, **columns}
+
+    devices = [device(root, source_type="image", image_id=vm["image"], boot_index=0)] if vm["image"] else []
+    numbered = {int(named[1]): disk for disk in found if (named := _MAPPED_EPHEMERAL.search(disk.source))}
+    ephemerals = [numbered[number] for number in sorted(numbered)]  # nova numbers the files in the mappings' order.
+    size = flavor.ephemeral_gb // max(len(ephemerals), 1)
+    devices += [device(disk, source_type="blank", boot_index=-1, volume_size=size) for disk in ephemerals]
+    swaps = (disk for disk in found if disk.source.endswith("disk.swap"))
+    return devices + [
+        device(disk, source_type="blank", boot_index=-1, guest_format="swap", volume_size=flavor.swap) for disk in swaps
+    ]

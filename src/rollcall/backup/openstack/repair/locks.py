@@ -1,0 +1,83 @@
+"""Locks on the VMs that the repair has doubts about, and the lifting of those that an earlier one set."""
+
+from dataclasses import dataclass
+
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.databases import Database, is_deleted
+from rollcall.backup.openstack.repair.instances import GONE, NEW
+from rollcall.backup.openstack.repair.sql import Columns, label
+from rollcall.backup.openstack.repair.work import MARK, REASON, Doubt, Topic, Work
+
+INEXACT = "rollcall_inexact"  # A later repair finds the record in the dump, and could not tell that it is a sketch.
+# Others, such as a rebuild, resize or hard reboot, remove the domain for a while, and may have been cut short.
+HARMLESS_TASKS = ("", "powering-off", "powering-on", "deleting")
+
+
+@dataclass(frozen=True, slots=True)
+class Before:
+    """How a VM stood when a repair first locked it. It is kept in the VM's system metadata."""
+
+    vm_state: str
+    locked_by: str
+
+
+class Locks:
+    def __init__(self, work: Work) -> None:
+        self.work = work
+        notes = (row for cell in work.databases.all("nova") for row in cell.current(schema.SystemMetadata))
+        ours = [row for row in notes if row.key in (MARK, INEXACT)]
+        self._before = {row.instance_uuid: Before(*row.value.partition(" ")[::2]) for row in ours if row.key == MARK}
+        self._inexact = {row.instance_uuid: row.value for row in ours if row.key == INEXACT}
+
+    def has_locked(self, uuid: str) -> bool:
+        return uuid in self._before
+
+    def state_of(self, row: schema.Instance) -> str:
+        """The state that the VM would have but for our lock."""
+        return self._before[row.uuid].vm_state if row.uuid in self._before and row.vm_state == "error" else row.vm_state
+
+    def repair(self, rows: dict[str, tuple[Database, schema.Instance]]) -> None:
+        """Comes last, when every doubt is known."""
+        work = self.work
+        for uuid in sorted(work.doubts.keys() | self._before.keys()):
+            if uuid not in rows and uuid not in work.servers:  # Only cinder names it.
+                continue
+            cell, row = rows.get(uuid) or (work.servers[uuid].cell, None)
+            if row and is_deleted(row) and uuid not in work.restored:
+                continue
+            doubts = work.doubts.get(uuid, {})
+            # Unlocking it is how an operator accepts an inexact record.
+            if row and uuid in self._inexact and row.locked_by == "admin" and uuid not in work.deleted:
+                doubts = {self._inexact[uuid]: Doubt.INEXACT} | doubts
+            if doubts:
+                self._lock(cell, uuid, row, doubts)
+            else:
+                self._lift(cell, uuid)
+
+    def _lock(self, cell: Database, uuid: str, row: schema.Instance | None, doubts: dict[str, Doubt]) -> None:
+        """A lock stops users. It does not stop nova's own tasks, which leave a VM alone only in ERROR."""
+        self.work.change(Topic.LOCKED, f"{uuid} ({'; '.join(doubts)})")
+        sql, child = self.work.writer(cell), {"instance_uuid": uuid}
+        is_placed = row is None or bool(row.host) or uuid in self.work.servers
+        state: Columns = {"vm_state": "error"} if is_placed and set(doubts.values()) != {Doubt.LEFTOVER} else {}
+        sql.update("instances", {"uuid": uuid}, {**state, "task_state": None, "locked": 1, "locked_by": "admin"})
+        lasting = "; ".join(why for why, doubt in doubts.items() if doubt is Doubt.INEXACT)
+        notes = {INEXACT: label(lasting)} if lasting else {}
+        if uuid not in self._before:
+            notes |= {MARK: _before(row) if row and not is_deleted(row) else "active ", "locked_reason": REASON}
+        for key, value in notes.items():
+            note = {**child, "key": key}
+            sql.insert("instance_system_metadata", {**NEW, **note, "value": value}, unless={**note, "deleted": 0})
+
+    def _lift(self, cell: Database, uuid: str) -> None:
+        self.work.change(Topic.LIFTED, f"VM {uuid}")
+        sql, locked_by = self.work.writer(cell), self._before[uuid].locked_by
+        sql.update("instances", {"uuid": uuid}, {"locked": bool(locked_by), "locked_by": locked_by or None})
+        for ours in ({"key": [MARK, INEXACT]}, {"key": "locked_reason", "value": REASON}):
+            sql.update("instance_system_metadata", {"instance_uuid": uuid, **ours, "deleted": 0}, GONE)
+
+
+def _before(row: schema.Instance) -> str:
+    """The text of a `Before`. Locking drops the task, so one that puts the domain in doubt is kept as an error."""
+    is_in_doubt = row.host and row.task_state not in HARMLESS_TASKS
+    return f"{'error' if is_in_doubt else row.vm_state} {row.locked_by}"

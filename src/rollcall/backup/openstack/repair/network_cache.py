@@ -1,0 +1,98 @@
+"""nova's own copy of each VM's ports. A hard reboot builds the domain from it, so a port missing here is unplugged."""
+
+import msgspec
+
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.repair.instances import GONE
+from rollcall.backup.openstack.repair.networks import TUNNELS, Subnet
+from rollcall.backup.openstack.repair.order import in_order
+from rollcall.backup.openstack.repair.ports import Plugged, Ports
+from rollcall.backup.openstack.repair.work import Topic, Work
+
+Entry = dict[str, object]
+
+
+def repair_caches(work: Work, ports: Ports) -> None:
+    changed = ports.changed_vms & work.servers.keys()
+    caches = (row for cell in work.databases.all("nova") for row in cell.rows(schema.InfoCache))
+    before = {row.instance_uuid: row.network_info for row in caches if row.instance_uuid in changed}
+    for vm in sorted(changed):
+        old = {entry["id"]: entry for entry in msgspec.json.decode(before.get(vm) or "[]", type=list[Entry])}
+        entries = [_entry(ports, port, old.pop(port.row.id, {})) for port in in_order(ports.plugged[vm])]
+        entries += [_renumbered(ports, entry) for port, entry in old.items() if ports.is_still_of(str(port), vm)]
+        work.script.about(f"nova's copy of the ports of VM {vm}")
+        sql = work.writer(work.servers[vm].cell)
+        sql.update("instance_info_caches", {"instance_uuid": vm}, {"network_info": entries})
+    _repair_unreported(work, ports)
+
+
+def _repair_unreported(work: Work, ports: Ports) -> None:
+    """No host refreshes a shelved VM's copy, and deleting the VM unbinds or deletes each port in it."""
+    changed = ports.changed_vms - work.servers.keys() - work.deleted.keys()
+    for cell in work.databases.all("nova") if changed else ():
+        for row in (row for row in cell.current(schema.InfoCache) if row.instance_uuid in changed):
+            vm, sql = row.instance_uuid, work.writer(cell)
+            old = {str(entry["id"]): entry for entry in msgspec.json.decode(row.network_info or "[]", type=list[Entry])}
+            if renumbered := old.keys() & ports.renumbered:
+                old |= {port: _renumbered(ports, old[port]) for port in renumbered}
+                work.script.about(f"nova's copy of the ports of VM {vm}")
+                sql.update("instance_info_caches", {"instance_uuid": vm}, {"network_info": list(old.values())})
+            for port in [port for port in old if not ports.is_still_of(port, vm)]:
+                work.change(Topic.CORRECTED, f"VM {vm} has port {port} no more")
+                del old[port]
+                sql.update("virtual_interfaces", {"uuid": port, "instance_uuid": vm, "deleted": 0}, GONE)
+                sql.update("instance_info_caches", {"instance_uuid": vm}, {"network_info": list(old.values())})
+
+
+def _renumbered(ports: Ports, entry: Entry) -> Entry:
+    port, network = str(entry["id"]), entry.get("network")
+    if port not in ports.renumbered or not isinstance(network, dict):
+        return entry
+    return entry | {"network": network | {"subnets": _subnets(ports, port)}}
+
+
+def _subnets(ports: Ports, port: str) -> list[Entry]:
+    held = ports.addresses.of_port.get(port, ())
+    return [_subnet(subnet, [ip for at, ip in held if at == subnet]) for subnet in dict(held)]
+
+
+def _entry(ports: Ports, port: Plugged, old: Entry) -> Entry:
+    network = ports.networks.by_id[port.row.network_id]
+    segment = network.segment_of(port.fact) or schema.Segment("", "", "", "", "")
+    details = msgspec.json.decode(port.binding.vif_details or "{}", type=Entry)
+    meta = {"injected": False, "tenant_id": network.row.project_id, "mtu": int(network.row.mtu or 1500)}
+    meta |= {"physical_network": segment.physical_network or None, "tunneled": segment.network_type in TUNNELS}
+    subnets = _subnets(ports, port.row.id)
+    bridge = details.get("bridge_name", "br-int")
+    new: Entry = {
+        "id": port.row.id,
+        "address": port.row.mac_address,
+        "type": port.binding.vif_type,
+        "vnic_type": port.binding.vnic_type,
+        "details": details,
+        "devname": f"tap{port.row.id[:11]}",
+        "ovs_interfaceid": port.row.id,
+        "active": True,
+        "profile": {},
+        # Nothing tells whether nova or the user made the port, and nova deletes only its own with the VM.
+        "preserve_on_delete": True,
+        "delegate_create": True,
+        "meta": {},
+    }
+    about = {"id": network.row.id, "bridge": bridge, "label": network.row.name, "subnets": subnets, "meta": meta}
+    return new | old | {"address": port.row.mac_address, "network": about}
+
+
+def _subnet(subnet: Subnet, ips: list[str]) -> Entry:
+    def address(ip: str, kind: str) -> Entry:
+        return {"address": ip, "type": kind, "version": subnet.range.version, "meta": {}}
+
+    return {
+        "cidr": str(subnet.range),
+        "version": subnet.range.version,
+        "gateway": address(subnet.gateway, "gateway") if subnet.gateway else None,
+        "ips": [address(ip, "fixed") | {"floating_ips": []} for ip in ips],
+        "dns": [],
+        "routes": [],
+        "meta": {},
+    }

@@ -1,0 +1,726 @@
+"""Security groups. A port keeps the rules that its host enforces, as `machines.network.firewall` reads them.
+
+A host shows a group only as a list of addresses, so which group a list is, and who has joined or left it, is inferred.
+No traffic rests on that: `Security.compare` comes last, and checks all that neutron will pass against what passes.
+"""
+
+import ipaddress
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from functools import cache, lru_cache, partial
+from itertools import chain, filterfalse, groupby, product
+from operator import itemgetter
+from typing import NamedTuple
+
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.repair.addresses import Addresses
+from rollcall.backup.openstack.repair.evidence import Fact
+from rollcall.backup.openstack.repair.networks import Networks, Range, insert_resource
+from rollcall.backup.openstack.repair.sql import Raw
+from rollcall.backup.openstack.repair.work import Doubt, Server, Topic, Work, derived_id
+from rollcall.model.members import MARK, unpack
+from rollcall.model.tables import gathered
+
+PROTOCOLS = {"icmp": "1", "tcp": "6", "udp": "17", "ipv6-icmp": "58", "icmpv6": "58", "sctp": "132"}
+PROTOCOLS |= {"igmp": "2", "ipip": "4", "gre": "47", "esp": "50", "ah": "51", "ospf": "89", "vrrp": "112", "0": ""}
+PROTOCOLS |= {"egp": "8", "dccp": "33", "rsvp": "46", "pgm": "113", "udplite": "136", "hopopt": "", "ip": ""}
+PROTOCOLS |= {"ipv6-encap": "41", "ipv6-route": "43", "ipv6-frag": "44", "ipv6-nonxt": "59", "ipv6-opts": "60"}
+_IN_IPTABLES = PROTOCOLS | {"ipip": "94"}  # Neutron hands it the name, which /etc/protocols knows as another protocol.
+# For a member whose allowed pair is a `/0`, the Open vSwitch firewall admits only what comes from that member's MAC.
+# The unspecified address, which no member has, stands for that.
+_FORWARDED = {4: "0.0.0.0", 6: "::"}
+_ANY = {4: "0.0.0.0/0", 6: "::/0"}
+
+
+class Rule(NamedTuple):
+    direction: str
+    version: str
+    protocol: str
+    first: str
+    last: str
+    remote: str  # A range, or @ and a group.
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        """Of a group, as an agent lists them."""
+        return _unpacked(self.remote, self.version)
+
+    @property
+    def group(self) -> str:
+        """Of a rule in the database."""
+        return self.remote[1:] if self.remote.startswith("@") else ""
+
+    def is_within(self, others: Iterable["Rule"]) -> bool:
+        """Whether they pass all of its kind of traffic between them, whatever their remotes are."""
+        alike = [each for each in others if each[:2] == self[:2] and each.protocol in ("", self.protocol)]
+        if self.protocol in ("", "1", "58"):  # Nothing, or a type and a code.
+            return any(each.first in ("", self.first) and each.last in ("", self.last) for each in alike)
+        needed = int(self.first or 1)
+        for low, high in sorted((int(each.first or 1), int(each.last or 65535)) for each in alike):
+            needed = max(needed, high + 1) if low <= needed else needed
+        return needed > int(self.last or 65535)
+
+
+ADVERTISEMENTS = Rule("ingress", "6", "58", "134", "", "")  # Neutron admits these from routers without any rule.
+
+
+class Members:
+    """The ranges that a rule admits. If a host lists only the lowest, any higher one may be among the rest."""
+
+    def __init__(self, texts: Iterable[str], *, has_more: bool = False) -> None:
+        self.ranges = set(map(_network, texts))
+        self.wide = [each for each in self.ranges if each.num_addresses > 1]
+        self.open_from = max(int(each.network_address) for each in self.ranges) if has_more else None
+
+    def has(self, wanted: Range) -> bool:
+        size = wanted.num_addresses
+        return wanted in self.ranges or any(
+            each.version == wanted.version and each.num_addresses >= size and wanted.network_address in each
+            for each in self.wide
+        )
+
+    def has_gateway(self, ip: Range) -> bool:
+        """Whether it admits what the member with that address forwards. A range that has the address does not."""
+        is_listed = ip in self.ranges and _network(_FORWARDED[ip.version]) in self.ranges
+        return is_listed or _network(_ANY[ip.version]) in self.ranges
+
+    def may_have(self, wanted: Range) -> bool:
+        return (self.open_from is not None and int(wanted.network_address) >= self.open_from) or self.has(wanted)
+
+
+class View(NamedTuple):
+    """What a host enforces for a port."""
+
+    firewall: str
+    project: str
+    is_current: bool  # If not, the dump may be newer: the VM is stopped, or its host may have been isolated.
+    is_hybrid: bool  # That firewall ignores a rule's address group, and admits anyone.
+    own: frozenset[str]  # Without ipsets, it also leaves the port's own addresses out of a group.
+
+    @property
+    def is_stateless(self) -> bool:
+        return "stateless" in self.firewall
+
+
+class Security:
+    def __init__(self, work: Work, networks: Networks, addresses: Addresses, leases: dict[str, set[str]]) -> None:
+        """`leases` are the addresses that DHCP gives to unseen ports, which those are about to get."""
+        self.work, self.addresses, self.sql, self.revision = work, addresses, networks.sql, networks.revision
+        database = work.databases.one("neutron")
+        self._default = {row.project_id: row.security_group_id for row in database.rows(schema.DefaultSecurityGroup)}
+        self._projects = {row.id: row.project_id for row in database.rows(schema.SecurityGroup)}
+        self._rules: dict[str, set[Rule]] = defaultdict(set)
+        self._rules_in_iptables: dict[str, set[Rule]] = defaultdict(set)
+        self._stateless = {row.id for row in database.rows(schema.SecurityGroup) if row.stateful == "0"}
+        self._rule_ids: dict[str, set[str]] = defaultdict(set)
+        for record in database.rows(schema.SecurityRule):
+            self._rules[record.security_group_id].add(_from_dump(record, PROTOCOLS))
+            self._rules_in_iptables[record.security_group_id].add(_from_dump(record, _IN_IPTABLES))
+            self._rule_ids[record.security_group_id].add(record.id)
+        self._unsecured = {
+            row.port_id for row in database.rows(schema.PortSecurity) if row.port_security_enabled == "0"
+        }
+        self._secured = {row.port_id for row in database.rows(schema.PortSecurity)} - self._unsecured
+        self._further: dict[str, list[str]] = defaultdict(list)  # A port's pairs, and an address group's ranges.
+        self._pairs: dict[str, list[str]] = defaultdict(list)  # By port, as in the dump.
+        for pair in database.rows(schema.AddressPair):
+            self._further[pair.port_id].append(pair.ip_address)
+            self._pairs[pair.port_id].append(pair.ip_address)
+        for entry in database.rows(schema.GroupAddress):
+            self._further[entry.address_group_id].append(entry.address)
+        self._groups: dict[str, set[str]] = defaultdict(set)  # By port.
+        self._ports: dict[str, set[str]] = defaultdict(set)  # By group.
+        self._shown: dict[str, set[str]] = {}  # A port's addresses, but for those that may have passed to another.
+        self._unseen: dict[str, dict[str, set[str]]] = defaultdict(
+            dict
+        )  # By group and port, what a silent host may use.
+        self._at: dict[tuple[str, str], set[str]] = defaultdict(set)  # By project and a member's address.
+        self._lifted: set[tuple[str, str]] = set()  # Each a port and a group.
+        for port, group in self._lift(database.rows(schema.GroupBinding)):
+            self._groups[port].add(group)
+            self._ports[group].add(port)
+            if work.evidence.ports.get(port, Fact()).reported:
+                self._shown[port] = self._in_use(port)
+                for ip in self._shown[port]:
+                    self._at[self._projects.get(group, ""), ip].add(group)
+            else:  # A host may still list an address that has been released, and that needs no rule.
+                held = addresses.of_port.get(port, ())
+                self._further[port] += [ip for subnet, ip in held if (subnet.space, ip) in work.evidence.released]
+                fact = work.evidence.ports.get(port, Fact())
+                if work.evidence.has_blind_spot and fact["vm"] and not fact.absent:
+                    given = leases.get(port, set())
+                    families = {":" in ip for ip in given}
+                    self._unseen[group][port] = given | {ip for _, ip in held if (":" in ip) not in families}
+        # The members that forward for anyone, each with its own addresses. Only those tell their lists apart.
+        self._gateways = {
+            port: {ip for ip in map(_network, own) if any(text == _ANY[ip.version] for text in self._usable(port))}
+            for port, own in self._shown.items()
+            if any(text.endswith("/0") for text in self._usable(port))
+        }
+        self._sure_of: dict[tuple[str, str], set[Range]] = {}
+        self._newer: dict[str, set[Range]] = defaultdict(set)  # The addresses of newer ports, by project.
+        self._members_of: dict[tuple[str, bool], Members] = {}
+        self._filtered: list[tuple[str, Fact, Server]] = []  # The ports whose rules are known.
+        self._unread: list[tuple[str, Fact, Server]] = []  # The others, unless they have no firewall.
+        self._resting: set[str] = set()  # Stopped VMs' ports. The dump may be newer than what their agents remember.
+        self._behind = {server.host for server in work.servers.values() if server.was_locked}
+        views = {
+            (self._view(fact, server), frozenset(self._groups.get(port, ())))
+            for port, fact in work.evidence.ports.items()
+            if fact.reported and (server := work.servers.get(fact["vm"])) and "@" in fact["firewall"]
+        }
+        self._lists = self._lists_in(views)
+        # A withheld membership is older than any host's list, so a host that may be behind can tell of it too.
+        every = {(view._replace(is_current=True), own) for view, own in views} if self._lifted else set()
+        self._all_lists = self._lists_in(every)
+        self._drop_former_members()
+        self._drop_gone_members(database.rows(schema.AddressPair), views)
+        # A port's own flows do not show a group that only other ports' rules name. Theirs list its members.
+        self._group_of, self._wider_of = cache(self._find_group), cache(self._wider)
+        self._listed_in: dict[tuple[str, str], set[str]] = defaultdict(set)
+        for view, own in views:
+            for rule in _parse(view.firewall):
+                for ip in rule.members if (group := self._group_of(rule, view, own)) else ():
+                    self._listed_in[view.project, ip].add(group)
+        self._named = {rule.group for rules in self._rules.values() for rule in rules}.union(*self._listed_in.values())
+
+    def _lift(self, rows: Iterable[schema.GroupBinding]) -> list[tuple[str, str]]:
+        """Each port and its group, once the memberships that an earlier repair withheld are back."""
+        bindings = dict.fromkeys((row.port_id, row.security_group_id) for row in rows)
+        copies = {copy: group for group in self._projects if (copy := _copy_of(group)) in self._projects}
+        for port, copy in [each for each in bindings if each[1] in copies]:
+            self.work.change(Topic.LIFTED, f"port {port}'s place in security group {copies[copy]}")
+            self.sql.delete("securitygroupportbindings", {"port_id": port, "security_group_id": copy})
+            row = {"port_id": port, "security_group_id": copies[copy]}
+            self.sql.insert("securitygroupportbindings", row, unless=row)
+            del bindings[port, copy]
+            if (port, copies[copy]) not in bindings:  # Else it has been put back by hand.
+                self._lifted.add((port, copies[copy]))
+            bindings[port, copies[copy]] = None
+        # Its owner may have named it in a rule since, which would go with it.
+        for copy in sorted(copies.keys() - {rule.group for rules in self._rules.values() for rule in rules}):
+            self.work.change(Topic.LIFTED, f"security group {copy}, a copy of {copies[copy]}")
+            for rule in sorted(self._rule_ids.pop(copy, ())):
+                self._delete("securitygrouprules", rule)
+            self._delete("securitygroups", copy)
+            for known in (self._projects, self._rules, self._rules_in_iptables):
+                known.pop(copy, None)
+        return list(bindings)
+
+    def _withhold(self, port: str, group: str) -> None:
+        """The port keeps the group's rules, in a copy that admits it nowhere. The copy's id tells `_lift` the group."""
+        why = "No host has it in that, so it has left, been renumbered or been deleted"
+        self.work.change(Topic.LOST, f"Port {port} is unseen, and is kept out of security group {group}. {why}.")
+        if (copy := _copy_of(group)) not in self._projects:
+            self._projects[copy], self._rules[copy] = self._projects[group], set(self._rules[group])
+            row = {"id": copy, "project_id": self._projects[group], "name": f"withheld-{group[:8]}"}
+            insert_resource(
+                self.sql, "securitygroups", {**row, "stateful": group not in self._stateless}, self.revision
+            )
+            for rule in sorted(self._rules[copy]):
+                self._insert_rule(derived_id(copy, *rule), copy, rule)
+        self._stateless |= {copy} if group in self._stateless else set()
+        self._leave(port, {group})
+        self._join(port, {copy})
+
+    def _delete(self, table: str, resource: str) -> None:
+        self.work.script.add(f"SET @attributes = {self.sql.select(table, 'standard_attr_id', {'id': resource}).sql}")
+        self.sql.delete("standardattributes", {"id": Raw("@attributes")})  # The resource follows.
+
+    def _view(self, fact: Fact, server: Server) -> View:
+        is_current = fact.live and self.work.evidence.is_in_use(fact) and server.host not in self._behind
+        is_hybrid = bool(fact["exact_pairs"] or fact["unpaired"])
+        own = self._claimed(fact["port"]) if is_hybrid and "@" not in fact["firewall"] else set()
+        return View(fact["firewall"], server.project, is_current, is_hybrid, frozenset(own))
+
+    def _rules_of(self, group: str, view: View) -> set[Rule]:
+        """As that host would take them."""
+        return (self._rules_in_iptables.get(group) if view.is_hybrid else None) or self._rules[group]
+
+    def _lists_in(self, views: set[tuple[View, frozenset[str]]]) -> dict[str, set[Rule]]:
+        """By group, the hosts' rules that stand for rules of the dump which name it."""
+        lists: dict[str, set[Rule]] = defaultdict(set)
+        for view, own in views:
+            for seen in _parse(view.firewall) if view.is_current else ():
+                for group in self._likeliest(seen, view, self._named_for(seen, own)):
+                    lists[group].add(seen)
+        return lists
+
+    def _named_for(self, seen: Rule, holders: Iterable[str]) -> set[str]:
+        """The groups that the holders' rules name for this traffic. A host joins rules for neighbouring ports."""
+        rules = (rule for holder in holders for rule in self._rules[holder] if rule.group)
+        return {rule.group for rule in rules if rule.protocol == seen.protocol and rule.is_within([seen])}
+
+    def _likeliest(self, seen: Rule, view: View, groups: set[str]) -> set[str]:
+        """Of those that share a member with the list, the ones from which the fewest would have joined or left."""
+        shared = Counter(group for ip in seen.members for group in self._at.get((view.project, ip), ()))
+        may_have = _admitted(seen).may_have
+        changes = {
+            group: sum(not may_have(each) for each in self._sure(group, seen.version)) - shared[group]
+            for group in groups & shared.keys()
+        }
+        return {group for group, count in changes.items() if count == min(changes.values())}
+
+    def _answers(self, group: str, addresses: Iterable[str], port: str = "") -> set[bool]:
+        """Whether the group's lists have the addresses, which may be a member's."""
+        lists = self._all_lists if (port, group) in self._lifted else self._lists
+        asked = product(lists.get(group, ()), map(_network, map(_as_listed, addresses)))
+        return {_admitted(rule).may_have(ip) for rule, ip in asked if rule.version == str(ip.version)}
+
+    def _has_left(self, port: str, group: str, addresses: set[str]) -> bool:
+        """An empty group has no list. Then an earlier repair's finding stands, unless the port has been renumbered."""
+        if answers := self._answers(group, addresses, port):
+            return answers == {False}
+        held = {ip for _, ip in self.addresses.of_port.get(port, ())}
+        return (port, group) in self._lifted and bool(held) and held <= addresses
+
+    def _drop_former_members(self) -> None:
+        """A port has left a group if hosts enforce rules for that group, and none of those admits the port."""
+        for group in sorted(self._lists.keys() | self._all_lists.keys() | {group for _, group in self._lifted}):
+            for port, addresses in sorted(self._unseen[group].items()):
+                if self._has_left(port, group, addresses):
+                    self._withhold(port, group)
+            for port in sorted(self._ports[group] & self._shown.keys()):
+                fact = self.work.evidence.ports[port]
+                has_left = self._has_left(port, group, self._shown[port])
+                if has_left and (server := self.work.servers.get(fact["vm"])):
+                    self.work.change(Topic.LOST, f"Port {port} leaves security group {group}: no host has it in that.")
+                    self._leave(port, {group})
+                    for ip in self._shown[port]:
+                        self._at[self._projects.get(group, ""), ip].discard(group)
+                    if not fact["firewall"]:
+                        self._hold(port, fact, server, "has changed its security groups", Doubt.INEXACT)
+        self._sure_of.clear()
+
+    def _drop_gone_members(self, pairs: Iterable[schema.AddressPair], naming: set[tuple[View, frozenset[str]]]) -> None:
+        """A port that seems gone is kept, and its addresses are withheld. Anyone may have those of its pairs by now."""
+        unlisted: dict[str, set[tuple[str, str]]] = defaultdict(set)  # By group, its ports and their pairs.
+        for pair in pairs:
+            fact = self.work.evidence.ports.get(pair.port_id, Fact())
+            for group in self._groups.get(pair.port_id, ()) if fact.absent and fact["vm"] else ():
+                if True not in self._answers(group, [pair.ip_address]):
+                    unlisted[group].add((pair.port_id, pair.ip_address))
+        views = {
+            (self._view(fact, server), group)
+            for port, fact in (self.work.evidence.ports.items() if unlisted else ())
+            if fact.reported and fact["firewall"] not in ("", "off") and (server := self.work.servers.get(fact["vm"]))
+            for group in self._groups.get(port, ())
+        }
+        rules = [(view, rule) for view, holder in views if view.is_current for rule in self._rules_of(holder, view)]
+        rules += [  # A host's rule that the dump lacks will name its group too.
+            (view, seen._replace(remote=f"@{self._find_group(seen, view, own)}"))
+            for view, own in (naming if unlisted else ())
+            for seen in _parse(view.firewall)
+            if view.is_current and seen.members
+        ]
+        shut_out = {
+            (port, rule.group, text)
+            for view, rule in rules
+            for port, text in unlisted.get(rule.group, ())
+            if _shuts_out(view, rule, text)
+        }
+        for port, group, text in sorted(shut_out):
+            if group in self._groups[port]:
+                why = f"it seems gone, and a rule for that group would admit its pair for {text} again"
+                self.work.change(Topic.LOST, f"Port {port} leaves security group {group}: {why}.")
+                self._leave(port, {group})
+
+    def secure(self, port: str, fact: Fact, server: Server) -> bool:
+        """For a port that the dump lacks. Returns whether its groups or its rules are known."""
+        project = server.project
+        self._newer[project] |= set(map(_network, self._claimed(fact["port"])))
+        self.sql.insert("portsecuritybindings", {"port_id": port, "port_security_enabled": fact["firewall"] != "off"})
+        if fact["firewall"] == "off":
+            self.work.note(
+                Topic.LOST, f"Port {port} has port security off, since its host filters none of its traffic."
+            )
+        named = set(fact["security_groups"].split())
+        if named and named <= {"none", *self._projects}:
+            self._join(port, named - {"none"})
+            self._unread.append((port, fact, server))
+        elif not fact["firewall"]:
+            if project in self._default:
+                self._join(port, {self._default_for(fact["port"], project)})
+            return False
+        elif fact["firewall"] != "off":
+            self._join(port, self._groups_with(fact["port"], self._view(fact, server)))
+            self._filtered.append((port, fact, server))
+        return True
+
+    def _default_for(self, port: str, project: str) -> str:
+        """If hosts do not list the port in the default group, it gets only its rules, or others would admit it."""
+        default = self._default[project]
+        if False not in self._answers(default, self._claimed(port)):
+            return default
+        rules = (rule for rule in self._rules[default] if not rule.group or rule.group in self._projects)
+        return self._recovered(project, sorted(rules))
+
+    def keep(self, port: str, fact: Fact, server: Server) -> None:
+        """For a port of the dump."""
+        named, own = set(fact["security_groups"].split()), self._groups[port]
+        if fact["firewall"] == "off":
+            if own or port in self._secured:
+                self._hold(port, fact, server, "has no firewall, but has one in the dump")
+            return
+        if is_resting := not self.work.evidence.is_in_use(fact):
+            self._resting.add(port)
+        if port in self._unsecured and (fact["firewall"] or named - {"none"}):
+            if is_resting:
+                self._hold(port, fact, server, "had a firewall when its VM stopped, but has none in the dump")
+                return
+            self.sql.update("portsecuritybindings", {"port_id": port}, {"port_security_enabled": 1})
+        (self._filtered if fact["firewall"] else self._unread).append((port, fact, server))
+        if not fact["firewall"] and named and (named := named - {"none"}) != own:  # OVN names the groups.
+            if is_resting or server.host in self._behind or not fact.live or not named <= self._projects.keys():
+                self._hold(port, fact, server, f"has other security groups than in the dump: {sorted(named)}")
+            else:
+                self._leave(port, own - named)
+                self._join(port, named - own)
+
+    def compare(self, stand_ins: list[str]) -> None:
+        """Comes when every port has its groups and addresses, since a rule that names a group admits those."""
+        self._enlist(stand_ins)
+        unread = self._follow_ovn()
+        unenforced: set[str] = set()  # The groups that have a rule which some member's host lacks.
+        self._shown |= {port: self._in_use(port) for port, fact in self.work.evidence.ports.items() if fact.reported}
+        self._sure_of.clear()
+        self._group_of.cache_clear()
+        wider, lacking, is_unsure = cache(self._wider), cache(self._lacking), cache(self._may_lack_newer)
+        for port, fact, server in self._filtered:
+            self.work.script.about(f"The firewall of port {port}")
+            view, own, about = self._view(fact, server), self._groups[port], f"Port {port} of VM {fact['vm']}"
+            for group, rule in wider(view, frozenset(own)):
+                why = f"security group {group} has a rule that its host does not enforce ({','.join(rule)})"
+                unenforced |= {group} if view.is_current else set()
+                if not view.is_current:  # The rule may be the newer of the two.
+                    self.work.note(Topic.LOST, f"{about} will pass more than it was seen to: {why}.")
+                elif group in self._named:  # Other ports' rules would lose a member.
+                    self._hold(port, fact, server, f"would pass more than now: {why}")
+                else:
+                    self._leave(port, {group})
+                    self.work.note(Topic.LOST, f"{about} keeps its rules, but leaves a group: {why}.")
+            if view.is_current and view.is_hybrid:
+                self._check_tracking(port, fact, server, view)
+            if view.is_current and port in self._further:
+                self._check_pairs(port, fact)
+            rules, is_whole = lacking(view, frozenset(own))
+            if port in self._resting:
+                self._check_past_rules(port, fact, server, rules)
+                continue
+            if rules:
+                self._join(port, {self._recovered(server.project, rules, is_stateless=view.is_stateless)})
+            if not is_whole:
+                why = "has a rule for an unknown group, of whose members only the first are restored"
+                why += ", and no pair for any address" if "/0" in view.firewall else ""
+                self._hold(port, fact, server, why, Doubt.INEXACT)
+            elif view.is_current and "+more" in view.firewall:
+                why = "has a rule for a group of which its agent, if old or short of room, lists only the first members"
+                if is_unsure(view, frozenset(own)):
+                    self._hold(port, fact, server, f"{why}, and a newer port may be among the rest")
+                else:
+                    self.work.note(Topic.LOST, f"{about} {why}. The rest stay as in the dump.")
+        for port, fact, server, groups in unread:
+            if doubted := sorted(groups & unenforced):
+                why = f"has unread rules, and security group {doubted[0]} has one that another member lacks"
+                self._hold(port, fact, server, why)
+
+    def _check_tracking(self, port: str, fact: Fact, server: Server, view: View) -> None:
+        """Neutron goes by the rules of a port's groups, so an empty group says nothing."""
+        for group in sorted(self._groups[port]):
+            if self._rules[group] and (group in self._stateless) != view.is_stateless:
+                kind = "stateless" if view.is_stateless else "stateful"
+                self._hold(port, fact, server, f"has a {kind} firewall, unlike security group {group} in the dump")
+
+    def _check_past_rules(self, port: str, fact: Fact, server: Server, lacking: list[Rule]) -> None:
+        """Members come and go while a VM is stopped, so only another kind of traffic is a reason to lock it."""
+        for rule in lacking:
+            why = f"lacks a firewall rule that it had when its VM stopped ({','.join(rule)})"
+            if self._named_for(rule, self._groups[port]):
+                self.work.note(Topic.LOST, f"Port {port} of VM {fact['vm']} {why}.")
+            else:
+                self._hold(port, fact, server, why)
+
+    def _follow_ovn(self) -> list[tuple[str, Fact, Server, set[str]]]:
+        """It has each group's rules under their ids. A rule is never edited, so the ids show every change.
+
+        Returns the running ports whose rules are still unread, each with those groups.
+        """
+        unread = []
+        read = _in_ovn(self.work.evidence.acls)
+        lacking = {group for group in sorted(read.keys() & self._projects) if not self._rewrite(group, read[group])}
+        for port, fact, server in self._unread:
+            if groups := sorted(self._groups[port] & lacking):
+                why = f"lacks a rule of security group {groups[0]} that names a newer group, or cannot be read"
+                self._hold(port, fact, server, why, Doubt.INEXACT)
+            elif self.work.evidence.is_in_use(fact) and not self._groups[port] <= read.keys():
+                why = "gets the firewall rules of the dump, which may be older: no agent has read those in force"
+                self.work.note(Topic.LOST, f"Port {port} of VM {fact['vm']} {why}.")
+                unread.append((port, fact, server, self._groups[port] - read.keys()))
+        return unread
+
+    def _rewrite(self, group: str, rules: dict[str, Rule | None]) -> bool:
+        """Returns whether the group now has all of those rules."""
+        for old in sorted(self._rule_ids[group] - rules.keys()):
+            self.work.change(Topic.CORRECTED, f"security group {group} has its rule {old} no more")
+            self._delete("securitygrouprules", old)
+        is_whole = True
+        for new in sorted(rules.keys() - self._rule_ids[group]):
+            if (rule := rules[new]) and (not rule.group or rule.group in self._projects):
+                self.work.change(Topic.ADDED, f"rule {new} of security group {group}")
+                self._insert_rule(new, group, rule)
+            else:
+                is_whole = False
+        return is_whole
+
+    def _may_lack_newer(self, view: View, groups: frozenset[str]) -> bool:
+        """Whether a list that is cut short may go on to a newer port, which neutron will not admit."""
+        given = self._given(view, groups)
+        return any(
+            _admitted(rule).may_have(ip) and not rule.is_within(each for each, its in given if its.has(ip))
+            for rule, ip in product(_parse(view.firewall), self._newer[view.project])
+            if rule.remote.endswith("+more") and rule.version == str(ip.version)
+        )
+
+    def _enlist(self, stand_ins: list[str]) -> None:
+        """A stand-in takes its guest's place in the groups that list it, so that others go on admitting the guest."""
+        lacking: dict[str, set[str]] = defaultdict(set)
+        for (_, ip), groups in self._listed_in.items() if stand_ins else ():
+            if ip not in ("self", "more"):
+                lacking[ip] |= {group for group in groups if not self._members(group).has(_network(ip))}
+        for port in stand_ins:
+            if listing := [lacking[ip] for _, ip in self.addresses.of_port.get(port, ())]:
+                self.work.script.about(f"The security groups of stand-in port {port}")
+                self._join(port, set.intersection(*listing))
+        self._members_of.clear()
+
+    def _check_pairs(self, port: str, fact: Fact) -> None:
+        seen = Members(self._usable(port))
+        for pair in map(_network, self._further[port]):
+            if not (seen.has(pair) or pair.is_link_local or pair.is_multicast or pair.is_loopback):
+                self.work.doubt(fact["vm"], Doubt.LEFTOVER, f"port {port} seems to have its pair for {pair} no more")
+
+    def _usable(self, port: str) -> set[str]:
+        """What its host lets the port send from. The repair gives it each, as an address or as a pair."""
+        fact = self.work.evidence.ports.get(port, Fact())
+        entries = chain(gathered(fact, "unclaimed"), gathered(fact, "allowed_ranges"))
+        shown = {each.partition(",")[0] for each in entries if not each.endswith(",metadata")}
+        return shown | self._claimed(port) if fact.reported and fact["firewall"] else set()
+
+    def _in_use(self, port: str) -> set[str]:
+        return {ip for _, ip in self.addresses.of_port.get(port, ())} & self._claimed(port)
+
+    def _claimed(self, port: str) -> set[str]:
+        return {each.ip for each in self.work.evidence.addresses_by_port.get(port, ()) if each.claimed}
+
+    def _hold(self, port: str, fact: Fact, server: Server, why: str, doubt: Doubt = Doubt.LEFTOVER) -> None:
+        """The host keeps its rules while its agent rests."""
+        self.work.doubt(fact["vm"], doubt, f"port {port} {why}")
+        if self.work.evidence.is_in_use(fact):
+            self.work.note(Topic.KEEP_STOPPED, f"{server.host}: port {port} {why}")
+
+    def _join(self, port: str, groups: set[str]) -> None:
+        for group in sorted(groups - self._groups[port]):
+            self.sql.insert("securitygroupportbindings", {"port_id": port, "security_group_id": group})
+            self._groups[port].add(group)
+            self._ports[group].add(port)
+
+    def _leave(self, port: str, groups: set[str]) -> None:
+        for group in sorted(groups):
+            self.sql.delete("securitygroupportbindings", {"port_id": port, "security_group_id": group})
+            self._groups[port].remove(group)
+            self._ports[group].remove(port)
+
+    def _groups_with(self, port: str, view: View) -> set[str]:
+        """The groups of the dump that list a newer port as a member, and give it no rule that it lacks."""
+        addresses = self.work.evidence.addresses_by_port.get(port, ())
+        groups = {group for address in addresses for group in self._listed_in.get((view.project, address.ip), ())}
+        own = (rule for rule in _parse(view.firewall) if rule.remote.startswith("@self"))
+        groups |= {self._group_of(rule, view, frozenset()) for rule in own} - {""}
+        groups = {group for group in groups if False not in self._answers(group, self._claimed(port))}
+        return groups - {group for group, _ in self._wider_of(view, frozenset(groups))}
+
+    def _wider(self, view: View, groups: frozenset[str]) -> list[tuple[str, Rule]]:
+        """The groups that pass something which the host does not, each with such a rule."""
+        seen = [(rule, _admitted(rule)) for rule in (*_parse(view.firewall), ADVERTISEMENTS)]
+        own = set(map(_network, view.own))
+
+        def is_enforced(rule: Rule) -> bool:
+            for port in self._gateways.keys() & self._ports.get(rule.group, ()) if view.is_current else ():
+                for ip in self._gateways[port] if port in self._pairs and not view.is_hybrid else ():
+                    passing = (each for each, its in seen if its.has_gateway(ip) or its.open_from is not None)
+                    if str(ip.version) == rule.version and not rule.is_within(passing):
+                        return False
+            remotes = self._sure(rule.group, rule.version) - own if rule.group else _admitted(rule).ranges
+            if not (are_sure := bool(remotes)) and view.is_current:  # One of these would show that the rule is there.
+                unseen = map(_network, chain(*self._unseen[rule.group].values()))
+                remotes = {each for each in unseen if str(each.version) == rule.version}
+            enforced = (rule.is_within(each for each, its in seen if its.may_have(remote)) for remote in remotes)
+            return not remotes or (all if view.is_current and are_sure else any)(enforced)  # A group may have grown.
+
+        found = ((group, next(filterfalse(is_enforced, sorted(self._rules_of(group, view))), None)) for group in groups)
+        return sorted((group, rule) for group, rule in found if rule)
+
+    def _lacking(self, view: View, groups: frozenset[str]) -> tuple[list[Rule], bool]:
+        """The rules that the port needs besides its groups', and whether those are all."""
+        given = self._given(view, groups)
+        needed, is_whole = set[Rule](), True
+        for rule in _parse(view.firewall):
+            listed = _admitted(rule).ranges
+            rest = {remote for remote in listed if not rule.is_within(each for each, its in given if its.has(remote))}
+            forwarded = listed & {_network(_FORWARDED[int(rule.version)])}
+            gateways = listed & set[Range]().union(*self._gateways.values()) if forwarded and rule.members else ()
+            unmet = [ip for ip in gateways if not rule.is_within(each for each, its in given if its.has_gateway(ip))]
+            rest |= forwarded if unmet else set()
+            group = self._group_of(rule, view, groups) if rest else ""
+            is_named = bool(group) and rule.is_within(each for each, _ in given if each.group == group)
+            if group and not is_named and self._has_pair_beyond(group, rule, view):
+                group = ""  # Each listed member gets a rule of its own.
+            if group:
+                if not is_named:
+                    needed.add(rule._replace(remote=f"@{group}"))
+                members = self._members(group, is_hybrid=view.is_hybrid)
+                rest = set(filterfalse(members.has, rest))
+                rest |= set() if all(map(members.has_gateway, unmet)) else forwarded
+            elif rest and "more" in rule.members:
+                is_whole = False
+            if rest and forwarded and rule.members:
+                is_whole &= bool(group) and not forwarded & rest  # Only a rule for its group admits just that.
+                rest -= forwarded
+            needed |= {rule._replace(remote=_range(str(remote))) for remote in rest}
+        return sorted(needed), is_whole
+
+    def _has_pair_beyond(self, group: str, rule: Rule, view: View) -> bool:
+        """Whether a rule for the group would admit a member's pair that the host does not."""
+        ports = self._ports.get(group, set()) & self._pairs.keys()
+        return any(_shuts_out(view, rule, text) for port in ports for text in self._pairs[port])
+
+    def _given(self, view: View, groups: Iterable[str]) -> list[tuple[Rule, Members]]:
+        """The groups' rules, each with whom the host will admit for it."""
+        rules = [rule for group in groups for rule in self._rules_of(group, view)]
+        if view.is_hybrid:
+            rules = [
+                rule._replace(remote="") if rule.group and rule.group not in self._projects else rule for rule in rules
+            ]
+        members = partial(self._members, is_hybrid=view.is_hybrid)
+        return [(rule, members(rule.group) if rule.group else _admitted(rule)) for rule in rules]
+
+    def _sure(self, group: str, version: str) -> set[Range]:
+        """What a host must list for a group: an address group's ranges, or the ports' addresses that are in use."""
+        if (group, version) not in self._sure_of:
+            shown = (ip for port in self._ports.get(group, ()) for ip in self._shown.get(port, ()))
+            ranges = map(_network, chain(shown, map(_as_listed, self._further.get(group, ()))))
+            self._sure_of[group, version] = {each for each in ranges if str(each.version) == version}
+        return self._sure_of[group, version]
+
+    def _members(self, group: str, *, is_hybrid: bool = False) -> Members:
+        """All that neutron will admit for a group."""
+        if (group, is_hybrid) not in self._members_of:
+            ports = self._ports.get(group, set())
+            texts = [ip for port in ports for _, ip in self.addresses.of_port.get(port, ())]
+            pairs = [text for port in ports for text in (*self._further.get(port, ()), *self._usable(port))]
+            texts += pairs if is_hybrid else map(_as_listed, pairs)
+            self._members_of[group, is_hybrid] = Members(chain(texts, self._further.get(group, ())))
+        return self._members_of[group, is_hybrid]
+
+    def _find_group(self, rule: Rule, view: View, own: frozenset[str]) -> str:
+        """The one group that a list stands for. Unless a rule names it, it has just the members whom the dump knows."""
+        known = [self._at[view.project, ip] for ip in rule.members if self._at.get((view.project, ip))]
+        common, touched = set.intersection(*known) if known else set(), set[str]().union(*known)
+        named = self._named_for(rule, own)
+        if "self" in rule.members:
+            named |= {group for group in touched if group in self._named_for(rule, [group])}
+        may_have = _admitted(rule).may_have
+        fitting = {group for group in common | (named & touched) if all(map(may_have, self._sure(group, rule.version)))}
+        fitting |= set() if view.is_current else named & common  # It may have grown since.
+        fitting = self._likeliest(rule, view, fitting)
+        if len(fitting) > 1:
+            fitting &= named
+        return fitting.pop() if len(fitting) == 1 else ""
+
+    def _recovered(self, project: str, rules: list[Rule], *, is_stateless: bool = False) -> str:
+        """Ports that need the same rules share a group."""
+        group = derived_id("security group", project, *map(",".join, rules), *["stateless"] * is_stateless)
+        while group in self._projects and self._rules[group] != set(rules):  # Its owner has changed it since.
+            group = derived_id(group)
+        if group in self._projects:
+            return group
+        self._projects[group], self._rules[group] = project, set(rules)
+        self.work.change(Topic.ADDED, f"security group {group}, with the rules that a host enforces")
+        row = {"id": group, "project_id": project, "name": f"recovered-{group[:8]}", "stateful": int(not is_stateless)}
+        insert_resource(self.sql, "securitygroups", row, self.revision)
+        for rule in rules:
+            self._insert_rule(derived_id(group, *rule), group, rule)
+        return group
+
+    def _insert_rule(self, rule_id: str, group: str, rule: Rule) -> None:
+        kind = "remote_group_id" if rule.group in self._projects else "remote_address_group_id"
+        remote = {kind: rule.group} if rule.group else {"remote_ip_prefix": rule.remote}
+        columns = {"id": rule_id, "project_id": self._projects[group], "security_group_id": group, **remote}
+        columns |= {"direction": rule.direction, "ethertype": f"IPv{rule.version}", "protocol": rule.protocol}
+        columns |= {"port_range_min": rule.first, "port_range_max": rule.last}
+        filled = {name: value for name, value in columns.items() if value}
+        insert_resource(self.sql, "securitygrouprules", filled, self.revision)
+
+
+def _copy_of(group: str) -> str:
+    return derived_id("withheld", group)
+
+
+def _shuts_out(view: View, rule: Rule, pair: str) -> bool:
+    """Whether the host refuses a pair some of the rule's kind of traffic."""
+    wanted = _network(_as_listed(pair))
+    passing = (
+        each for each in _parse(view.firewall) if each.version == rule.version and _admitted(each).may_have(wanted)
+    )
+    return str(wanted.version) == rule.version and not rule.is_within(passing)
+
+
+def _in_ovn(reports: list[str]) -> dict[str, dict[str, Rule | None]]:
+    """Each group's rules by id, as `machines.network.acls` gives them. One on which reports differ is left out."""
+    versions: dict[str, set[frozenset[tuple[str, Rule | None]]]] = defaultdict(set)
+    for report in reports:
+        for group, entries in groupby((word.split(",") for word in report.split()), itemgetter(0)):
+            rules = ((each[1], Rule._make(each[2:]) if each[2:] else None) for each in entries if each[1:])
+            versions[group].add(frozenset(rules))
+    return {group: dict(each.pop()) for group, each in versions.items() if len(each) == 1}
+
+
+def _parse(firewall: str) -> list[Rule]:
+    return [Rule._make(text.split(",")) for text in firewall.split() if text not in ("none", "off", "stateless")]
+
+
+@lru_cache(maxsize=4096)
+def _unpacked(remote: str, version: str) -> tuple[str, ...]:
+    words = remote[1:].split("+") if remote.startswith("@") else []
+    rest = unpack(words.pop(), version) if words and words[-1].startswith(MARK) else []
+    return (*words, *(str(each if each.num_addresses > 1 else each.network_address) for each in rest))
+
+
+@lru_cache(maxsize=4096)
+def _admitted(rule: Rule) -> Members:
+    """For a rule as an agent gives it, or one that names no group."""
+    texts = set(map(_as_listed, set(rule.members) - {"self", "more"}))
+    texts = texts or {rule.remote or ("::/0" if rule.version == "6" else "0.0.0.0/0")}
+    return Members(texts, has_more="more" in rule.members)
+
+
+def _as_listed(member: str) -> str:
+    return _FORWARDED[6 if ":" in member else 4] if member.endswith("/0") else member
+
+
+def _network(text: str) -> Range:
+    return ipaddress.ip_network(text, strict=False)
+
+
+def _from_dump(row: schema.SecurityRule, protocols: dict[str, str]) -> Rule:
+    version, protocol = row.ethertype[-1:], protocols.get(row.protocol.lower(), row.protocol)
+    group = row.remote_group_id or row.remote_address_group_id
+    remote = f"@{group}" if group else _range(row.remote_ip_prefix)
+    protocol = "58" if (version, protocol) == ("6", "1") else protocol
+    return Rule(row.direction, version, protocol, row.port_range_min, row.port_range_max, remote)
+
+
+def _range(text: str) -> str:
+    """Empty for the whole world."""
+    network = _network(text or "::/0")
+    return str(network) if network.prefixlen else ""

@@ -1,0 +1,136 @@
+"""The SQL that brings a restored dump of OpenStack's databases into line with an export."""
+
+import shutil
+import tempfile
+from collections.abc import Collection, Iterable
+from pathlib import Path
+
+import msgspec
+
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.databases import Databases
+from rollcall.backup.openstack.repair import safeguards, sql
+from rollcall.backup.openstack.repair.addresses import Addresses
+from rollcall.backup.openstack.repair.dhcp import compare_dhcp
+from rollcall.backup.openstack.repair.evidence import Evidence
+from rollcall.backup.openstack.repair.gone import Gone
+from rollcall.backup.openstack.repair.hosts import Hypervisors
+from rollcall.backup.openstack.repair.isolation import require_isolation
+from rollcall.backup.openstack.repair.locks import Locks
+from rollcall.backup.openstack.repair.network_cache import repair_caches
+from rollcall.backup.openstack.repair.networks import Networks
+from rollcall.backup.openstack.repair.order import order_cards, order_volumes
+from rollcall.backup.openstack.repair.ports import Ports
+from rollcall.backup.openstack.repair.report import report_lines
+from rollcall.backup.openstack.repair.routers import compare_routers
+from rollcall.backup.openstack.repair.segments import Segments
+from rollcall.backup.openstack.repair.servers import Servers
+from rollcall.backup.openstack.repair.volumes import Volumes
+from rollcall.backup.openstack.repair.work import Topic, Work
+from rollcall.common import disk
+from rollcall.model.errors import BadInput
+
+SCRIPT, REPORT, GONE = "repair.sql", "report.txt", "gone.txt"
+_TITLE = "Rollcall's repair of OpenStack"
+
+
+def write_repair(
+    export: Path, dumps: list[Path], out: Path, delete: Path | None = None, isolated: Collection[str] = ()
+) -> dict[str, int]:
+    """Write the script and its report into the folder `out`, and count the report's entries under each heading.
+
+    `dumps` show the databases that the script will be applied to: the backup the first time, and fresh ones later.
+    `delete` is an earlier repair's list of what seems gone, as an operator has approved it.
+    `isolated` are the hosts whose neutron agents the operator keeps from OpenStack's message bus.
+    """
+    evidence = Evidence(export)
+    if delete and not evidence.hosts_whole:
+        raise BadInput(
+            "nothing can be marked deleted, because the list of hosts is not proven whole",
+            code="hosts-not-whole",
+            next_step="See `rollcall queue`. Once every host is listed, `rollcall roster confirm` says so.",
+        )
+    gone = Gone(delete)
+    work = Work(evidence, Databases(dumps, schema.TABLES), gone)
+    release = safeguards.check_versions(work.databases)
+    safeguards.require_the_dumped_database(work)
+    safeguards.advance_row_ids(work)
+    hypervisors = Hypervisors(work)  # First, since it completes the list of what nobody sees.
+    segments = Segments(work)
+    segments.prepare()
+    work.script.about("All of the rest happens, or none of it")
+    work.script.add("START TRANSACTION")
+    try:
+        _repair(work, hypervisors, segments)
+    except (ValueError, msgspec.DecodeError) as error:
+        raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
+    require_isolation(work, isolated)
+    work.findings[Topic.GONE] = gone.waiting
+    for entry in gone.unused():
+        work.note(Topic.LOST, f"{entry} is approved for deletion, but is not in this repair's list of what is gone.")
+    work.script.about("The end")
+    work.script.add("COMMIT")
+    segments.tidy()
+
+    position = f"generation {evidence.manifest.get('generation')}, log index {evidence.manifest.get('index')}"
+    title = sql.one_line(f"{_TITLE} {release}, from {position}")
+    usage = f"With OpenStack's services stopped: mariadb < {SCRIPT}. Never use --force: an error must stop it."
+    files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
+    if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
+        files[GONE] = gone.lines()
+    _write(out, files | {SCRIPT: [f"-- {title}", f"-- {usage}", *sql.SESSION, *work.script.lines]})
+    return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
+
+
+def _repair(work: Work, hypervisors: Hypervisors, segments: Segments) -> None:
+    """VMs come first: what becomes of a port or an attachment depends on its VM."""
+    revision = safeguards.advance_revisions(work)
+    locks = Locks(work)
+    servers = Servers(work, hypervisors, locks)
+    servers.repair()
+
+    networks = Networks(work, revision)
+    segments.lift()
+    networks.repair()
+    compare_dhcp(work, networks)
+    segments.withhold()
+    addresses = Addresses(work, networks)
+    addresses.lift()
+    ports = Ports(work, networks, addresses)
+    ports.repair()
+    compare_routers(work, addresses)
+    addresses.withhold()
+    order_cards(work, ports)
+    repair_caches(work, ports)
+
+    Volumes(work).repair()
+    order_volumes(work)
+    locks.repair(servers.rows)
+    hypervisors.repair()
+
+
+def _write(out: Path, files: dict[str, Iterable[str]]) -> None:
+    """No file is replaced until all are on disk. The folder may hold the operator's own files too."""
+    try:
+        out.mkdir(parents=True, exist_ok=True)
+        for path in (out / REPORT, out / SCRIPT):
+            _check_ours(path)
+        with tempfile.TemporaryDirectory(prefix=".rollcall-partial-", dir=out) as scratch:
+            for name, lines in files.items():
+                with Path(scratch, name).open("w", encoding="utf-8", newline="\n") as file:
+                    file.writelines(f"{line}\n" for line in lines)
+                disk.sync(file.name)
+                if (out / name).exists():
+                    shutil.copymode(out / name, file.name)
+            for name in files:
+                Path(scratch, name).replace(out / name)
+        disk.sync(out)
+    except OSError as error:
+        raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
+
+
+def _check_ours(path: Path) -> None:
+    if path.exists():
+        with path.open("rb") as file:
+            if (head := file.read(len(_TITLE) + 3)) and _TITLE.encode() not in head:
+                raise BadInput(f"{path} exists and is not from an earlier repair. Nothing was changed.")
