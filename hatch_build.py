@@ -1,4 +1,4 @@
-"""Compiles the ledger's kernel when the package is built. `python hatch_build.py` does the same in a checkout."""
+"""Compiles the C kernels when the package is built. `python hatch_build.py` does the same in a checkout."""
 
 import hashlib
 import os
@@ -11,13 +11,13 @@ from pathlib import Path
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
-PACKAGE = Path(__file__).parent / "src/rollcall"
+SOURCE = Path(__file__).parent / "src"
 LIBRARY = "libkernel.so"  # Beside each kernel.c.
 FLAGS = ("-std=c11", "-O3", "-Wall", "-Wextra", "-shared", "-fPIC", "-fno-semantic-interposition", "-pthread")
 
 
 def compile_kernels() -> None:
-    for source in PACKAGE.rglob("kernel.c"):
+    for source in SOURCE.rglob("kernel.c"):
         compile_kernel(source)
 
 

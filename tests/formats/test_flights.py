@@ -5,14 +5,14 @@ from msgspec import msgpack
 
 from rollcall.model import requests
 from rollcall.model.protocol import log
+from rollcall.replica.formats.conversion import Conversion
 from rollcall.replica.ledger import entries
-from rollcall.replica.migrate import Migration
-from rollcall.replica.migrate.released.ledger import entries as released_entries
-from rollcall.replica.migrate.released.ledger.apply import apply
-from rollcall.replica.migrate.released.ledger.state import RULES
-from rollcall.replica.migrate.released.ledger.world import World
-from rollcall.replica.migrate.released.model.requests import Decision, Rebuild
-from tests.formats.test_formats import agents_return
+from rollcall_v04.v03.ledger import entries as released_entries
+from rollcall_v04.v03.ledger.apply import apply
+from rollcall_v04.v03.ledger.state import RULES
+from rollcall_v04.v03.ledger.world import World
+from rollcall_v04.v03.model.requests import Decision, Rebuild
+from tests.formats.test_formats import agents_return, finish
 from tests.ledger.desk import Desk, host_row, rows, vm
 
 
@@ -50,9 +50,9 @@ def played(story, thing):
 
 
 def migrated(old):
-    migration = Migration()
-    assert [entry.kind for entry in old.log if not migration.takes_entry(entry)] == ["cold"]
-    return migration.finish()
+    conversion = Conversion()
+    assert [entry.kind for entry in old.log if not conversion.takes_entry(entry)] == ["cold"]
+    return finish(conversion)
 
 
 THINGS = {

@@ -1,6 +1,7 @@
 """Files that each release wrote, and that every later version must open with the same meaning."""
 
 import csv
+import io
 import shutil
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from rollcall.export import unpack
 from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Position
 from rollcall.model.requests import Ref
+from rollcall.replica.formats.conversion import Conversion
 from rollcall.replica.ledger import entries, sessions, snapshot
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.ledger.world import World
@@ -25,9 +27,8 @@ from rollcall.replica.log.core.messages import term_of
 from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.folder import RealFolder
 from rollcall.replica.log.storage import Storage
-from rollcall.replica.migrate import Migration
-from rollcall.replica.migrate.released.ledger import entries as released_entries
 from rollcall.replica.queries import readings
+from rollcall_v04.v03.ledger import entries as released_entries
 from tests.api.scripted import make_site
 from tests.formats import write
 from tests.ledger.desk import Desk
@@ -52,23 +53,27 @@ def files(request, tmp_path):
     return tmp_path / "files"
 
 
+def finish(conversion):
+    converted = conversion.finish()
+    return converted and snapshot.read(io.BytesIO(converted))
+
+
 def open_store(data):
     """The ledger, and the entries that followed its snapshot."""
     storage = Storage(RealFolder(data / "log"), 0, 1, Tuning())
     stored = storage.open()
     assert (stored.state, storage.notes) == (State("formats", 0, 1, term=1, vote=0), [])
-    world, migration = World(), Migration()
-    if stored.snapshot and not migration.takes_snapshot(path := storage.snapshots.path_of(stored.snapshot)):
+    world, conversion = World(), Conversion()
+    if stored.snapshot and not conversion.takes_snapshot(path := storage.snapshots.path_of(stored.snapshot)):
         with open(path, "rb") as file:
             world = snapshot.read(file)
-    first = (migration.index or world.state.index) + 1
+    first = (conversion.index or world.state.index) + 1
     (records,) = storage.perform(deque([Read(first, first + len(stored.entries) - 1)]))
     later = [log.Entry(index, term_of(r.stamp), r.kind, r.data) for index, r in enumerate(records, first)]
     for entry in later:
-        if not migration.takes_entry(entry):
+        if not conversion.takes_entry(entry):
             apply(world, entry)
-    world = migration.finish() or world
-    return world, later
+    return finish(conversion) or world, later
 
 
 def decode(entry):

@@ -20,6 +20,7 @@ from tests.outsider.test_storm import FIRST, judge
 
 pytestmark = slow
 RELEASES = {"0.1.0": "ca76219", "0.2.0": "a77cfeb", "0.3.0": "911c35d"}
+CONVERTED = {b"rollcall ledger 4"}, {b"rollcall ledger 5"}
 SUBNETS = [row("subnets", "wide", "n1", "10.1.0.0/16", "", ""), row("subnets", "reg", "n2", "10.2.0.0/16", "", "sw")]
 HYPERVISORS = ["a", "b", "c", "d"]
 RANGES = [("wide", "10.1"), ("reg", "10.2")]
@@ -112,7 +113,7 @@ def stored(cloud, replica, source=None, reaching=True):
 
 
 def is_migrated(cloud, *replicas):
-    return all(snapshots(cloud, number) == {b"rollcall ledger 4"} for number in replicas or cloud.replicas)
+    return all(snapshots(cloud, number) in CONVERTED for number in replicas or cloud.replicas)
 
 
 @pytest.mark.parametrize("snapshot", [False, True])

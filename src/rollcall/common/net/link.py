@@ -12,7 +12,7 @@ import msgspec
 
 from rollcall.common.net import tls
 
-WIRE_VERSION = 3  # Raise it with any change to what an entry does: an older replica would skip the new fields.
+WIRE_VERSION = 4  # Raise it with any change to what an entry does: an older replica would skip the new fields.
 UPGRADE_STEP = "Install one version of Rollcall on every replica, gateway and agent, and restart them"
 HEADER = struct.Struct(">BI")
 SMALL_BYTES = 4096

@@ -1,6 +1,7 @@
 """Runs the store's state machine on an event loop: its links to the log and the front, its clock and its snapshots."""
 
 import asyncio
+import gc
 import io
 import os
 import random
@@ -24,12 +25,12 @@ from rollcall.replica.control.credit import Credit
 from rollcall.replica.control.inbox import Inbox
 from rollcall.replica.control.node import Node
 from rollcall.replica.control.planner import is_settled
+from rollcall.replica.formats.conversion import Conversion
 from rollcall.replica.ledger import chores, entries, prefetch, snapshot
 from rollcall.replica.ledger.compaction import Compaction
 from rollcall.replica.ledger.world import JUDGED_KEYS, World
 from rollcall.replica.log import revoked
 from rollcall.replica.log.admin import socket_address
-from rollcall.replica.migrate import Migration
 from rollcall.replica.store import child
 from rollcall.replica.store.feeds import Feeds
 from rollcall.replica.store.inlet import Inlet
@@ -87,7 +88,7 @@ class Driver:
         self.steps, self._log_watch = StepWatch(), LogWatch(self.node)
         self._restoring = Restoring(config.data)
         self._pages = HugePages()
-        self._migration, self._migrated = Migration(), False
+        self._conversion, self._converted = Conversion(), False
         self._scheduled, self._judge_at = False, 0.0
         self._changed_index, self._changed_at = 0, 0.0
         self._chores_at = self._bulk_at = self._busy_at = time.monotonic()
@@ -208,7 +209,7 @@ class Driver:
     def _tell_progress(self) -> None:
         world = self.node.world
         ready, self._indexing = self._credit.offer(world) if len(world.expected) == len(self._inbox) else (0, False)
-        progress = log.Applied(max(world.state.index, self._migration.index), ready)
+        progress = log.Applied(max(world.state.index, self._conversion.index), ready)
         if progress.index != self._told.index or (ready != self._told.ready and not 0 < ready <= self._inbox.released):
             self._log.send(progress)
             self._told = progress
@@ -236,7 +237,7 @@ class Driver:
         while self._inbox.due and time.monotonic() < until:
             if self.node.world.cover.behind or not prefetch.is_ready(self.node.world):
                 return
-            if not self._migrates(message := self._inbox.take()):
+            if not self._converts(message := self._inbox.take()):
                 if isinstance(message, log.Restore):
                     self.node.restore(self._restoring.load(message.path))
                     self._expect(self._inbox)
@@ -249,16 +250,19 @@ class Driver:
             if max(decisions[-1][0] if decisions else 0, next(reversed(spoken.values()), 0)) > self._indexes[-1][1]:
                 self._note_index()
 
-    def _migrates(self, message: log.ToStore) -> bool:
+    def _converts(self, message: log.ToStore) -> bool:
         """Whether a released version wrote this, which makes it the converter's."""
-        migration = self._migration
+        conversion = self._conversion
         if isinstance(message, log.Restore):
-            taken = migration.takes_snapshot(message.path)
+            taken = conversion.takes_snapshot(message.path)
         elif isinstance(message, log.Committed):
-            if not (taken := migration.takes_entry(message.entries[0])) and (world := migration.finish()):
-                logger.info("migrated the data of an earlier version", index=world.state.index)
-                self.node.restore(world)
-                self._migrated = True
+            if not (taken := conversion.takes_entry(message.entries[0])) and (converted := conversion.finish()):
+                gc.unfreeze()  # The old ledger was taken for lasting, and is as large as the new one.
+                gc.collect()
+                heap.trim()
+                self.node.restore(snapshot.read(io.BytesIO(converted)))
+                logger.info("migrated the data of an earlier version", index=self.node.world.state.index)
+                self._converted = True
         else:
             return False
         return taken
@@ -282,7 +286,7 @@ class Driver:
         self._chores_at = now
         with lasting():
             node.world.judge(0)  # Or else a whole storm's keys would be collected in one step.
-        if self._migration.index:
+        if self._conversion.index:
             node.propose(entries.Migrated(), time.time(), urgent=True)
             return
         if node.status.role == "leader" and node.world.state.signed and not node.world.state.secret:
@@ -307,8 +311,8 @@ class Driver:
         # In turn, so that a quorum of disks stays free. Until it is taken, a restart would apply the whole storm again.
         calm_s = (turn_s if node.world.state.has_settled else SNAPSHOT_CALM_S) * (1 + self._config.replica)
         calm = now > self._busy_at + calm_s or node.applied_bytes > 4 * max(size, SNAPSHOT_BYTES)
-        if not self._snapshot and (self._migrated or (calm and node.applied_bytes > max(SNAPSHOT_BYTES, size // 4))):
-            self._migrated = False
+        if not self._snapshot and (self._converted or (calm and node.applied_bytes > max(SNAPSHOT_BYTES, size // 4))):
+            self._converted = False
             self._snapshot = self.loop.create_task(self._take_snapshot())
 
     def _note_index(self) -> None:

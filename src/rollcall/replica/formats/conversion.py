@@ -1,0 +1,67 @@
+"""Turns the log of 0.4.0 or an earlier release into a snapshot of today's format, when a replica starts on it.
+
+Replicas cannot each convert their own folder beforehand, because none knows how much of its log is committed. So the
+log delivers its old snapshot and entries as usual, and they go to `rollcall_v04` instead of the store. The first entry
+of today's format ends that, at the same index on every replica. Nothing on disk changes until the store's next
+snapshot, so a crash at any moment only means doing it again.
+
+An upgrade is a cold start, and its entry comes before that index. So no agent is connected in the converted state.
+"""
+
+from typing import TYPE_CHECKING, BinaryIO
+
+from rollcall.model.protocol import log
+from rollcall.replica.formats import from_4
+from rollcall.replica.ledger import entries, snapshot
+
+if TYPE_CHECKING:
+    from rollcall_v04.replay import Replay
+
+_OLD_ENTRIES = {b"\x01", b"\x02"} - {entries.FORMAT}
+_OLD_SNAPSHOTS = {b"rollcall ledger %d\n" % number for number in (1, 2, 3, 4)} - {snapshot.MAGIC}
+
+
+def _replay(start: BinaryIO | None = None) -> "Replay":
+    from rollcall_v04.replay import Replay  # Most starts never need it.
+
+    return Replay(start)
+
+
+class Conversion:
+    """Sees the log before the store does."""
+
+    def __init__(self) -> None:
+        self._replay: Replay | None = None
+        self._opening: list[log.Entry] | None = []  # The log's own entries, until the first data shows whose it is.
+
+    @property
+    def index(self) -> int:
+        """How far the old log has been applied; 0 if no conversion is under way."""
+        return self._replay.index if self._replay else 0
+
+    def takes_snapshot(self, path: str) -> bool:
+        self._replay = self._opening = None
+        with open(path, "rb") as file:
+            if file.readline(100) in _OLD_SNAPSHOTS:
+                file.seek(0)
+                self._replay = _replay(file)
+        return self._replay is not None
+
+    def takes_entry(self, entry: log.Entry) -> bool:
+        if self._opening is not None and entry.kind != "data":
+            self._opening.append(entry)
+            return False
+        opening, self._opening = self._opening or [], None
+        if not (bytes(entry.data[:1]) in _OLD_ENTRIES if entry.kind == "data" else self._replay):
+            return False
+        if not self._replay and len(opening) + 1 != entry.index:
+            raise ValueError(f"entry {entry.index} is of an earlier release, but follows one of today's format")
+        self._replay = self._replay or _replay()
+        for each in (*opening, entry):
+            self._replay.apply(each.index, each.term, each.kind, each.data)
+        return True
+
+    def finish(self) -> bytes | None:
+        """Call before applying an entry that was not taken. Gives the converted snapshot, if there was an old log."""
+        replay, self._replay = self._replay, None
+        return from_4.migrate(replay.result()) if replay else None

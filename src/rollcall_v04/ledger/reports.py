@@ -1,0 +1,68 @@
+"""Saving an agent's report: a difference against exactly the rows that the ledger holds for it."""
+
+from msgspec.structs import replace
+
+from rollcall_v04.ledger import displaced, dropped, jobs, sessions, stand_ins, stays
+from rollcall_v04.ledger.changes import change_rows
+from rollcall_v04.ledger.state import Connection, Provenance, SavedReport, Source
+from rollcall_v04.ledger.world import World
+from rollcall_v04.model.protocol.agent import Report
+from rollcall_v04.model.views import AuditRecord
+
+
+def save(world: World, connection: Connection, source: Source, report: Report) -> None:
+    state = world.state
+    if not source.session or report.session != source.session or report.sequence <= source.sequence:
+        return
+    if report.sequence != source.sequence + 1 or report.base != source.digest:
+        sessions.drop(world, connection, "its report does not build on what the store holds")
+        return
+    when = state.generation, state.term, state.index, state.at
+    origin = Provenance(source.id, source.session, report.sequence, *when, source.round, not source.last_report)
+    firsts = world.claims.columns.seen[:] if world.claims.notes.dropped_to else None
+    alters = report.added or report.removed or report.departures or report.passages
+    standing = report.obeys and not report.unfit, report.unfit[:300], report.legacy
+    is_news = alters or report.sequence == 1 or (source.obeys, source.unfit, source.legacy) != standing
+    hello, is_baseline = connection.hello, report.sequence == 1
+    former = displaced.by(world, source, hello) if is_baseline else None
+    saved = SavedReport(report, origin, source.heard_version, source.boot, former)
+    own = displaced.returning(world, source.host, hello) if is_baseline else []
+    resumed = stays.resume(world, source.host, own) if own else {}
+    if alters:
+        change_rows(world, saved)
+    if resumed:
+        stays.settle(world, source, saved, resumed)
+    if former:
+        displaced.keep(world, source.host, replace(former, is_interim=bool(own)))
+    if state.map.displaced and (alters or former):
+        displaced.note_renamed(world)
+    source.place = hello.place
+    restarted = not source.heard or source.heard[0] != source.boot
+    source.heard = source.boot, report.version
+    source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
+    source.obeys, source.unfit, source.legacy = standing
+    source.tells_intents = report.intent is not None
+    if report.sequence == 1:
+        source.baseline = state.round_wanted = state.index
+        state.unvouched.discard(source.id)
+    if report.round:
+        sessions.answer(world, (source,), report.round)
+    if firsts:
+        dropped.screen(world.claims, source, firsts, bool(report.departures))
+    if is_news:
+        world.changed(source)
+    else:  # As when a whole fleet tells of commands that it refused.
+        world.notify(source.gateway, source.connection)
+    for refusal in report.rejections:
+        who = f"{refusal.sender[:100]} (generation {refusal.generation})"
+        what = f"{refusal.action[:20]} {refusal.resource[:100]} on {source.host}"
+        why, count = refusal.reason[:200], refusal.count
+        world.audit(
+            AuditRecord(
+                index=state.index, at=state.at, kind="refused-command", who=who, what=what, why=why, count=count
+            )
+        )
+    if source.tasks:
+        jobs.settle(world, source, report, restarted)
+    if state.map.stand_ins and (alters or is_baseline):
+        stand_ins.retire_renamed(world, source)

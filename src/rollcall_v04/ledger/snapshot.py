@@ -1,0 +1,145 @@
+"""The ledger as bytes.
+
+Format 4 is the line `rollcall ledger 4`, then zstd frames, each after its length in 8 little-endian bytes, and a
+checksum (XXH3-64) of the frames' own checksums. The first two hold MessagePack: how many rows there are, and a
+`Header`. The rest hold the columns, raw and little-endian, 4 MiB to a frame. Threads load and index those while the
+header is read. `rollcall_v04.from_v03` reads the earlier formats.
+"""
+
+import io
+import mmap
+from array import array
+from collections.abc import Iterator
+from typing import Any, BinaryIO
+
+import msgspec
+import numpy as np
+import zstandard
+from xxhash import xxh3_64
+
+from rollcall_v04 import native
+from rollcall_v04.ledger.column import view
+from rollcall_v04.ledger.columns import Columns
+from rollcall_v04.ledger.origins import Origins
+from rollcall_v04.ledger.reported import Notes
+from rollcall_v04.ledger.state import Provenance, State
+from rollcall_v04.ledger.world import World
+from rollcall_v04.model.tables import Key
+
+MAGIC = b"rollcall ledger 4\n"
+_FRAME_BYTES = 4 << 20
+_CHECK_BYTES = 4  # At the end of a frame.
+_Counts = tuple[list[int], list[int]]  # Of rows and strings: the agents', and the backup's.
+
+
+class Header(msgspec.Struct):
+    state: State
+    notes: Notes
+    troubled: dict[str, list[Key]]
+    parts: dict[int, bytes]  # Of a backup that is not yet whole.
+
+
+def _from_origins(origins: Origins) -> dict[int, Provenance]:
+    return dict(origins.items())
+
+
+def _to_origins(_: type, stored: Any) -> Origins:
+    return Origins(msgspec.convert(stored, dict[int, Provenance]).items())
+
+
+_encoder = msgspec.msgpack.Encoder(enc_hook=_from_origins)
+_decoder = msgspec.msgpack.Decoder(Header, dec_hook=_to_origins)
+
+
+def _pieces(columns: Columns) -> Iterator[np.ndarray]:
+    for column in columns.stored().values():
+        column.reserve(len(column))
+        data = view(column).view(np.uint8)
+        yield from (data[start : start + _FRAME_BYTES] for start in range(0, len(data), _FRAME_BYTES))
+
+
+def write(world: World, file: BinaryIO) -> None:
+    sides = world.claims.columns, world.backup.columns
+    counts = _encoder.encode([columns.seen.tolist() for columns in sides])
+    header = _encoder.encode(Header(world.state, world.claims.notes, world.troubles.keys(), world.backup.parts))
+    compressor, checksum = zstandard.ZstdCompressor(level=-1, write_checksum=True), xxh3_64()
+    file.write(MAGIC)
+    for piece in (memoryview(counts), memoryview(header), *(piece.data for side in sides for piece in _pieces(side))):
+        frame = compressor.compress(piece)
+        checksum.update(frame[-_CHECK_BYTES:])
+        file.write(len(frame).to_bytes(8, "little"))
+        file.write(frame)
+    file.write(checksum.digest())
+
+
+def read(file: BinaryIO) -> World:
+    if (magic := file.readline(100)) != MAGIC:
+        raise ValueError(f"the snapshot begins with {magic!r}, a format that this version does not read")
+    try:
+        return _load(file)
+    except (zstandard.ZstdError, msgspec.DecodeError, LookupError) as error:
+        raise ValueError(f"the snapshot is damaged: {error!r}") from error
+
+
+def _frames(data: memoryview) -> list[memoryview]:
+    frames, at, checksum = [], len(MAGIC), xxh3_64()
+    while len(data) - at > 8:
+        start = at + 8
+        if (at := start + int.from_bytes(data[at:start], "little")) > len(data) or at < start + _CHECK_BYTES:
+            raise ValueError("the snapshot ends early")
+        frames.append(data[start:at])
+        checksum.update(data[at - _CHECK_BYTES : at])
+    if data[at:] != checksum.digest():
+        raise ValueError("the snapshot fails its checksum")
+    return frames
+
+
+def _plain(frame: memoryview) -> bytes:
+    """A little at a time, so that a damaged size costs no memory."""
+    stream = zstandard.ZstdDecompressor().decompressobj()
+    plain = stream.decompress(frame)
+    if not stream.eof or stream.unused_data:
+        raise ValueError("the snapshot ends early")
+    return plain
+
+
+class _Loading:
+    """One side's columns, which threads fill and index."""
+
+    def __init__(self, columns: Columns, counts: list[int], frames: Iterator[memoryview], mapped: bool) -> None:
+        self.columns, self._failed = columns, np.zeros(1, np.uint8)
+        columns.seen[:] = array("Q", counts)
+        indexing, pieces = columns.reindexing(), list(_pieces(columns))
+        self._marks = columns.find_places(indexing)
+        packed = [np.frombuffer(frame, np.uint8) for _, frame in zip(pieces, frames, strict=False)]
+        pairs = zip(packed, pieces, strict=True)
+        job = np.array([(a.ctypes.data, len(a), b.ctypes.data, len(b)) for a, b in pairs], np.uint64)
+        grain = 1 if sum(map(len, pieces)) > _FRAME_BYTES else len(pieces)
+        self._errand = errand = native.Errand(alive=(packed, pieces))
+        errand.add("open_frames", len(pieces), native.address(native.ZSTD), job, self._failed, mapped, grain=grain)
+        errand.add("stop_if", 1, self._failed).then(indexing).start()
+
+    def finish(self) -> tuple[Columns, np.ndarray]:
+        """With the addresses that `find_places` marked."""
+        self._errand.wait()
+        if self._failed[0]:
+            raise ValueError("the snapshot fails its checksum")
+        return self.columns, np.flatnonzero(self._marks)
+
+
+def _load(file: BinaryIO) -> World:
+    data = file.getvalue() if isinstance(file, io.BytesIO) else mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+    frames = _frames(memoryview(data))
+    counts, rest = msgspec.msgpack.decode(_plain(frames[0]), type=_Counts), iter(frames[2:])
+    claims, backup = (
+        _Loading(columns, rows, rest, mapped=isinstance(data, mmap.mmap))
+        for columns, rows in zip((Columns(stamped=True), Columns()), counts, strict=True)
+    )
+    header = _decoder.decode(_plain(frames[1]))
+    world = World(header.state, header.notes)
+    world.backup.restore(*backup.finish(), header.parts)
+    world.claims.restore(*claims.finish())
+    world.backup_changed()
+    for table, keys in header.troubled.items():
+        world.claims.touched[table].update(keys)
+    return world

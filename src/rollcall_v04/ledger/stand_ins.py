@@ -1,0 +1,49 @@
+"""A machine that reports under a silent host's name takes nothing over. It is a source of its own, as a clone is.
+
+So each keeps all that it last reported, and the host counts as silent, until only one is left. The operator retires
+the other, unless it turns up under a name of its own once the first is back.
+"""
+
+from collections.abc import Iterator
+
+from rollcall_v04.ledger.decisions import hosts
+from rollcall_v04.ledger.reported import JUDGED
+from rollcall_v04.ledger.state import Source
+from rollcall_v04.ledger.world import World
+from rollcall_v04.model.places import Place
+from rollcall_v04.model.tables import row_key
+
+
+def retire_renamed(world: World, reporter: Source) -> None:
+    """Call after a report."""
+    state = world.state
+    for source in [state.sources[id] for id in state.map.stand_ins]:
+        peers = world.topology.sources.get(source.host, [])
+        if source.retired or peers[0] is source:
+            del state.map.stand_ins[source.id]
+        elif len(peers) == 2 and peers[0].reachable and not source.gateway and _is_renamed(world, source, reporter):
+            hosts.retire_some(world, [source.host])
+
+
+def _is_renamed(world: World, source: Source, reporter: Source) -> bool:
+    """A newer host, in its very place, reports all that it had. Anywhere else those may be twins."""
+    place, others = Place.parse(source.place), world.state.sources.values()
+    return any(
+        other.id > source.id
+        and other.last_report
+        and world.topology.agent(other.host) is other
+        and place.is_same_machine(Place.parse(other.place))
+        and all(other.host in holders for holders in _other_holders(world, source))
+        for other in (others if reporter.host == source.host else [reporter])
+    )
+
+
+def _other_holders(world: World, source: Source) -> Iterator[set[str]]:
+    """For each thing that it last reported, the other hosts that report it now."""
+    claims = world.claims
+    for table in (*JUDGED, "exports"):
+        for number in claims.numbers_of(table, source):
+            (own,) = claims.at(table, [int(number)])
+            alike = claims.current(table, own.row[:1] if table == "exports" else row_key(table, own.row))
+            same = (c for c in alike if c.role == own.role and (table != "exports" or c.row[2] == own.row[2]))
+            yield {claim.source.host for claim in same} - {source.host}

@@ -1,0 +1,23 @@
+"""Commands that Rollcall suggests. Each must name the very ids that it was given, whatever those look like."""
+
+import shlex
+
+# By a command's first words, where its one id stands. Other ids are values of options, which may begin with anything.
+_ID_AT: dict[tuple[str, ...], int] = {
+    **{(verb,): 2 for verb in ("explain", "get", "resolve")},
+    **{(verb,): 1 for verb in ("abandon", "seal", "search", "approve", "apply")},
+    **dict.fromkeys((("plan", "stop"), ("plan", "delete"), ("plan", "detach"), ("subnet", "add")), 2),
+}
+
+
+def command(*words: str) -> str:
+    """For a POSIX shell. Give the id before the options. One that looks like an option goes last, after `--`."""
+    at = _ID_AT.get(words[:1]) or _ID_AT.get(words[:2]) or len(words)
+    if at < len(words) and words[at].startswith("-"):
+        words = (*words[:at], *words[at + 1 :], "--", words[at])
+    return for_shell("rollcall", *words)
+
+
+def for_shell(*words: str) -> str:
+    """zsh takes `=ls` for that program's path, so such a word needs quotes too."""
+    return " ".join(f"'{word}'" if word.startswith("=") else word for word in map(shlex.quote, words))

@@ -1,0 +1,251 @@
+"""Agent <-> gateway. An agent may hold several links at once; each has its own session."""
+
+import msgspec
+
+from rollcall_v04.model.machine import Why
+from rollcall_v04.model.signed import Action, Signed
+from rollcall_v04.model.tables import Tables
+from rollcall_v04.model.travellers import Travels
+
+PING_EVERY_S = 1.0
+QUIET_AFTER_S = 4.0  # A gateway that hears nothing for this long reports the agent unreachable.
+LATE_AFTER_S = 9.25  # So does one that has no answer to any ping of this last while, whatever else it hears.
+REDIAL_AFTER_S = 3.0  # An agent that hears nothing for this long looks for another gateway.
+SLOT_BYTES = 64 << 10  # A larger report needs a slot.
+MAX_REPORT_BYTES = 96 << 20
+EMPTY_DIGEST = b""  # The digest of no rows. Digests are opaque to everyone but the agent.
+
+
+class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class Position(msgspec.Struct, frozen=True, array_like=True):
+    """A committed log index, with the random nonce of the term that wrote it."""
+
+    index: int = 0
+    nonce: bytes = b""
+    receipt: bytes = b""  # Only as an agent is told it: proof that the store said so.
+
+
+class Hello(Message, frozen=True):
+    """Asks for a session. Sent again on the same link after `Reset`, blindness or lost events."""
+
+    host: str  # Must be the name in the certificate.
+    boot: str  # Random for each agent process.
+    attempt: int  # Rises with every Hello of this process, on any link.
+    generation: int  # The highest that it remembers; 0 with no memory.
+    index: int  # Of the position that it remembers. The store must answer with the nonce.
+    place: str = ""  # Where it runs. A restart has the same, and a copy on another machine does not.
+
+
+class Outcome(msgspec.Struct, frozen=True, array_like=True):
+    command: str
+    done: bool  # False: it changed nothing, and never will in this session; unless `reason` begins with `UNCERTAIN`.
+    reason: str = ""
+
+
+class Rejection(msgspec.Struct, frozen=True, array_like=True):
+    """Commands that a guard refused, from any sender, for the audit log. Like ones are counted together."""
+
+    at: float
+    sender: str
+    generation: int
+    action: str
+    resource: str
+    reason: str
+    count: int = 1
+
+
+class Departure(msgspec.Struct, frozen=True, array_like=True):
+    why: Why
+    blocks: list[bytes]
+    # No report of this process with a lower `version` told of it. 0: an earlier process may have, or it does not say.
+    version: int = 0
+
+
+class Passage(msgspec.Struct, frozen=True, array_like=True):
+    """A VM, or a port with no VM, came, left or changed its power."""
+
+    table: Travels
+    id: str
+    before: str | None  # Its power; None if it was not here.
+    after: str | None
+    why: Why = ""
+    migration: str = ""
+    destination: str = ""
+    aliases: list[str] = []  # Of this host.
+    serial: int = 0  # As the machine numbers its changes, if it does.
+    version: int = 0  # Otherwise this tells it from others of the same process.
+    midway: bool = False  # It left with no cause while `migrating-out`, and may be on no host for a while.
+    found: bool = False  # An agent's first scan showed it here, so no passage tells how this stay began.
+
+
+class Report(Message, frozen=True):
+    """The difference between the rows with digest `base` and a scan. At most one is unacknowledged per session.
+
+    Sequence 1 is the session's baseline: from a scan begun after `Welcome`, against the digest that it named.
+    """
+
+    session: int
+    sequence: int
+    base: bytes
+    digest: bytes
+    round: int = 0  # The highest call heard before the scan began.
+    added: list[bytes] = []
+    removed: list[bytes] = []
+    # Oldest first: rows that left since `base` and are not back, with the cause. It has those of `removed` whose
+    # cause is known, and every row that came and went (for a first report: that the machine remembers leaving).
+    departures: list[Departure] = []
+    outcomes: list[Outcome] = []  # Of commands that ended before the scan began.
+    rejections: list[Rejection] = []
+    obeys: bool = True  # False: no memory, and the generation's signature is over a day old.
+    legacy: list[str] = []
+    version: int | None = None  # How many changes this process knows of.
+    passages: list[Passage] = []  # In order, since the previous report. A baseline has all that the agent knows of.
+    # A create that was sent to this session or a later one made no VM, unless its outcome is saved or in the baseline.
+    creates_from: int = 0
+    unfit: str = ""  # Why it cannot carry out commands, if it cannot.
+    # The id of a create that it will begin once this report is saved, or "". None: it begins creates without asking.
+    intent: str | None = None
+
+
+class Answer(Message, frozen=True):
+    """A scan begun after the call found exactly what the store has acknowledged."""
+
+    session: int
+    round: int
+
+
+class Waiting(Message, frozen=True):
+    """The machine has changed since this report, and the news must wait until that is saved."""
+
+    session: int
+    sequence: int
+
+
+class Pong(Message, frozen=True):
+    stamp: float  # The agent's monotonic clock.
+    echo: float | None = None  # `sent` of the ping that it answers.
+
+
+class Blinded(Message, frozen=True):
+    """Ends the session. The agent says Hello when it can see again."""
+
+    reason: str
+
+
+class Declined(Message, frozen=True):
+    """Refuses a `Welcome`. Codes: older-generation, other-store, continuity, bad-signature."""
+
+    session: int
+    code: str
+    generation: int
+    position: Position = Position()  # That its Hello named.
+    signed: Signed | None = None  # The generation that it remembers.
+    unproven: bool = False  # The gateway's verdict on those two, which it passes on in their place.
+
+
+class Offer(Message, frozen=True):
+    session: int
+    size: int
+
+
+class Recall(Message, frozen=True):
+    """Asks for the rows that the store holds, when the agent does not know the digest in `Welcome`."""
+
+    session: int
+
+
+class Proof(Message, frozen=True):
+    challenge: int
+
+
+class Welcome(Message, frozen=True):
+    """Grants a session, which replaces any earlier one on this link. Sessions rise within a store."""
+
+    attempt: int  # Of the Hello that it answers.
+    session: int
+    generation: Signed | None  # None: the store only observes. Report, but remember nothing and obey nothing.
+    term: int
+    proof: bytes  # The store's nonce at the index that Hello named; empty if its history lacks that index.
+    position: Position
+    digest: bytes  # Of the rows that the store holds for this agent.
+    heard: int | None = None  # The version of this process's last saved report: 0 if none, None if unknown.
+
+
+class Ping(Message, frozen=True):
+    """Sent every second or two on every link, and at once when a lease is needed."""
+
+    session: int  # 0 if it renews nothing.
+    stamp: float  # The least that the agent's clock showed when its latest `Pong` arrived.
+    lease_s: float  # Obey until `stamp + lease_s`. Never longer than what is left of the gateway's own lease.
+    term: int
+    position: Position
+    skips_next: bool = False  # The next comes a second later than usual, which is no silence.
+    crowd: int = 0  # Agents at this gateway. What they would all do at one moment, they spread over a time to match.
+    sent: float | None = None  # By the gateway's clock.
+
+
+class Saved(Message, frozen=True):
+    session: int
+    sequence: int
+
+
+class Call(Message, frozen=True):
+    session: int
+    round: int
+
+
+class Slot(Message, frozen=True):
+    session: int
+
+
+class Held(Message, frozen=True):
+    session: int
+    digest: bytes
+    blocks: list[bytes]
+
+
+class Challenge(Message, frozen=True):
+    """Answer with `Proof`, with or without a session: two processes that both do are clones."""
+
+    challenge: int
+
+
+class Reset(Message, frozen=True):
+    """The session is over. Say Hello again; after a pause if `error` says that the agent was at fault."""
+
+    error: str = ""
+
+
+class Order(msgspec.Struct, frozen=True, array_like=True):
+    """What a command asks for. Its id is the same every time it is sent, and repeating it succeeds."""
+
+    id: str
+    action: Action
+    resource: str  # The VM, address or volume, as people name it.
+    rows: Tables
+    approval: Signed | None = None
+    again: bool = False  # Of a create: an agent that has died may have begun it on this host.
+
+
+class Command(Message, frozen=True):
+    """Repeated until a report has its outcome. One refused for its epoch, session or lease gets no outcome."""
+
+    session: int
+    generation: int
+    term: int
+    position: Position
+    order: Order
+
+
+class Revoking(Message, frozen=True):
+    """Every signed `Revocation`: from a store to its gateways, and on to their agents. Neither core sees it."""
+
+    documents: list[Signed]
+
+
+FromAgent = Hello | Report | Answer | Waiting | Pong | Blinded | Declined | Offer | Recall | Proof
+ToAgent = Welcome | Ping | Saved | Call | Slot | Held | Challenge | Reset | Command
+ToAgentLink = ToAgent | Revoking

@@ -1,0 +1,194 @@
+"""What API clients send."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from rollcall_v04.model.signed import Signed
+from rollcall_v04.model.tables import MAX_FIELD_BYTES
+
+MAX_TEXT = 1024
+Text = Annotated[str, Meta(max_length=MAX_TEXT, pattern=r"^[^\x00\x1e\x1f]*$")]
+Id = Annotated[str, Meta(min_length=1, max_length=MAX_TEXT, pattern=r"^[^\x00\x1e\x1f]*$")]
+# Of something that a machine has named. It may be as long as any value of a row.
+Known = Annotated[str, Meta(min_length=1, max_length=MAX_FIELD_BYTES, pattern=r"^[^\x00\x1e\x1f]*$")]
+KnownOrEmpty = Annotated[str, Meta(max_length=MAX_FIELD_BYTES, pattern=r"^[^\x00\x1e\x1f]*$")]
+# The log's index when a request was made. If its subject has been decided since, it is refused. 0: not checked.
+After = Annotated[int, Meta(ge=0, lt=2**62)]
+Amount = Annotated[int, Meta(ge=1, lt=10**12)]
+Kind = Literal["vm", "port", "ip", "volume", "attachment", "host", "subnet", "scope"]
+BEING_READ = "being-read-"  # Begins the passing name of a backup whose id a later order will give.
+MAX_PARTS = 100_000
+# The classes of conflicts, and migrations that do not end.
+Like = Literal[
+    "stopped-duplicates",
+    "duplicate-vms",
+    "duplicate-ports",
+    "duplicate-addresses",
+    "stale-bindings",
+    "double-attachments",
+    "duplicate-volumes",
+    "moves",
+]
+
+
+class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class Ref(Request, frozen=True, kw_only=True):
+    kind: Kind
+    id: Known  # For an ip, the address; for an attachment, the VM.
+    within: KnownOrEmpty = ""  # For an ip, its subnet; for an attachment, the volume.
+
+
+class Provision(Request, frozen=True, kw_only=True):
+    request: Id  # Random, and the same on every retry: a refusal is final for this id.
+    vm: Id
+    vcpus: Amount
+    ram_mb: Amount
+    subnet: Id
+    ip: Text = ""
+    host: Text = ""
+    volume: Text = ""
+    name: Text = ""
+    project: Text = ""
+
+
+class Rebuild(Request, frozen=True, kw_only=True):
+    """Orders the rebuild. Repeating it changes nothing. The backup's parts follow, and nothing is covered till then."""
+
+    generation: Signed | None  # None: only observe.
+    backup: Text = ""  # A digest of its content; empty for none.
+    parts: Annotated[int, Meta(ge=0, le=MAX_PARTS)] = 0
+    backup_epoch: Annotated[int, Meta(ge=0, lt=2**62)] = 0
+    host_count: Annotated[int, Meta(ge=0, lt=2**32)] = 0  # In the backup,
+    host_sample: list[str] = []  # and some of them, evenly spread. They tell a backup of another cloud.
+    trust: bool = False  # Take the backup although it seems to be of another cloud.
+    replace: bool = False  # Drop the store's backup for this one, or for none.
+    rows: dict[Text, Annotated[int, Meta(ge=0, lt=2**40)]] = {}  # Roughly, by table. Replicas make room by it.
+    read_as: Text = ""  # Its passing name, if it had one. Parts sent under that name count.
+    after: After = 0
+
+
+def is_being_read(backup: str) -> bool:
+    return backup.startswith(BEING_READ)
+
+
+class Filter(Request, frozen=True, kw_only=True):
+    kind: Kind
+    state: Text = ""
+    host: Text = ""
+    project: Text = ""
+    subnet: Text = ""
+    limit: Annotated[int, Meta(ge=1, le=100_000)] = 1000
+    # `start`, and then each page's `next`. All pages are of the first one's log position.
+    cursor: Annotated[str, Meta(pattern=r"^(|start|[0-9]{1,3}\.[0-9a-f]{16}\.[0-9]{1,12})$")] = ""
+
+
+class QueueQuery(Request, frozen=True, kw_only=True):
+    like: Literal["", Like] = ""  # Only this class, with each conflict by itself.
+    item: KnownOrEmpty = ""  # Only the item with this id, even if it is one of a group.
+    limit: Annotated[int, Meta(ge=1, le=100_000)] = 50
+    offset: Annotated[int, Meta(ge=0, lt=2**32)] = 0
+
+
+class Act(Request, frozen=True, kw_only=True, tag_field="act", tag=str.lower):
+    pass
+
+
+class OnHosts(Act, frozen=True, kw_only=True):
+    hosts: list[Known] = []
+    racks: list[Known] = []
+
+
+class Attest(OnHosts, frozen=True, kw_only=True):
+    """The silent ones among these are off, and stay isolated until readmitted."""
+
+
+class Readmit(OnHosts, frozen=True, kw_only=True):
+    pass
+
+
+class Retire(OnHosts, frozen=True, kw_only=True):
+    """The silent ones among these are gone for good. For a cloned identity: its silent copies are."""
+
+
+class Roster(Act, frozen=True, kw_only=True, omit_defaults=True):
+    """The list of hosts is whole: those known so far, and these rows of hosts.csv."""
+
+    hosts: list[dict[str, str]] = []
+    order: Rebuild | None = None  # To be carried out with it. If that is refused, so is this.
+    observed: bool = False  # Only expect these hosts, until another roster comes with an order. It confirms nothing.
+
+
+class Seal(Act, frozen=True, kw_only=True):
+    subnets: list[Known] = []  # Empty: all that qualify.
+
+
+class Release(Act, frozen=True, kw_only=True):
+    """Frees reserved addresses. One that a registrar still binds needs an approved plan instead."""
+
+    subnet: KnownOrEmpty = ""  # Empty: every subnet.
+    ips: list[Id] = []  # Empty: every reserved address there.
+
+
+class AddSubnet(Act, frozen=True, kw_only=True):
+    """A new subnet, or a new range of an existing network. The store is its only allocator."""
+
+    subnet: Id
+    network: Id
+    cidr: Id
+    racks: list[Id] = []
+    gateways: list[Id] = []  # Never given out.
+    pools: list[Id] = []  # Each `first-last`. If there are any, nothing outside them is given out.
+
+
+class Epoch(Act, frozen=True, kw_only=True):
+    """A higher generation advances the epoch; the current one, signed anew, renews it."""
+
+    generation: Signed
+
+
+class Revoke(Act, frozen=True, kw_only=True, omit_defaults=True):
+    serials: list[Id]  # In hexadecimal.
+    signed: Signed | None = None  # A `Revocation` of the servers among them. Without it, only replicas refuse them.
+
+
+class Abandon(Act, frozen=True, kw_only=True):
+    """A VM that left by migration is not going to arrive."""
+
+    vm: Known
+
+
+class RollCall(Act, frozen=True, kw_only=True):
+    """Every agent rescans now. It is over when `Status.answered` reaches `Decided.index`."""
+
+
+class Apply(Act, frozen=True, kw_only=True, omit_defaults=True):
+    approvals: list[Signed]  # One for each step of one plan, in order.
+    side_by_side: bool = False  # Let independent steps overlap.
+
+
+class Decision(Request, frozen=True, kw_only=True):
+    id: Id  # Random, and the same on every retry.
+    what: Attest | Readmit | Retire | Roster | Seal | Release | AddSubnet | Epoch | Revoke | Abandon | RollCall | Apply
+    why: Text = ""
+    after: After = 0
+
+
+class Goal(Request, frozen=True, kw_only=True):
+    """What a plan should achieve. Drafting one changes nothing.
+
+    resolve: end the conflict on `ref`, keeping `keep` (a VM's or port's host, an address's port, a volume's VM).
+    conflicts: end those of the class `like`, keeping the side that the rule `keep` names; only on `hosts`, if given.
+    stop, delete: a VM. detach: an attachment. hold, unhold: legacy daemons on `hosts`, or wherever that applies.
+    leftovers: unbind addresses and unexport volumes that nothing holds; only in the subnet `ref`, if given.
+    """
+
+    goal: Literal["resolve", "conflicts", "stop", "delete", "detach", "leftovers", "hold", "unhold"]
+    ref: Ref | None = None
+    keep: KnownOrEmpty = ""
+    hosts: list[Known] = []
+    like: Like | None = None

@@ -1,0 +1,114 @@
+"""The tables of the estate format, and the row that carries them everywhere.
+
+A row is a tuple of text: the table's columns in order, then one more field with any further attributes.
+Rows are canonical (see `make_row`), so two rows say the same thing exactly when they are equal.
+"""
+
+import ipaddress
+from collections.abc import Callable, Mapping
+
+from rollcall_v04.model.errors import BadInput
+from rollcall_v04.v03.model.addresses import canonical_ip
+
+Row = tuple[str, ...]
+Key = tuple[str, ...]
+Tables = dict[str, list[Row]]
+
+COLUMNS: dict[str, tuple[str, ...]] = {
+    "hosts": ("host", "kind", "rack", "vcpus", "ram_mb"),
+    "subnets": ("subnet", "network", "cidr", "racks", "registrar"),
+    "vms": ("vm", "host", "name", "project", "vcpus", "ram_mb", "power"),
+    "ports": ("port", "host", "vm", "network", "mac"),
+    "ips": ("subnet", "ip", "port", "host", "shared"),
+    "volumes": ("volume", "host", "size_gb", "project", "multiattach"),
+    "attachments": ("volume", "vm", "host"),
+    "exports": ("volume", "host", "client"),
+    "links": ("host", "peer"),
+}
+# How many leading columns name the resource. They may not be empty.
+KEY_WIDTH = {table: 2 if table in ("ips", "attachments") else 1 for table in COLUMNS}
+ANY_SUBNET = "*"  # For an address whose network its host cannot tell. It is then free in no subnet.
+KINDS = ("hypervisor", "switch", "storage")
+POWERS = ("running", "paused", "stopped", "migrating-in", "migrating-out")
+
+MAX_FIELD_BYTES = 65_536
+# NUL ends a string in a block; the other two separate attributes. No value may hold them.
+ATTRIBUTE_SEPARATOR, VALUE_SEPARATOR = "\x1e", "\x1f"
+RESERVED_CHARACTERS = "\0" + ATTRIBUTE_SEPARATOR + VALUE_SEPARATOR
+
+_BOOLEANS = dict.fromkeys(("true", "t", "1", "yes", "y"), "true") | dict.fromkeys(
+    ("false", "f", "0", "no", "n", ""), "false"
+)
+
+
+def _boolean(text: str) -> str:
+    if (value := _BOOLEANS.get(text.strip().lower())) is None:
+        raise BadInput(f"{text!r} is not true or false")
+    return value
+
+
+def _count(text: str) -> str:
+    digits = text.strip()
+    if digits and not (digits.isascii() and digits.isdigit() and len(digits) <= 12):
+        raise BadInput(f"{text!r} is not a whole number of at most 12 digits")
+    return digits and str(int(digits))
+
+
+def _cidr(text: str) -> str:
+    try:
+        return str(ipaddress.ip_network(text.strip(), strict=False))
+    except ValueError:
+        raise BadInput(f"{text!r} is not a CIDR range") from None
+
+
+def _one_of(choices: tuple[str, ...]) -> Callable[[str], str]:
+    def choose(text: str) -> str:
+        if (value := text.strip().lower()) and value not in choices:
+            raise BadInput(f"{text!r} is not one of {', '.join(choices)}")
+        return value
+
+    return choose
+
+
+# Each returns the canonical spelling of a value or raises BadInput. Other columns are opaque text.
+CANONICAL: dict[str, Callable[[str], str]] = {
+    "ip": lambda text: canonical_ip(text.strip()),
+    "cidr": _cidr,
+    "racks": lambda text: " ".join(check_text(text).split()),
+    "kind": _one_of(KINDS),
+    "power": _one_of(POWERS),
+    "shared": _boolean,
+    "multiattach": _boolean,
+    "vcpus": _count,
+    "ram_mb": _count,
+    "size_gb": _count,
+}
+
+
+def check_text(text: str) -> str:
+    if len(text) > MAX_FIELD_BYTES or (not text.isprintable() and any(c in text for c in RESERVED_CHARACTERS)):
+        raise BadInput(f"{text[:40]!r} holds NUL, U+001E or U+001F, or is over {MAX_FIELD_BYTES} characters")
+    return text
+
+
+def pack_attributes(attributes: Mapping[str, str]) -> str:
+    pairs = sorted((name, value) for name, value in attributes.items() if value)
+    return ATTRIBUTE_SEPARATOR.join(check_text(name) + VALUE_SEPARATOR + check_text(value) for name, value in pairs)
+
+
+def unpack_attributes(packed: str) -> dict[str, str]:
+    pairs = (pair.partition(VALUE_SEPARATOR) for pair in packed.split(ATTRIBUTE_SEPARATOR) if pair)
+    return {name: value for name, _, value in pairs}
+
+
+def make_row(table: str, fields: Mapping[str, str]) -> Row:
+    """Build the canonical row. Missing columns are empty; further ones become attributes."""
+    columns = COLUMNS[table]
+    values = [CANONICAL.get(column, check_text)(fields.get(column, "")) for column in columns]
+    if not all(values[: KEY_WIDTH[table]]):
+        raise BadInput(f"a row of {table} needs {' and '.join(columns[: KEY_WIDTH[table]])}")
+    return (*values, pack_attributes({name: value for name, value in fields.items() if name not in columns}))
+
+
+def row_key(table: str, row: Row) -> Key:
+    return row[: KEY_WIDTH[table]]
