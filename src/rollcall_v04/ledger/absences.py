@@ -115,11 +115,6 @@ def _has_answers(entry: entries.Entry | None) -> bool:
     return any(isinstance(each, Answered | Report) and each.round for each in said)
 
 
-def is_due(world: World) -> bool:
-    """Whether `remember` has work left that waits only for another entry."""
-    return bool(world.state.subnets_due[1]) and _may_prove(world)
-
-
 def _may_prove(world: World) -> bool:
     state = world.state
     return state.has_settled and state.reports_count and world.cover.progress().answered()

@@ -69,10 +69,6 @@ class Backup:
         if self._coming:
             self._coming.intake.pump()
 
-    def can_finish(self) -> bool:
-        """Whether `finish` would not have to wait. Every part must be expected by now."""
-        return not self._coming or (self._coming.intake.pump() and self._coming.survey()[0].done)
-
     def add(self, number: int, block: bytes) -> None:
         """It need not be indexed yet, so it holds up no entry behind it."""
         self.expect(number, block)

@@ -87,11 +87,6 @@ class Cables:
         gaps = self._gaps.values() if racks is None else (self._gaps.get(rack, ()) for rack in racks)
         return sorted(set(chain.from_iterable(gaps)), key=lambda gap: (gap == UNLISTED, gap))
 
-    def unlisted(self) -> dict[str, str]:
-        """The racks that more than a silent switch keeps from being accounted for, each with the reason."""
-        racks = [] if self._roster else [rack for rack, gaps in self._gaps.items() if UNLISTED in gaps]
-        return {rack: self._why_unlisted(rack) for rack in sorted(racks)}
-
     def strangers(self, racks: tuple[str, ...]) -> list[str]:
         """Silent hosts that are on record elsewhere, but may be in one of these racks."""
         named, hosts = [rack for rack in racks if rack], self._topology.hosts
@@ -154,26 +149,6 @@ class Cables:
         silent = (host for host in topology.records(topology.racks.get(rack, ())) if rack and not host.answers)
         found = {host.name: list(self.rival_racks(host.name, wary=True)) for host in silent}
         return {name: racks for name, racks in found.items() if racks or name in lost}
-
-    def disputed(self) -> list[str]:
-        """The hypervisors that answer, and have rival racks."""
-        if "disputed" not in self._few:
-            hosts, found = self._topology.hosts, set[str]()
-            for rack, names in self._rostered.by_owner.items():
-                found |= names.keys() - self._topology.racks.get(rack, ())
-            for rack in self._serving.by_owner:
-                found |= self._cabled_away(rack)
-            heard = (hosts[name] for name in found if hosts[name].answers and hosts[name].kind == "hypervisor")
-            self._few["disputed"] = sorted(h.name for h in heard if h.rack and self.rival_racks(h.name, wary=True))
-        return self._few["disputed"]
-
-    def _cabled_away(self, rack: str) -> set[str]:
-        """Those of the rack that its own switches do not lead to. None, if they merely share another's."""
-        serving, own, members = self._serving[rack], self._own_switches(rack), self._topology.racks.get(rack, ())
-        found = set[str]()
-        for switch in (switch for switch, users in serving.items() if switch not in own and (own or users == 1)):
-            found |= self._heard_behind[switch].keys() & members
-        return {name for name in found if not any(name in self._heard_behind[switch] for switch in own)}
 
     def _own_switches(self, rack: str) -> list[str]:
         return [switch for switch in self._serving[rack] if self._rack_of(switch) == rack]
@@ -328,12 +303,3 @@ class Cables:
         """An operator who attests a whole rack with its switch speaks for whatever stands in it."""
         hosts = self._topology.racks[rack]
         return bool(rack) and any(name in hosts for name in silent) and all(map(self._state.attested.get, hosts))
-
-    def _why_unlisted(self, rack: str) -> str:
-        if not self.switches(rack):
-            return "no switch is known to serve it"
-        if uncabled := self._uncabled[rack]:
-            return f"no cable leads to {min(uncabled)}" + f" and {len(uncabled) - 1:,} more" * (len(uncabled) > 1)
-        if self._topology.map.retired_uncabled.get(rack):
-            return "no cable led to a hypervisor that has since been retired"
-        return "its switches list no cables" if rack in self._blank else "a switch that serves it is attested as off"

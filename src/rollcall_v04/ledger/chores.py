@@ -8,7 +8,7 @@ has an entry of its own instead: the first is applied with the entry that asks f
 from collections.abc import Callable
 from functools import partial
 
-from rollcall_v04.ledger import absences, decisions, history, sessions, tracker
+from rollcall_v04.ledger import decisions, history, sessions
 from rollcall_v04.ledger.decisions import hosts, release, roster, subnets
 from rollcall_v04.ledger.decisions.common import Result
 from rollcall_v04.ledger.state import Chore
@@ -26,20 +26,6 @@ KINDS: dict[str, tuple[int, _Work, _End | None]] = {
     "roster": (1, roster.take_some, roster.confirmed),
     "observed-roster": (1, roster.observe_some, roster.confirmed),
 }
-
-
-def is_due(world: World) -> bool:
-    return bool(world.state.chores or world.claims.notes.unswept) or absences.is_due(world)
-
-
-def prepare(world: World) -> bool:
-    """A little of what the next slice would otherwise work out in one step. Returns whether there is more.
-
-    A release needs every VM's traces, which take seconds after a large `retire`. So each replica follows them between
-    entries, and the leader waits for that before it proposes the first slice. It changes no answer.
-    """
-    first = next(iter(world.state.chores), None)
-    return bool(first and first.kind == "release" and not first.next) and tracker.of(world).step()
 
 
 def begin(world: World, known: int) -> None:

@@ -40,14 +40,6 @@ class Claimants:
             self._judge(number, subnet.racks)
         return self._state.sources.get(self._strays.get(number, 0))
 
-    def strays(self) -> list[tuple[str, Source]]:
-        """Every subnet with such a claim."""
-        self.catch_up()
-        names = self._claims.subnet_names
-        for number in list(self._unjudged):
-            self._judge(number, subnet.racks if (subnet := self._topology.subnet(names[number])) else ())
-        return [(names[number], self._state.sources[source]) for number, source in sorted(self._strays.items())]
-
     @property
     def backlog(self) -> int:
         return len(self._claims.claimed) // 8 + len(self._claims.unclaimed)

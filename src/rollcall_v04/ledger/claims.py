@@ -13,7 +13,6 @@ from rollcall_v04 import native
 from rollcall_v04.ledger import summary
 from rollcall_v04.ledger.column import Column, Numbers, view
 from rollcall_v04.ledger.columns import INDEXED, Columns
-from rollcall_v04.ledger.compaction import Compaction
 from rollcall_v04.ledger.hashing import BLANK, mix
 from rollcall_v04.ledger.intake import Intake, Parcel
 from rollcall_v04.ledger.reported import (
@@ -385,31 +384,3 @@ class Claims(Reported):
         self.newly_registered = set(self._topology.registrars)
         self._registrars = set[int]().union(*self._topology.registrars.values())
         self._topology.replug(self.columns.rows("links", np.flatnonzero(view(self.status["links"]) == CURRENT)))
-
-    def compact(self) -> None:
-        """All at once. See `Compaction`."""
-        compaction = Compaction(self)
-        while compaction.step():
-            pass
-        self.adopt(compaction)
-
-    def adopt(self, compaction: Compaction) -> None:
-        """Go on with the compacted columns. Rows that were expected are lost, so none should be."""
-        self._drop_expected()
-        self.spell_touched()
-        notes = self.notes
-        subnets, notes.forgotten = compaction.finish(), compaction.forgotten()
-        for table, endings in notes.endings.items():
-            numbers = compaction.renumber(table, list(endings)).tolist()
-            notes.endings[table] = dict(zip(numbers, endings.values(), strict=True))
-        for table, waiting in notes.unswept.items():
-            notes.unswept[table] = compaction.renumber(table, waiting).tolist()
-        self.telling = compaction.renumber("ips", self.telling).tolist()
-        self.calmed_addresses = [compaction.renumber("ips", rows) for rows in self.calmed_addresses]
-        view(subnets)[_REGISTERED::SUBNET_CELLS] = view(self._subnets)[_REGISTERED::SUBNET_CELLS]
-        self._point(compaction.columns)
-        self._subnets = subnets
-        self._start_intake()
-        notes.reports.keep(compaction.reports(), list(self.report.values()))
-        self.watched_keys.keep("ports", self.children["ips"])
-        self.numbering, self.changed = self.numbering + 1, True

@@ -3,8 +3,6 @@
 The leader's list of leases comes each second, with the time that has passed by its steady clock. This adds those up.
 """
 
-from bisect import bisect_left
-
 from rollcall_v04.ledger.state import State
 from rollcall_v04.model.protocol.leases import Holders
 
@@ -21,9 +19,3 @@ def tick(state: State, holders: Holders) -> None:
 def now(state: State) -> float:
     """It starts from the time of day, since a snapshot with no ticks has its deadlines in that."""
     return state.ticks[-1][1] if state.ticks else state.at
-
-
-def age_s(state: State, index: int) -> float:
-    """Of the entry at this index. It may be a second too little."""
-    place = bisect_left(state.ticks, index, key=lambda each: each[0])
-    return now(state) - state.ticks[place][1] if place < len(state.ticks) else 0.0

@@ -1,7 +1,6 @@
 """Rows as dictionary-coded columns over one growing pool of strings. There is never an object per row."""
 
-from collections.abc import Iterator, Sequence
-from functools import lru_cache
+from collections.abc import Sequence
 
 import numpy as np
 import numpy.ma  # Or `np.unique` would import it in the middle of a storm.
@@ -9,7 +8,6 @@ from numpy.typing import NDArray
 
 from rollcall_v04 import native
 from rollcall_v04.ledger.column import Hashes, Numbers, view
-from rollcall_v04.ledger.hashing import hash_texts
 from rollcall_v04.ledger.shelves import INDEXED as INDEXED
 from rollcall_v04.ledger.shelves import PARENT_COLUMN as PARENT_COLUMN
 from rollcall_v04.ledger.shelves import Shelves
@@ -21,22 +19,7 @@ Values = tuple[list[str], Numbers]  # The distinct texts of a column, and for ea
 
 _WIDTHS = {table: blocks.width(table) for table in COLUMNS}
 _FEW_CELLS = 32  # Python spells out this many in the time that it takes to call the kernel.
-_MOST_CHARACTERS = blocks.MAX_BLOCK_BYTES // 2
 _ALL = slice(None)
-
-
-@lru_cache(maxsize=64)  # A key is looked up among the claims, and then in the backup.
-def hash_key(table: str, key: Key) -> int:
-    return hash_texts(key[: len(INDEXED[table])])
-
-
-def _renumbered(cells: NDArray[np.uint32]) -> tuple[NDArray[np.uint32], NDArray[np.integer]]:
-    """The distinct codes, and each cell's place among them. One report's lie together, and need no sorting."""
-    if (span := int(cells.max()) + 1 - (least := int(cells.min()))) > 4 * len(cells):
-        return np.unique(cells, return_inverse=True)
-    used = np.zeros(span, np.bool_)
-    used[near := (cells - least).astype(np.intp)] = True
-    return (least + np.flatnonzero(used)).astype(np.uint32), (used.cumsum(dtype=np.uint32) - 1).take(near)
 
 
 class Columns(Shelves):
@@ -50,17 +33,6 @@ class Columns(Shelves):
             return [self.row(table, number)[:columns] for number in rows]
         cells = self.matrix(table)[rows, :columns]
         return list(zip(*[iter(self._spell(cells.ravel()))] * cells.shape[1], strict=True))
-
-    def packed(self, table: str, rows: Numbers) -> Iterator[tuple[Numbers, bytes]]:
-        """As blocks, each with the rows that it has. No row becomes an object."""
-        for first in range(0, len(rows), blocks.BLOCK_ROWS):
-            some = rows[first : first + blocks.BLOCK_ROWS]
-            codes, places = _renumbered(self.matrix(table).take(some, axis=0).ravel())
-            if len(pool := self._pooled(codes)) > _MOST_CHARACTERS and len(some) > 1:
-                for half in np.array_split(some, 2):
-                    yield from self.packed(table, half)
-            else:
-                yield some, blocks.pack(blocks.Block(pool.tobytes(), {table: places.astype("<u4").tobytes()}))
 
     def _spell(self, codes: NDArray[np.uint32]) -> list[str]:
         if len(codes) < _FEW_CELLS:
@@ -125,12 +97,6 @@ class Columns(Shelves):
             its = np.ascontiguousarray(its, np.int32)
             native.run("compare_rows", len(its), *self._cells(ours), *other._cells(theirs), bits, its, same)
         return same
-
-    def scan(self, table: str, column: int, text: str) -> Numbers:
-        """The rows with this text in a column that has no index."""
-        rows = np.flatnonzero(self.hashes(table, column) == np.uint64(hash_texts((text,))))
-        values, places = self.values(table, column, rows)
-        return rows[np.array([value == text for value in values], np.bool_)[places]]
 
     def _cells(self, codes: NDArray[np.uint32]) -> tuple[int, int, NDArray[np.uint32], int]:
         return self.pool.address, self.offsets.address, codes, codes.strides[0] // 4

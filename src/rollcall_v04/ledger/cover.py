@@ -5,7 +5,6 @@ VM can move from a host read late to a host read early. Windows that overlap are
 whatever came and went. In log positions: everyone has answered a call later than everyone's baseline.
 """
 
-from collections import Counter
 from collections.abc import Callable, Iterable
 from itertools import chain
 from typing import Any, NamedTuple
@@ -14,7 +13,7 @@ from rollcall_v04.ledger.cables import MOST_NAMED, STORM, UNLISTED, Cables
 from rollcall_v04.ledger.claimants import PAIRS_PER_STEP, Claimants
 from rollcall_v04.ledger.roll import LISTED, NEVER, UNFENCED, Part, Roll
 from rollcall_v04.ledger.state import State
-from rollcall_v04.ledger.topology import LOCATED_AT_ONCE, Subnet, Topology
+from rollcall_v04.ledger.topology import Subnet, Topology
 from rollcall_v04.model.commands import command
 from rollcall_v04.model.tables import KINDS
 
@@ -152,10 +151,6 @@ class Cover:
     def hosts(self, names: Iterable[str], table: str = "") -> Windows:
         return join(self.host(name, table) for name in names)
 
-    def statuses(self) -> Counter[str]:
-        """How many hosts have each status, and how many are fenced."""
-        return self.roll().statuses()
-
     def racks(self, racks: tuple[str, ...], table: str = "") -> Windows:
         """The hosts that are known to be in these racks, or may be."""
         self._refresh_cables()
@@ -268,16 +263,6 @@ class Cover:
             self._cables.refresh()
         return self._cables.absentees(rack)
 
-    def disputed(self) -> list[str]:
-        """The hypervisors that answer, and whose rack is in dispute."""
-        self._refresh_cables()
-        return [] if self._storm else self._cables.disputed()
-
-    def unlisted_racks(self) -> dict[str, str]:
-        """Racks that only a roster or more cables can account for, each with the reason."""
-        self._refresh_cables()
-        return {} if self._storm else self._cables.unlisted()
-
     def kinds(self, *kinds: str) -> Windows:
         """All known hosts of these kinds. The kind "" holds those that have never said."""
         self._refresh()
@@ -287,11 +272,6 @@ class Cover:
         if len(kinds) == 1:
             return _of(self._roll.kind(kinds[0]))
         return _together(*[self._group(Cover._of_kinds, kind) for kind in kinds])
-
-    def hosts_whole(self) -> bool:
-        """Whether every rack is accounted for. One that is attested as off, with its switch, is only excused."""
-        self._refresh_cables()
-        return not self._fleet_gaps() and (self._state.roster or not self.kinds("switch").attested)
 
     def _fleet_gaps(self) -> list[str]:
         """With neither backup nor roster, whole racks may be unheard of."""
@@ -310,9 +290,6 @@ class Cover:
     def roll(self) -> Roll:
         self._refresh()
         return self._roll
-
-    def awaits_reports(self) -> bool:
-        return bool(self.roll().owing)
 
     def anywhere(self, *kinds: str, table: str = "") -> Windows:
         """Whoever could hold a thing that lives on these kinds of host, including hosts that we cannot name."""
@@ -399,28 +376,6 @@ class Cover:
             self._topology.catalogue.refresh()
             if self._claimants.backlog > PAIRS_PER_STEP:
                 self._claimants.catch_up()
-
-    def prepare(self) -> bool:
-        """Do one step of what the next question would have to wait for. Returns whether any is left."""
-        topology = self._topology
-        if topology.unlocated:
-            topology.catch_up(LOCATED_AT_ONCE)
-            self._take_in(4 * HOSTS_PER_STEP)  # While they are in the processor's cache.
-            return True
-        if self._roll.is_stale:
-            self._take_in(4 * HOSTS_PER_STEP)
-            return True
-        self._note_storm()
-        if len(topology.rewired) > HOSTS_PER_STEP:
-            self._cables.recount(HOSTS_PER_STEP, self._storm)
-        elif topology.catalogue.stale:
-            topology.catalogue.refresh(2 * HOSTS_PER_STEP)
-        elif self._claimants.backlog:
-            self._claimants.catch_up(PAIRS_PER_STEP)
-        else:
-            self._refresh_cables()
-            return False
-        return True
 
     def _note_storm(self) -> None:
         self._refresh()

@@ -69,9 +69,3 @@ def screen(claims: Reported, source: Source, firsts: Sequence[int], has_departur
 def _is_new(claims: Reported, table: str, key: Key, first: int) -> bool:
     """An earlier claim has been screened already, and `latest` compares the others with it."""
     return all(claim.number >= first for claim in claims.find(table, key) if claim.role == "claim")
-
-
-def is_outdated(claims: Reported, table: str, claim: Claim) -> bool:
-    """Whether it may be older than a row that reads have shown. Its host's next answer clears a current one."""
-    ended = claims.notes.outdated.get(table, {}).get(_key(claims, table, claim))
-    return ended is not None and claim.role == "claim" and _seen(claims, table, claim) <= ended

@@ -14,7 +14,6 @@ from rollcall_v04.model.requests import Decision, Provision, Rebuild
 from rollcall_v04.model.views import Problem
 
 FORMAT = b"\x02"
-SECRET_BYTES = 16
 
 
 class Begin(Message, frozen=True):
@@ -137,16 +136,11 @@ Planned = Reserve | Refuse | Confirm | Waited | CallRound | Warm | Withdraw | Ov
 Written = Begin | BackupPart | Decide | Ask
 Entry = Written | ByClient | Renew | Probe | Batch | Turned | BeginReceipts | Migrated | Planned
 
-_encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(tuple[float, Entry])
 
 
 def part_id(backup: str, number: int) -> str:
     return f"backup {backup} part {number}"
-
-
-def encode(entry: Entry, at: float) -> bytes:
-    return FORMAT + _encoder.encode((at, entry))
 
 
 def decode(data: bytes) -> tuple[float, Entry]:

@@ -2,9 +2,7 @@
 
 from collections.abc import Iterator
 from functools import cache, partial
-from itertools import islice, takewhile
-from math import ceil, inf
-from operator import attrgetter
+from itertools import islice
 
 from rollcall_v04.ledger import absences, dropped, flights, latest, traces, verdicts
 from rollcall_v04.ledger.claims import Claims
@@ -14,20 +12,8 @@ from rollcall_v04.ledger.world import World
 from rollcall_v04.model.tables import COLUMNS, Key, row_key
 
 KEPT_ROWS = 100_000  # At least this many of the most recently ended rows stay readable.
-_STEP = 5_000  # The horizon moves once it can pass this many.
 _SLICE = 600  # Rows looked at in one entry: about 25 ms.
 _MOST_BEHIND = 500_000  # Beyond this many rows that wait, the sweep must keep pace with those that end.
-MOST_SLICES_AHEAD = 8
-
-
-def due(world: World) -> int:
-    """The index to forget up to, or 0."""
-    notes = world.claims.notes
-    if notes.unswept or sum(map(len, notes.endings.values())) < notes.kept + KEPT_ROWS + _STEP:
-        return 0
-    newest_first = (map(attrgetter("log_index"), reversed(table.values())) for table in notes.endings.values())
-    recent = [index for table in newest_first for index in islice(takewhile(notes.horizon.__lt__, table), KEPT_ROWS)]
-    return sorted(recent)[-KEPT_ROWS] if len(recent) >= KEPT_ROWS else 0
 
 
 def _confirmed(world: World, before: int) -> int:
@@ -54,26 +40,6 @@ def forget(world: World, before: int, short: bool) -> None:
 def _is_far_behind(world: World) -> bool:
     notes = world.claims.notes
     return sum(map(len, notes.endings.values())) - notes.kept - KEPT_ROWS > _MOST_BEHIND
-
-
-class Pace:
-    """For the leader. A read waits for every slice that is committed, so it proposes no more than churn calls for."""
-
-    def __init__(self) -> None:
-        self._ended, self._owed = inf, 0.0
-
-    def owed(self, world: World) -> int:
-        """Slices for twice the rows that have lately ended, so that it gains on them, if the sweep is far behind."""
-        notes = world.claims.notes
-        ended = sum(map(len, notes.endings.values())) + notes.forgotten  # Only compaction lowers it.
-        self._owed = min(self._owed + 2 * max(ended - self._ended, 0) / _SLICE, MOST_SLICES_AHEAD)
-        self._ended = ended
-        if world.state.chores or not (notes.unswept and _is_far_behind(world)):
-            self._owed = 0
-        return ceil(self._owed)
-
-    def pay(self, slices: int) -> None:
-        self._owed = max(self._owed - slices, 0)
 
 
 def sweep(world: World, short: bool) -> None:

@@ -73,15 +73,6 @@ class Index:
         """For each row the one before it with the same key, or -1."""
         return self._find(view(self.keys)[rows], view(self.chains.links)[: len(self.keys)][rows])
 
-    def tally(self, marks: NDArray[np.uint8], plain: int) -> NDArray[np.uint8]:
-        """For each row the marks of all with its key, and four bits higher those that two have. A crowd gets 255.
-        A row whose mark is `plain` counts for the others, and gets only its own."""
-        if marks.shape != (len(self.keys),):
-            raise ValueError(f"{marks.shape} marks for {len(self.keys)} rows")
-        marks, tallies = np.ascontiguousarray(marks, np.uint8), np.empty(len(marks), np.uint8)
-        native.run("tally_marks", len(marks), *self._chains(), self.keys.address, 0, marks, plain, tallies)
-        return tallies
-
     def match(self, wanted: Hashes, marks: NDArray[np.uint8], skip: int) -> tuple[NDArray[np.int32], NDArray[np.bool_]]:
         """As `newest`, and for each row whether it was found. A key whose mark is `skip` finds nothing."""
         if marks.shape != wanted.shape:

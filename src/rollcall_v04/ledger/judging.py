@@ -4,8 +4,6 @@ So a VM that moves during a rebuild is judged once, after its hosts have answere
 key and those that it belongs to. The rest go in batches, parents first. See journal/judging-lazily.md.
 """
 
-from itertools import islice
-
 import numpy as np
 
 from rollcall_v04.ledger import batches
@@ -144,19 +142,6 @@ class Judging:
         self._troubles.rows_read += len(keys)
         if len(keys) != most:
             self._claims.newly_registered -= subnets
-
-    def look_ahead(self, most: int) -> None:
-        """While a roll call is under way: only the work that its answers will seldom undo."""
-        if self._claims.newly_registered:
-            return self._take_unbound(set(self._claims.newly_registered), _UNBOUND_AT_ONCE)
-        for key in list(islice(self._due["volumes"], most // _ROWS_PER_KEY)):
-            self._fresh.discard(("volumes", key))
-            self.catch_up("volumes", key)
-        return None
-
-    @property
-    def can_look_ahead(self) -> bool:
-        return bool(self._claims.newly_registered or self._due["volumes"])
 
     def advance(self, most: float) -> None:
         """The work of so many keys, and no child before every parent."""

@@ -1,6 +1,5 @@
 """What agents have reported of a job's VM. By itself that can prove that the VM was made, never that it was not."""
 
-from collections.abc import Collection, Iterable
 from typing import Literal
 
 from rollcall_v04.ledger import proofs, ranges, terms, verdicts
@@ -55,14 +54,6 @@ def _has_unordered_port(world: World, job: Job) -> bool:
     port = proofs.port_id(job.request.vm)
     ips = [claim.row[1] for claim in world.claims.children_of("ips", port) if claim.role == "claim"]
     return not (_has_ordered_a_create(job) and (job.ip in ips or not ips))
-
-
-def has_half_made(world: World, job: Job) -> bool:
-    """The VM under its id is from its own create, and no lost history can have handed it to a caller."""
-    if not _has_ordered_a_create(job) or is_unordered(world, job) or is_after_a_loss(world, job):
-        return False
-    here, is_marked = world.claims.current("vms", (job.request.vm,)), has_trace(world, job)
-    return bool(here) and all(each.source.host == job.host and (is_marked or _is_unstarted(each.row)) for each in here)
 
 
 def _is_anothers(world: World, job: Job) -> bool:
@@ -171,28 +162,6 @@ def note_never_heard(world: World) -> None:
     state = world.state
     names = (name for name in sorted(world.topology.hosts) if state.signed and _is_never_heard(world, name))
     state.never_heard = {name: state.never_heard.get(name, state.index) for name in names}
-
-
-def unheard_since_a_loss(world: World, among: Collection[str] | None = None, *, certain: bool = False) -> list[str]:
-    """Hypervisors that may have a VM of a lost history: silent since a cold start, which an advance followed.
-
-    An operator who has restored the store may advance the epoch before any agent objects. The host that a request
-    names rules out no other, since its VM may have moved. `certain` counts only a loss that an agent has proved.
-    """
-    state, kinds = world.state, world.state.map.reported_hosts
-    cold = state.cold_before_loss if certain else state.cold_before_advance
-    names = state.never_heard if among is None else filter(state.never_heard.__contains__, among)
-    never: Iterable[str] = (name for name in names if state.never_heard[name] <= cold)
-    if state.cold_before_loss:  # Whenever it is named, it may have been put in during the history that is lost.
-        never = world.topology.hosts if among is None else among
-    theirs = (source for name in among or () for source in world.topology.sources.get(name, ()))
-    return [name for name in never if _is_never_heard(world, name)] + [
-        source.host
-        for source in (state.sources.values() if among is None else theirs)
-        if (last := source.last_report) and last.log_index < cold and last.generation
-        if not source.retired
-        if (row := kinds.get(source.id)) and row[1] == "hypervisor"
-    ]
 
 
 def next_step(world: World, job: Job) -> Literal["", "confirm", "disown", "order-again", "requeue", "close"]:

@@ -34,13 +34,6 @@ def last_part(state: State) -> entries.BackupPart | None:
     return entries.BackupPart(state.backup, state.backup_parts, b"") if is_due else None
 
 
-def would_finish(state: State, entry: entries.Entry) -> bool:
-    if not isinstance(entry, entries.BackupPart) or requests.is_being_read(state.backup):
-        return False
-    is_own = belongs(state, entry.backup, entry.number) and state.backup_missing == {entry.number}
-    return is_own or entry == last_part(state)
-
-
 def _finish(world: World) -> None:
     world.backup.finish()
     left_out.hold_again(world)

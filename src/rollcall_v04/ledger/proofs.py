@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from xxhash import xxh3_128_hexdigest
 
-from rollcall_v04.ledger import foreign, former_holders, left_out, ranges, terms, verdicts
+from rollcall_v04.ledger import former_holders, left_out, ranges, terms, verdicts
 from rollcall_v04.ledger.reported import Claim
 from rollcall_v04.ledger.rows import SubnetRow
 from rollcall_v04.ledger.spaces import Sample
@@ -55,14 +55,6 @@ def open_for_business(world: World) -> Obstacle | None:
     return Obstacle(code, f"Provisioning is closed: {verdicts.why_not_counting(world)}", next_step, passing=passing)
 
 
-def foreign_backup(world: World) -> Obstacle | None:
-    """Not for `apply`: the VMs that it samples depend on when a replica compacted."""
-    if not foreign.once_reported(world):
-        return None
-    message = "Provisioning is closed: the backup seems to be of another cloud"
-    return Obstacle("foreign-backup", message, "See `rollcall queue`.")
-
-
 def commandable(world: World, host: str, role: str) -> Source | Obstacle:
     source, state = world.topology.agent(host), world.state
     if len(world.topology.sources.get(host, ())) > 1:
@@ -103,14 +95,6 @@ class Supply(NamedTuple):
     proof: str
     spans: list[range]
     registrars: list[tuple[Subnet, list[range]]]  # Overlapping subnets that must bind it too, if it is in their range.
-
-
-def address_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
-    """Why some of this subnet's addresses are free if nothing names them."""
-    if not world.spaces.may_have_neighbours(subnet):
-        return _own_proof(world, subnet, after)
-    found = supply(world, subnet, after)
-    return found if isinstance(found, Obstacle) else found.proof
 
 
 def supply(world: World, subnet: Subnet, after: int, ip: str = "", *, wary: bool = True) -> Supply | Obstacle:
@@ -389,17 +373,6 @@ def _shares(world: World, attachment: Claim) -> bool:
         return about.get("shareable") == "true" and "backing-store" not in about.get("features", "").split()
     volume, vm = attachment.row[:2]
     return vm in world.state.created or any(row[1] == vm for row in world.backup.find("attachments", (volume,)))
-
-
-def doubt_of_sharing(world: World, job: Job) -> Obstacle | None:
-    """Such a volume must be free. Not for `apply`, where it would change what older logs mean."""
-    if not may_no_longer_be_shared(world, job.request):
-        return None
-    key = world.claims.names.own("volumes", (job.request.volume,))
-    if not (obstacle := _other_holder(world, job, key[0], verdicts.judge(world, "volumes", key))):
-        return None
-    why = "Only the backup says that it is multi-attach, and no host reports an attachment of it as `shareable`"
-    return obstacle._replace(message=f"{obstacle.message}. {why}")
 
 
 def _silent_hypervisors(world: World, table: str) -> tuple[str, ...]:

@@ -111,18 +111,6 @@ def holds(spans: Iterable[range], ip: str) -> bool:
     return any(number(ip) in each for each in spans)
 
 
-def size(spans: list[range]) -> int:
-    return sum(each.stop - each.start for each in spans)
-
-
-def nth(spans: list[range], place: int) -> str:
-    for each in spans:
-        if place < each.stop - each.start:
-            return spell(each.start + place)
-        place -= each.stop - each.start
-    raise IndexError(place)
-
-
 def overlapping(extents: dict[str, list[range]]) -> Iterator[tuple[str, str]]:
     """The pairs of names that have an address in common."""
     open_: list[tuple[int, str]] = []

@@ -11,11 +11,10 @@ import numpy as np
 from rollcall_v04 import native
 from rollcall_v04.ledger.column import Column, Numbers, view
 from rollcall_v04.ledger.columns import Columns
-from rollcall_v04.ledger.index import Index
 from rollcall_v04.ledger.origins import Origins
 from rollcall_v04.ledger.state import Ending, Provenance, Source, State
 from rollcall_v04.ledger.volume_names import BY_VOLUME, VolumeNames
-from rollcall_v04.model.tables import COLUMNS, Key, Row, Tables
+from rollcall_v04.model.tables import COLUMNS, Key, Row
 
 CURRENT, ENDED, FORGOTTEN = 0, 1, 2  # The rows of an entry that turned out to be void are forgotten at once.
 JUDGED = ("vms", "ports", "ips", "volumes", "attachments")
@@ -103,14 +102,6 @@ class Reported:
         recent = (c for c in rows if not c.ending or c.ending.log_index > since)
         return [c for c in recent if changed or not c.ending or c.ending.why != "changed"]
 
-    def unused_exports(self) -> list[Claim]:
-        """Current ones whose client reports no attachment of the volume. This scans both tables."""
-        attached, exports = (
-            np.flatnonzero(view(self.status[table]) == CURRENT) for table in ("attachments", "exports")
-        )
-        used = Index.of(self.columns.hashes("attachments", (0, 2), attached))
-        return self.at("exports", exports[used.newest(self.columns.hashes("exports", (0, 2), exports)) < 0].tolist())
-
     def at(self, table: str, numbers: Iterable[int]) -> list[Claim]:
         """Forgotten rows are left out."""
         status, endings, sources = self.status[table].cells, self.notes.endings[table], self._state.sources
@@ -148,9 +139,6 @@ class Reported:
         kinship = native.address(self.columns.layout), self._subnets.address
         native.run("walk_kin", len(wanted[0]), *kinship, *wanted, found.address, grain=len(numbers))
         return view(found)[1 : found[0] + 1].astype(np.int64)
-
-    def rows_of(self, source: Source) -> Tables:
-        return {table: self.columns.rows(table, self.numbers_of(table, source)) for table in COLUMNS}
 
     @property
     def rows(self) -> int:

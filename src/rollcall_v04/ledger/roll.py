@@ -4,7 +4,6 @@ A host that changes or answers costs about a microsecond, in a fleet of any size
 """
 
 from array import array
-from collections import Counter
 from collections.abc import Iterable
 from typing import get_args
 
@@ -221,9 +220,6 @@ class Roll:
     def kind(self, kind: str) -> Part:
         return Part(self, self._places_of(kind), self._named.setdefault(kind, {}))
 
-    def of_kind(self, kind: str) -> list[str]:
-        return list(map(self.names.__getitem__, self._places_of(kind).tolist()))
-
     def has_answered(self, kind: str) -> bool:
         """Whether all of this kind are reachable, and have answered a call since their own baselines."""
         code, place = KIND_CODES[kind], self._laggards.get(kind)
@@ -236,20 +232,6 @@ class Roll:
 
     def count(self, mark: int) -> int:
         return sum([self._counts[code] for code in self._seen if code & mark])
-
-    def marked(self, mark: int) -> list[str]:
-        return list(map(self.names.__getitem__, np.flatnonzero(_view(self.codes) & mark).tolist()))
-
-    def each_status(self) -> list[HostStatus]:
-        """By place."""
-        statuses: list[HostStatus] = np.array(_STATUSES, object)[_view(self.codes) >> _STATUS_SHIFT].tolist()
-        return statuses
-
-    def statuses(self) -> Counter[str]:
-        found = Counter(fenced=self.count(FENCED))
-        for code in sorted(self._seen - {0}):
-            found[_STATUSES[code >> _STATUS_SHIFT]] += self._counts[code]
-        return +found
 
     def extremes(self) -> tuple[int, int]:
         """The latest baseline and the earliest round of all who are reachable."""

@@ -7,7 +7,7 @@ from rollcall_v04.ledger.state import Chore, Connection, Gateway, Lapse, Source,
 from rollcall_v04.ledger.stays import has_reported
 from rollcall_v04.ledger.world import World
 from rollcall_v04.model.places import Place
-from rollcall_v04.model.protocol.agent import Blinded, Declined, Position
+from rollcall_v04.model.protocol.agent import Blinded, Declined
 from rollcall_v04.model.protocol.gateway import Opened, Renew, Standing
 from rollcall_v04.model.protocol.leases import RUN_OUT_S, Holders
 from rollcall_v04.model.signed import MAX_HEARD_GENERATION
@@ -23,10 +23,6 @@ def nonce_at(state: State, index: int) -> bytes:
     if index >= state.terms[-1][0]:
         return state.terms[-1][2]
     return state.terms[bisect_right(state.terms, index, key=lambda term: term[0]) - 1][2]
-
-
-def position(state: State) -> Position:
-    return Position(state.index, nonce_at(state, state.index))
 
 
 def renew(world: World, renewal: Renew) -> None:
@@ -339,27 +335,6 @@ def _widen_window(state: State, source: Source) -> None:
         window = Window(source.baseline, source.round, state.index, state.at)
         source.windows.append(window)
         del source.windows[:-KEPT_WINDOWS]
-
-
-def standing(state: State, connection: Connection) -> Standing:
-    challenge = connection.challenge if connection.challenge > connection.proved else 0
-    source = state.sources.get(connection.source)
-    if not source or not source.session:
-        return Standing(connection.number, challenge=challenge, quiet=connection.quiet)
-    tasks = source.tasks
-    orders = [task.order for task in tasks if task.session == source.session] if tasks and not state.rolled_back else []
-    return Standing(
-        connection.number,
-        source.session,
-        source.proof,
-        source.digest,
-        source.sequence,
-        source.called,
-        challenge,
-        orders,
-        heard=source.heard_version,
-        quiet=connection.quiet,
-    )
 
 
 def call(world: World, hosts: list[str] | None) -> None:

@@ -8,7 +8,6 @@ newer than the backup and its registrar is silent.
 
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
-from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -222,10 +221,6 @@ class Spaces:
     def has_unplaced(self) -> bool:
         return ANY_SUBNET in self._claims.notes.subnet_numbers or ANY_SUBNET in self._listed_names
 
-    def paired(self) -> Iterable[str]:
-        """The subnets that have a partner."""
-        return self._partners.keys()
-
     def may_have_rivals(self, keys: set[Key]) -> set[Key]:
         """Those that may have some now, or had some."""
         return (
@@ -320,9 +315,6 @@ class Spaces:
                 others |= dict.fromkeys(self._sampled(sample, group, names) if sample else names, extent)
         unsure = others.keys() - {subnet.name, *(each.name for each in found)}
         return found + [Neighbour(name, list(others[name]), False) for name in sorted(unsure)]
-
-    def may_have_neighbours(self, subnet: Subnet) -> bool:
-        return bool(self.possible_neighbours(subnet, Sample("any", bool)))
 
     def _crowds(self, subnet: Subnet) -> Iterator[tuple[Hashable, Extent, list[str]]]:
         """The groups of one range that may be on its network, each with a key."""
@@ -440,15 +432,6 @@ class Spaces:
         found = crossings.subnets_with([self._claims.columns], names, ip) if names else []
         return sorted({*found, *(loose[at] for at in holders.on(networks))} - {subnet.name})
 
-    @contextmanager
-    def unchanging(self) -> Iterator[None]:
-        """For a listing, during which no row changes: each address's holders are looked up once."""
-        self._holders = {}
-        try:
-            yield
-        finally:
-            self._holders = None
-
     def may_share(self, subnet: Subnet, name: str, reported: list[Claim], listed: list[Row]) -> bool:
         """For one address's rows under the id of one of the subnet's `namers`."""
         networks = self.networks(subnet)
@@ -519,12 +502,3 @@ class Spaces:
                 if not (ours and theirs and ours.isdisjoint(theirs)):
                     return True
         return False
-
-    def gateway_keys(self) -> list[Key]:
-        """Each gateway, under every subnet that has a row for it."""
-        keys: list[Key] = []
-        for names in [*filter(None, self._on.values()), *({name} for name in self._loose)]:
-            group, sides = tuple(names), (self._claims.columns, self._backup.columns)
-            for ip in self.gateways(group[0]):
-                keys += [(name, ip) for name in crossings.subnets_with(sides, group, ip)]
-        return keys

@@ -1,12 +1,9 @@
 """A request's or a decision's id keeps its first terms. So even a replica that lags is right to object to others."""
 
-from collections.abc import Iterable
-from itertools import takewhile
-
 import msgspec
 from xxhash import xxh3_64_digest, xxh3_128_digest
 
-from rollcall_v04.ledger.state import Created, State, remember
+from rollcall_v04.ledger.state import State, remember
 from rollcall_v04.model.errors import BadInput
 from rollcall_v04.model.requests import Decision, Provision
 
@@ -30,26 +27,6 @@ def predates_refusal(state: State, request: Provision) -> bool:
     """These terms made their VM under a release that kept no request ids. Other terms under this id came later."""
     made, refused = state.created.get(request.vm), state.refused_terms.get(request.request)
     return bool(made and refused and not made.by_request and refused != made.terms == digest(request))
-
-
-def made_without_ids(state: State, request: Provision) -> list[tuple[str, Created]]:
-    """The VMs that an unknown id may have made, under a release that kept no request ids. They are the oldest."""
-    id = request.request
-    if id in state.open_terms or id in state.created_terms or id in state.refused or request.vm in state.created:
-        return []
-    return list(takewhile(lambda each: not each[1].by_request, state.created.items()))
-
-
-def check_unlike(request: Provision, earlier: Iterable[tuple[str, Created]]) -> None:
-    """Such a release drew a random VM id for a request that gave none, so its repeat differs in that alone."""
-    for vm, made in earlier:
-        if made.terms == digest(msgspec.structs.replace(request, vm=vm)):
-            message = (
-                f"VM {vm} was made with these terms before the upgrade, when request ids were not kept."
-                f" So {request.request} may have made it, or one like it. Nothing was changed."
-            )
-            next_step = "To repeat a request, give its VM's id with --vm. For a new VM, give a random UUID or a --name."
-            raise BadInput(message, code="request-ambiguous", next_step=next_step)
 
 
 def _mark(id: str, kind: int) -> tuple[int, bytes]:

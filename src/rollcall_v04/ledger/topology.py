@@ -23,7 +23,6 @@ from rollcall_v04.model.tables import KINDS, MAX_RENUMBERED, Row, gathered, make
 
 KIND_CODES = {kind: number for number, kind in enumerate(("", *KINDS), 1)}  # 0: not expected.
 _MOST_ALIKE, _MOST_ALIKE_BYTES = 10_000, 4096
-LOCATED_AT_ONCE = 2500  # Hosts of the backup: about 15 ms.
 # With `port-ids` a VM reports every port and address, but perhaps under other ids than those on record.
 _HIDES = {"vms": ("vms", "ports", "ips", "attachments"), "ports": ("ports", "ips"), "port-ids": ("ports",)}
 
@@ -524,10 +523,6 @@ class Topology:
 
     def subnet(self, name: str) -> Subnet | None:
         return self.catalogue.get(name)
-
-    def reporters(self, subnet: str) -> list[Source]:
-        rows = self.map.reported_subnets.get(subnet, {})
-        return [self._state.sources[source] for source in sorted(set().union(*rows.values()))]
 
     def empty_racks(self) -> tuple[str, ...]:
         """Racks that a subnet reaches, but in which no agent is known."""

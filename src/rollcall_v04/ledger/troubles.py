@@ -109,10 +109,6 @@ class Troubles:
         self.changed: dict[str, set[str]] = {table: set() for table in PARENT_TABLE}  # Parents whose rows are due.
         self.rows_read = 0  # It measures the work.
 
-    def calls(self) -> dict[str, int]:
-        """The hosts that have to answer a call after these indexes."""
-        return {self._state.sources[n].host: max(self.awaited[n].values()) for n in sorted(self.awaited)}
-
     def keys(self) -> dict[str, list[Key]]:
         """Judging these again, after a restore, rebuilds all that is kept here."""
         keys = {table: [key[:1] if table == "attachments" else key for key in self.found[table]] for table in JUDGED}

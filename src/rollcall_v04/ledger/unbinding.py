@@ -18,17 +18,6 @@ def against_leftover(world: World, binding: Row) -> str:
     return _objection(world, binding, mentions(world, binding))
 
 
-def must_stay(world: World, binding: Row) -> bool:
-    """Whether there is anything `against_leftover`. One holder of thousands is enough."""
-    rows = []
-    for claim in _mentioned(world, binding):
-        if claim.role != "binding":
-            if not claim.ending:
-                return True
-            rows.append(claim)
-    return bool(_objection(world, binding, _in_order(rows)))
-
-
 def against_duplicate(world: World, binding: Row, kept: Iterable[Row], unassigned: Iterable[Claim] = ()) -> str:
     """The same in a conflict. The side that is `kept` has the address, and earlier steps take it from the others."""
     staying = {row[2] for row in kept} - {binding[2]}

@@ -3,11 +3,6 @@
 Those of the backup whose own port still has them there stay reserved, whatever is released.
 """
 
-import numpy as np
-
-from rollcall_v04.ledger.chains import within
-from rollcall_v04.ledger.column import Hashes, view
-from rollcall_v04.ledger.reported import CURRENT
 from rollcall_v04.ledger.world import World
 from rollcall_v04.model.tables import ANY_SUBNET, Key, Row
 
@@ -17,25 +12,6 @@ def is_unplaced(world: World, key: Key, backup: list[Row]) -> bool:
         return False
     ports = {claim.row[2] for claim in world.claims.current("ips", (ANY_SUBNET, key[1]))}
     return any(row[2] and row[2] in ports for row in backup)
-
-
-def addresses(world: World) -> Hashes:
-    """All that have a row under `ANY_SUBNET`, in a report or in the backup."""
-    claims, listed = world.claims, world.backup.columns
-    if not world.spaces.has_unplaced():
-        return np.zeros(0, np.uint64)
-    ours = claims.columns.hashes("ips", 1, claims.addresses_in([ANY_SUBNET]))
-    return np.append(ours, listed.hashes("ips", 1, listed.scan("ips", 0, ANY_SUBNET)))
-
-
-def shadowed_keys(world: World) -> set[Key]:
-    """The same addresses in other subnets, while a host reports them under `ANY_SUBNET`. No release frees those."""
-    claims = world.claims
-    rows = claims.addresses_in([ANY_SUBNET])
-    if not len(held := claims.columns.hashes("ips", 1, rows[view(claims.status["ips"])[rows] == CURRENT])):
-        return set()
-    sides = claims.columns, world.backup.columns
-    return {key for side in sides for key in side.rows("ips", np.flatnonzero(within(side.hashes("ips", 1), held)), 2)}
 
 
 def unplaced_keys(world: World) -> set[Key]:

@@ -32,12 +32,6 @@ def hidden_keys(world: World, table: str) -> Iterator[Key]:
         yield from (row_key(table, row) for row in rows)
 
 
-def blind_to(world: World, table: str) -> list[str]:
-    """The hosts that answer, but may hold more of this table than they report."""
-    topology = world.topology
-    return sorted(host for host, tables in topology.unsure.items() if table in tables and topology.answers(host))
-
-
 def hosts_resting_on(world: World, volume: str) -> list[str]:
     """Those where a VM has it as a base, with no attachment. Nothing tells which VM, nor where that may be going."""
     topology = world.topology

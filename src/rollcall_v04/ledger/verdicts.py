@@ -175,10 +175,6 @@ def former_clients(world: World, volume: str, exports: list[Claim]) -> list[str]
     ]
 
 
-def shows_open_clients_only(volume: Row) -> bool:
-    return unpack_attributes(volume[-1]).get("exports") == "open-only"
-
-
 def may_hide_clients(volume: Row) -> bool:
     """Its exports do not show a client that has it closed, or are lost when its server restarts."""
     return unpack_attributes(volume[-1]).get("exports") in ("open-only", "volatile")

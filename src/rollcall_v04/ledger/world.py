@@ -29,7 +29,6 @@ MAX_DECISIONS = 100_000
 MAX_DECISION_TIMES = 1000
 MAX_REFUSALS = 20_000
 MAX_PROVISIONS = 20_000
-JUDGED_KEYS = 300  # In one step: about 8 ms.
 
 
 @dataclass(slots=True)
@@ -82,11 +81,6 @@ class World:
             self.judge()
         return self._troubles
 
-    @property
-    def troubles_so_far(self) -> Troubles:
-        """Only for showing progress: it differs from one replica to the next."""
-        return self._troubles
-
     def troubles_of(self, table: str, key: Key) -> Troubles:
         """Right for this key and for those that it belongs to. Any other may be out of date."""
         if not self.judge(0):
@@ -104,11 +98,6 @@ class World:
         self.judge(0)
         return self._spaces
 
-    @property
-    def unjudged(self) -> int:
-        """About how many keys."""
-        return 0 if self.judge(0) else self._judging.backlog
-
     def judge(self, most: float = inf) -> bool:
         """Do now, for so many keys, what asking for `troubles` would have to wait for. Returns whether that was all.
 
@@ -121,12 +110,6 @@ class World:
             self._judging_step(self._judging.advance, most)
             self._judged = not self._judging.backlog
         return self._judged
-
-    def judge_ahead(self) -> bool:
-        """One step of `Judging.look_ahead`. Returns whether there is more."""
-        if not self.judge(0):
-            self._judging_step(self._judging.look_ahead, JUDGED_KEYS)
-        return self._judging.can_look_ahead
 
     def _judging_step(self, step: Callable[..., None], *arguments: object) -> None:
         self.spoiled = True

@@ -4,22 +4,19 @@ Format 1 is one version byte, then a zstd frame holding a MessagePack `Block`. I
 """
 
 from array import array
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from itertools import chain, count, filterfalse, islice
-from typing import NamedTuple
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from itertools import chain, count, islice
 
 import msgspec
 import zstandard
 
-from rollcall_v04.model.address_shapes import PLAIN_ADDRESS
 from rollcall_v04.model.errors import BadInput
-from rollcall_v04.model.tables import CANONICAL, COLUMNS, KEY_WIDTH, Row, Tables
+from rollcall_v04.model.tables import COLUMNS, Row, Tables
 
 FORMAT = b"\x01"
 BLOCK_ROWS = 32_768
 MAX_BLOCK_BYTES = 64 << 20  # Uncompressed.
 MAX_BLOCK_CHARACTERS = 256 << 20
-ESTIMATE_UP_TO = 1 << 20
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True):
@@ -33,10 +30,6 @@ _decompressors: list[zstandard.ZstdDecompressor] = []  # Not in use. Making one 
 
 def width(table: str) -> int:
     return len(COLUMNS[table]) + 1
-
-
-def pack(block: Block) -> bytes:
-    return _compressed(msgspec.msgpack.encode(block))
 
 
 def _compressed(data: bytes) -> bytes:
@@ -122,61 +115,3 @@ def decode(blocks: Iterable[bytes], only: Collection[str] = COLUMNS) -> Tables:
             fields = map(strings.__getitem__, memoryview(codes).cast("I"))
             tables.setdefault(table, []).extend(zip(*[fields] * width(table), strict=True))
     return tables
-
-
-class Extent(NamedTuple):
-    rows: int
-    characters: int  # Of all rows spelled out, or somewhat more. Many rows may share one long string.
-
-
-def check_shape(block: Block, largest: Callable[[bytes], int] = lambda codes: max(array("I", codes))) -> str:
-    """Refuse a block that cannot be read at all, and return its pool as text. `largest` finds the highest code."""
-    try:
-        text = block.pool.decode()
-    except UnicodeDecodeError as error:
-        raise BadInput("a block's text is not UTF-8") from error
-    if text[-1:].strip("\0"):
-        raise BadInput("a block's last string is not terminated")
-    strings = block.pool.count(0)
-    for table, codes in block.tables.items():
-        if table not in COLUMNS or len(codes) % (4 * width(table)):
-            raise BadInput(f"table {table[:40]!r} is unknown or holds part of a row")
-        if codes and largest(codes) >= strings:
-            raise BadInput(f"a row of {table} refers to a string that the block lacks")
-    return text
-
-
-def check(block: Block, host: str | None = None) -> Extent:
-    """With `host`, every row must be that host's own: an agent reports as itself only."""
-    strings = check_shape(block).split("\0")
-    rows = sum(_validate_table(table, codes, strings, host) for table, codes in block.tables.items())
-    lengths = list(map(len, strings))
-    characters = max(lengths, default=0) * sum(map(len, block.tables.values())) // 4
-    if characters > ESTIMATE_UP_TO:
-        characters = sum(sum(map(lengths.__getitem__, array("I", codes))) for codes in block.tables.values())
-    if characters > MAX_BLOCK_CHARACTERS:
-        raise BadInput(f"a block's rows may hold {MAX_BLOCK_CHARACTERS} characters at most")
-    return Extent(rows, characters)
-
-
-def _validate_table(table: str, data: bytes, strings: list[str], host: str | None) -> int:
-    codes = array("I", data)
-    for place, column in enumerate(COLUMNS[table]):
-        canonical, is_key, is_own = CANONICAL.get(column), place < KEY_WIDTH[table], column == "host" and host
-        if not (canonical or is_key or is_own):
-            continue
-        values = list(map(strings.__getitem__, _distinct(codes[place :: width(table)])))
-        if is_key and not all(values):
-            raise BadInput(f"a row of {table} has no {column}")
-        if is_own and any(value != host for value in values):
-            raise BadInput(f"{host} reported a row of {table} for another host", code="wrong-identity")
-        if column == "ip":
-            values = list(filterfalse(PLAIN_ADDRESS.fullmatch, values))
-        if canonical and list(map(canonical, values)) != values:
-            raise BadInput(f"a value of {table}.{column} is not in its canonical spelling")
-    return len(codes) // width(table)
-
-
-def _distinct(codes: "array[int]") -> Iterable[int]:
-    first = codes[:1]
-    return first if codes.tobytes() == first.tobytes() * len(codes) else set(codes)

@@ -37,11 +37,3 @@ class Unavailable(RollcallError):
 
     code = "unavailable"
     retry_after_s = 0.5
-
-
-class Revoked(Forbidden):
-    code = "revoked"
-
-    @classmethod
-    def certificate(cls, serial: str) -> "Revoked":
-        return cls(f"certificate {serial} is revoked", next_step="Get a new one with `rollcall enroll client`.")

@@ -1,51 +1,12 @@
 """What an agent needs from its machine. Real and simulated machines differ only here."""
 
-from typing import Literal, Protocol
-
-import msgspec
-
-from rollcall_v04.model.signed import Action
-from rollcall_v04.model.tables import Tables
+from typing import Literal
 
 Why = Literal["", "migrated", "deleted", "detached"]
 
 
 # In place of a migration's id, for departures that are too many to count. No arrival has it, so only `abandon` ends it.
 UNCOUNTED = "(uncounted)"
-
-
-class Change(msgspec.Struct, frozen=True):
-    """One atomic step of the data plane. `removed` applies before `added`."""
-
-    removed: Tables = {}
-    added: Tables = {}
-    why: Why = ""
-    migration: str = ""  # Its id, on the departure and on the arrival, if the machine knows it.
-    destination: str = ""  # On a departure: the name or alias of the host that it went to.
-    # Its place in the machine's own journal, if it keeps one. Without it, what a restarted agent repeats counts again.
-    serial: int = 0
-    found: list[str] = []  # Set by the agent: those of its VMs whose passages are `found`.
-
-
-class Scan(msgspec.Struct, frozen=True):
-    """A whole, successful look at the machine. Rows are canonical (`make_row`) and name this host."""
-
-    # Everything on the machine, its own `hosts` row included. The first scan, and the first after a failure, must
-    # have it. Later, None means: the previous scan with `changes` applied.
-    whole: Tables | None
-    # What happened since the previous scan, in order (for a first scan: as far back as the machine can tell).
-    # Beside `whole` it only adds causes, and rows that came and went.
-    changes: list[Change] = []
-    lost_events: bool = False  # Something may have come and gone unseen, so a new baseline is needed.
-    legacy: list[str] = []  # Old management daemons that could still act here. The host is fenced only if none.
-
-
-class Blind(Exception):
-    """The machine cannot be read in full. The text says why."""
-
-
-class ActionFailed(Exception):
-    """The action changed nothing, and never will. Any other exception leaves the outcome to the next scan."""
 
 
 # An actuator raises `TimeoutError` for a change that it has asked for, and that may yet happen. Unless the next scan
@@ -57,22 +18,3 @@ UNCERTAIN = "uncertain: "
 # that is left to do, or else to `make`. The machine must then make it only if it can prove that it never ran. So
 # that it can, an actuator may have `expect(vm)`, which the agent calls before it asks leave for a VM's first create.
 UNSTARTED, AGAIN = "unstarted", "again"
-
-
-class Collector(Protocol):
-    # True if calls may be slow or hang. The agent then runs them, and the actuator's, in a thread under a deadline.
-    blocking: bool
-
-    def stale(self) -> bool:
-        """Whether a scan is due. Asked about once a second, so it must be cheap, and it never blocks."""
-
-    def scan(self) -> Scan:
-        """Read the machine now, or raise `Blind`."""
-
-
-class Actuator(Protocol):
-    def act(self, action: Action, rows: Tables) -> None:
-        """Do it, without judging: the guards have run. Return once a scan would show it.
-
-        `create`, `bind` and `export` add `rows`. For the others `rows` is `rollcall_v04.model.actions.subject`.
-        """

@@ -1,6 +1,6 @@
 """What API clients send."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta
@@ -17,30 +17,12 @@ KnownOrEmpty = Annotated[str, Meta(max_length=MAX_FIELD_BYTES, pattern=r"^[^\x00
 # The log's index when a request was made. If its subject has been decided since, it is refused. 0: not checked.
 After = Annotated[int, Meta(ge=0, lt=2**62)]
 Amount = Annotated[int, Meta(ge=1, lt=10**12)]
-Kind = Literal["vm", "port", "ip", "volume", "attachment", "host", "subnet", "scope"]
 BEING_READ = "being-read-"  # Begins the passing name of a backup whose id a later order will give.
 MAX_PARTS = 100_000
-# The classes of conflicts, and migrations that do not end.
-Like = Literal[
-    "stopped-duplicates",
-    "duplicate-vms",
-    "duplicate-ports",
-    "duplicate-addresses",
-    "stale-bindings",
-    "double-attachments",
-    "duplicate-volumes",
-    "moves",
-]
 
 
 class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     pass
-
-
-class Ref(Request, frozen=True, kw_only=True):
-    kind: Kind
-    id: Known  # For an ip, the address; for an attachment, the VM.
-    within: KnownOrEmpty = ""  # For an ip, its subnet; for an attachment, the volume.
 
 
 class Provision(Request, frozen=True, kw_only=True):
@@ -74,24 +56,6 @@ class Rebuild(Request, frozen=True, kw_only=True):
 
 def is_being_read(backup: str) -> bool:
     return backup.startswith(BEING_READ)
-
-
-class Filter(Request, frozen=True, kw_only=True):
-    kind: Kind
-    state: Text = ""
-    host: Text = ""
-    project: Text = ""
-    subnet: Text = ""
-    limit: Annotated[int, Meta(ge=1, le=100_000)] = 1000
-    # `start`, and then each page's `next`. All pages are of the first one's log position.
-    cursor: Annotated[str, Meta(pattern=r"^(|start|[0-9]{1,3}\.[0-9a-f]{16}\.[0-9]{1,12})$")] = ""
-
-
-class QueueQuery(Request, frozen=True, kw_only=True):
-    like: Literal["", Like] = ""  # Only this class, with each conflict by itself.
-    item: KnownOrEmpty = ""  # Only the item with this id, even if it is one of a group.
-    limit: Annotated[int, Meta(ge=1, le=100_000)] = 50
-    offset: Annotated[int, Meta(ge=0, lt=2**32)] = 0
 
 
 class Act(Request, frozen=True, kw_only=True, tag_field="act", tag=str.lower):
@@ -176,19 +140,3 @@ class Decision(Request, frozen=True, kw_only=True):
     what: Attest | Readmit | Retire | Roster | Seal | Release | AddSubnet | Epoch | Revoke | Abandon | RollCall | Apply
     why: Text = ""
     after: After = 0
-
-
-class Goal(Request, frozen=True, kw_only=True):
-    """What a plan should achieve. Drafting one changes nothing.
-
-    resolve: end the conflict on `ref`, keeping `keep` (a VM's or port's host, an address's port, a volume's VM).
-    conflicts: end those of the class `like`, keeping the side that the rule `keep` names; only on `hosts`, if given.
-    stop, delete: a VM. detach: an attachment. hold, unhold: legacy daemons on `hosts`, or wherever that applies.
-    leftovers: unbind addresses and unexport volumes that nothing holds; only in the subnet `ref`, if given.
-    """
-
-    goal: Literal["resolve", "conflicts", "stop", "delete", "detach", "leftovers", "hold", "unhold"]
-    ref: Ref | None = None
-    keep: KnownOrEmpty = ""
-    hosts: list[Known] = []
-    like: Like | None = None

@@ -4,15 +4,12 @@ import re
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from rollcall_v04.model.errors import BadInput, Forbidden
 from rollcall_v04.model.tables import Tables
 
 MAX_GENERATION = 2**63 - 1
 MAX_HEARD_GENERATION = 2**62  # An agent's word counts up to here, so that no agent can use up the numbers above it.
-FRESH_FOR_S = 86_400  # An agent with no memory obeys only a generation signed this recently.
 
 # These never replace anything, so they need no approval.
 Creating = Literal["create", "bind", "export"]
@@ -66,22 +63,9 @@ def canonical_serial(text: str) -> str:
 Document = TypeVar("Document", Generation, Approval, Revocation)
 
 
-def sign(document: Generation | Approval | Revocation, key: Ed25519PrivateKey) -> Signed:
-    payload = msgspec.json.encode(document)
-    return Signed(payload, key.sign(payload))
-
-
 def contents(signed: Signed, kind: type[Document]) -> Document:
     """Read a document without checking who signed it."""
     try:
         return msgspec.json.decode(signed.payload, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise Forbidden(f"not a valid {kind.__name__.lower()}: {error}", code="bad-signature") from error
-
-
-def verify(signed: Signed, kind: type[Document], key: Ed25519PublicKey) -> Document:
-    try:
-        key.verify(signed.signature, signed.payload)
-    except InvalidSignature:
-        raise Forbidden(f"the operator did not sign this {kind.__name__.lower()}", code="bad-signature") from None
-    return contents(signed, kind)

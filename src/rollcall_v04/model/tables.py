@@ -29,13 +29,11 @@ COLUMNS: dict[str, tuple[str, ...]] = {
 # How many leading columns name the resource. They may not be empty.
 KEY_WIDTH = {table: 2 if table in ("ips", "attachments") else 1 for table in COLUMNS}
 ANY_SUBNET = "*"  # For an address whose network its host cannot tell. It is then free in no subnet.
-LIVE_ONLY = ("exports", "links")
 KINDS = ("hypervisor", "switch", "storage")
 POWERS = ("running", "paused", "stopped", "migrating-in", "migrating-out")
 
 MAX_FIELD_BYTES = 65_536
 MAX_RENUMBERED = 32  # Addresses in a host's `renumbered`. The ledger looks at each after every report.
-ANY_NETWORK, NO_NETWORK = "*", "-"  # In a hypervisor's `creates_on`, in place of a list.
 # NUL ends a string in a block; the other two separate attributes. No value may hold them.
 ATTRIBUTE_SEPARATOR, VALUE_SEPARATOR = "\x1e", "\x1f"
 RESERVED_CHARACTERS = "\0" + ATTRIBUTE_SEPARATOR + VALUE_SEPARATOR
@@ -106,21 +104,9 @@ def unpack_attributes(packed: str) -> dict[str, str]:
     return {name: value for name, _, value in pairs}
 
 
-def spread(name: str, words: str) -> dict[str, str]:
-    """A list that is too long for one attribute goes on in `NAME_part2` and so on."""
-    parts, names = {}, _part_names(name)
-    while len(words) > MAX_FIELD_BYTES and (end := words.rfind(" ", 0, MAX_FIELD_BYTES)) > 0:
-        parts[next(names)], words = words[:end], words[end + 1 :]
-    return parts | {next(names): words}
-
-
 def gathered(fields: Mapping[str, str], name: str) -> list[str]:
     """The words of a list that may be `spread`."""
     return " ".join(takewhile(bool, (fields.get(part, "") for part in _part_names(name)))).split()
-
-
-def first_part(name: str) -> str:
-    return name.partition(_PART)[0]
 
 
 def _part_names(name: str) -> Iterator[str]:

@@ -5,27 +5,13 @@ from typing import Literal
 import msgspec
 
 from rollcall_v04.model.errors import RollcallError
-from rollcall_v04.model.requests import Kind
-from rollcall_v04.model.signed import Changing
-from rollcall_v04.model.tables import Tables
 
 State = Literal["live", "unknown", "absent", "reserved"]
-ScopeState = Literal["blocked", "open", "complete"]
 HostStatus = Literal["silent", "blind", "declined", "clone", "connected", "reported", "covered", "retired"]
-Phase = Literal["empty", "observing", "rebuilding", "settled", "rolled-back"]
-MAX_FOUND = 100  # By one search.
 
 
 class View(msgspec.Struct, kw_only=True):
     pass
-
-
-class MachineView(View, kw_only=True):
-    time: float  # Unix time.
-    disk_free_bytes: int
-    certificate_expires_at: float
-    replica: int = 0
-    replicas: int = 0  # How many the cluster has.
 
 
 class Problem(View, kw_only=True):
@@ -41,126 +27,6 @@ class Problem(View, kw_only=True):
         return cls(code=error.code, message=error.message, evidence=error.evidence, next_step=error.next_step)
 
 
-class Reading(View, kw_only=True):
-    kind: Kind
-    id: str
-    within: str = ""
-    state: State | ScopeState
-    reason: str = ""  # For unknown: conflict, moving, unreachable or unconfirmed.
-    host: str = ""  # Of the row shown.
-    source: str = ""  # agent:HOST, backup or operator.
-    fields: dict[str, str] = {}
-    index: int = 0  # The log position that this was read at.
-    absent_index: int = 0  # For unconfirmed: where in the log it was last proven to be nowhere, if it ever was,
-    absent_at: float = 0  # and the Unix time of that.
-
-
-class ClaimView(View, kw_only=True):
-    source: str
-    table: str
-    fields: dict[str, str]
-    current: bool  # False: replaced or gone since.
-    role: Literal["claim", "binding", "backup", "export"]
-    reachable: bool = False
-    session: int = 0
-    sequence: int = 0
-    generation: int = 0
-    term: int = 0
-    index: int = 0
-    at: float = 0  # Unix time at the replica that proposed it. It orders nothing.
-    ended_index: int = 0
-    ended_why: str = ""
-
-
-class Explanation(View, kw_only=True):
-    reading: Reading
-    because: str
-    claims: list[ClaimView] = []
-    field_sources: dict[str, str] = {}
-    waiting_for: list[str] = []  # At most 100 names.
-    hint: str = ""  # What witnesses suggest. Never a state.
-    related: list[Reading] = []  # A VM's ports, addresses and volumes, or the VMs that have one of those. At most 100.
-    queue_item: str = ""  # In a conflict or a move: the id of its cause's item, once that has lasted.
-
-
-class Listing(View, kw_only=True):
-    total: int
-    readings: list[Reading]
-    index: int = 0
-    next: str = ""  # If a cursor was given and there is more: the cursor of the next page.
-
-
-class ScopeView(View, kw_only=True):
-    scope: str
-    state: ScopeState
-    because: str = ""
-    waiting_for: list[str] = []  # At most 10 names.
-
-
-class HostView(View, kw_only=True):
-    host: str
-    kind: str
-    rack: str
-    # silent: no connection. connected: no report yet in this session. reported: no roll call answered since.
-    # covered: has answered one. declined: it refuses this store. clone: two processes have this identity.
-    status: HostStatus
-    fenced: bool
-    attested: bool = False
-    detail: str = ""
-    vms: int = 0
-    free_vcpus: int = 0
-    free_ram_mb: int = 0
-
-
-class ReplicaView(View, kw_only=True):
-    replica: int
-    role: str
-    term: int
-    leader: int | None
-    serving: bool
-    waiting_for: str = ""
-    replicas: int = 0  # How many the cluster has.
-    silent: tuple[int, ...] = ()  # Those that this one does not hear.
-    unready: tuple[int, ...] = ()  # Those that it hears, but that are rejoining, cannot write or have no working store.
-    can_fail: int = 0  # How many more can fail with a quorum and a working store left.
-    slow: bool = False  # Its link or its disk keeps it far behind the others.
-    longest_step_s: float = 0  # That its store's thread has taken since it started. Every request waits for a step.
-    long_steps: int = 0  # How many took over 50 ms.
-
-
-class Status(View, kw_only=True):
-    replica: ReplicaView
-    stale: bool  # No quorum confirmed this: it is one replica's memory, and `replica.waiting_for` says why.
-    index: int
-    store: str  # The id that a generation is bound to.
-    phase: Phase
-    # The backup is saved, and every connected agent that can see has reported and answered a common roll call.
-    settled: bool
-    generation: int
-    generation_signed_at: float
-    highest_generation: int  # Of the store, the backup and every agent heard from. A new one must be above it.
-    backup: str
-    backup_parts: int
-    backup_missing: list[int]
-    hosts: dict[str, int]  # By `HostView.status`, and "expected" and "fenced".
-    rows: dict[str, int]  # Current claims by table.
-    scopes: dict[str, int]  # By state.
-    cloud: ScopeState
-    conflicts: int
-    moving: int
-    provisioning: int  # Requests under way.
-    gateways: int
-    round: int  # The latest call to everyone.
-    answered: int  # The latest call that every reachable agent has answered.
-    changed_index: int  # When a report last changed a row.
-    scopes_behind: bool = False  # `scopes` dates from an earlier phase, and is being counted again.
-    conflicts_behind: bool = False  # `conflicts` and `moving` are only those that have been found so far.
-    hosts_whole: bool = False  # Every rack is accounted for, by its cables or by a roster.
-    returning: bool = False  # It is settled but for a few hosts that were covered, and are coming back from a silence.
-    backup_foreign: list[str] = []  # The evidence, if the backup seems to be of another cloud.
-    notices: list[str] = []  # What needs the operator, each with the next step.
-
-
 class Provisioned(View, kw_only=True):
     vm: str
     outcome: Literal["created", "refused", "uncertain"]
@@ -169,45 +35,6 @@ class Provisioned(View, kw_only=True):
     ip: str = ""
     proof: str = ""  # Why the address was free: roll-call, registrar, sealed or attested.
     problem: Problem | None = None
-
-
-class QueueItem(View, kw_only=True):
-    id: str
-    cause: str
-    title: str
-    evidence: list[str]
-    blocks: list[str]  # Scopes that it keeps from opening or completing; at most 20.
-    weight: int  # How much settling it would reopen. The queue is sorted by this.
-    commands: list[str]  # Shell-quoted, ready to run.
-    held: dict[str, int] = {}  # For an item about hosts: how many scopes wait for them, by state.
-    count: int = 1  # For a group of like conflicts or moves: how many.
-
-
-class QueuePage(View, kw_only=True):
-    """Many conflicts of one class are one item here, with the id `like:CLASS`."""
-
-    index: int
-    total: int  # Of items, on all pages.
-    troubles: int  # How many conflicts and moves those stand for.
-    items: list[QueueItem]
-
-
-class Step(View, kw_only=True, omit_defaults=True):
-    host: str
-    boot: str
-    action: Changing
-    resource: str
-    rows: Tables
-    summary: str
-    kept: Tables = {}  # As in `Approval`.
-
-
-class Plan(View, kw_only=True):
-    format: Literal[1] = 1
-    generation: int
-    index: int
-    title: str
-    steps: list[Step]
 
 
 class Progress(View, kw_only=True):
@@ -234,30 +61,3 @@ class AuditRecord(View, kw_only=True):
     what: str
     why: str = ""
     count: int = 1
-
-
-class Difference(View, kw_only=True):
-    kind: Kind
-    id: str
-    within: str = ""
-    project: str
-    change: Literal["created", "changed", "gone", "lost", "unknown"]  # lost: gone with a retired host.
-    before: dict[str, str] = {}  # For `changed`, only the columns that differ.
-    after: dict[str, str] = {}
-
-
-class Diff(View, kw_only=True):
-    index: int
-    totals: dict[str, dict[str, int]]  # kind -> change -> count
-    projects: dict[str, dict[str, int]]  # project -> "KIND CHANGE" -> count
-    differences: list[Difference]  # At most `limit`, from `offset` on.
-
-
-class Losses(View, kw_only=True):
-    """What goes with retired hosts: all that their last reports or, if they gave none, the backup put on them."""
-
-    hosts: list[str]
-    racks: list[str]  # Of those named, the ones that are left with no host.
-    unheard: int  # How many of the hosts never reported. What was made on those since the backup is in no count.
-    counts: dict[Kind, int]
-    vms: list[dict[str, str]]  # Their vm, name, project and host. At most 10,000.

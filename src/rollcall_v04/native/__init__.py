@@ -49,13 +49,6 @@ def _kernel(name: str) -> int:
     return ctypes.cast(_library[name], ctypes.c_void_p).value or 0
 
 
-@cache
-def use_huge_arenas() -> None:
-    """For all the small objects that this process makes from now on. It keeps up to 96 MiB ready."""
-    hooks = (ctypes.c_void_p * 3)(None, _kernel("take_arena"), _kernel("give_arena"))
-    ctypes.pythonapi.PyObject_SetArenaAllocator(hooks)
-
-
 class Errand:
     """Kernels to run in order. Until they have, no column whose address they were given may grow."""
 

@@ -7,14 +7,6 @@ from rollcall_v04.model.signed import Action, Signed
 from rollcall_v04.model.tables import Tables
 from rollcall_v04.model.travellers import Travels
 
-PING_EVERY_S = 1.0
-QUIET_AFTER_S = 4.0  # A gateway that hears nothing for this long reports the agent unreachable.
-LATE_AFTER_S = 9.25  # So does one that has no answer to any ping of this last while, whatever else it hears.
-REDIAL_AFTER_S = 3.0  # An agent that hears nothing for this long looks for another gateway.
-SLOT_BYTES = 64 << 10  # A larger report needs a slot.
-MAX_REPORT_BYTES = 96 << 20
-EMPTY_DIGEST = b""  # The digest of no rows. Digests are opaque to everyone but the agent.
-
 
 class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
     pass
@@ -110,25 +102,6 @@ class Report(Message, frozen=True):
     intent: str | None = None
 
 
-class Answer(Message, frozen=True):
-    """A scan begun after the call found exactly what the store has acknowledged."""
-
-    session: int
-    round: int
-
-
-class Waiting(Message, frozen=True):
-    """The machine has changed since this report, and the news must wait until that is saved."""
-
-    session: int
-    sequence: int
-
-
-class Pong(Message, frozen=True):
-    stamp: float  # The agent's monotonic clock.
-    echo: float | None = None  # `sent` of the ping that it answers.
-
-
 class Blinded(Message, frozen=True):
     """Ends the session. The agent says Hello when it can see again."""
 
@@ -146,77 +119,8 @@ class Declined(Message, frozen=True):
     unproven: bool = False  # The gateway's verdict on those two, which it passes on in their place.
 
 
-class Offer(Message, frozen=True):
-    session: int
-    size: int
-
-
-class Recall(Message, frozen=True):
-    """Asks for the rows that the store holds, when the agent does not know the digest in `Welcome`."""
-
-    session: int
-
-
 class Proof(Message, frozen=True):
     challenge: int
-
-
-class Welcome(Message, frozen=True):
-    """Grants a session, which replaces any earlier one on this link. Sessions rise within a store."""
-
-    attempt: int  # Of the Hello that it answers.
-    session: int
-    generation: Signed | None  # None: the store only observes. Report, but remember nothing and obey nothing.
-    term: int
-    proof: bytes  # The store's nonce at the index that Hello named; empty if its history lacks that index.
-    position: Position
-    digest: bytes  # Of the rows that the store holds for this agent.
-    heard: int | None = None  # The version of this process's last saved report: 0 if none, None if unknown.
-
-
-class Ping(Message, frozen=True):
-    """Sent every second or two on every link, and at once when a lease is needed."""
-
-    session: int  # 0 if it renews nothing.
-    stamp: float  # The least that the agent's clock showed when its latest `Pong` arrived.
-    lease_s: float  # Obey until `stamp + lease_s`. Never longer than what is left of the gateway's own lease.
-    term: int
-    position: Position
-    skips_next: bool = False  # The next comes a second later than usual, which is no silence.
-    crowd: int = 0  # Agents at this gateway. What they would all do at one moment, they spread over a time to match.
-    sent: float | None = None  # By the gateway's clock.
-
-
-class Saved(Message, frozen=True):
-    session: int
-    sequence: int
-
-
-class Call(Message, frozen=True):
-    session: int
-    round: int
-
-
-class Slot(Message, frozen=True):
-    session: int
-
-
-class Held(Message, frozen=True):
-    session: int
-    digest: bytes
-    blocks: list[bytes]
-
-
-class Challenge(Message, frozen=True):
-    """Answer with `Proof`, with or without a session: two processes that both do are clones."""
-
-    challenge: int
-
-
-class Reset(Message, frozen=True):
-    """The session is over. Say Hello again; after a pause if `error` says that the agent was at fault."""
-
-    error: str = ""
 
 
 class Order(msgspec.Struct, frozen=True, array_like=True):
@@ -228,24 +132,3 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     rows: Tables
     approval: Signed | None = None
     again: bool = False  # Of a create: an agent that has died may have begun it on this host.
-
-
-class Command(Message, frozen=True):
-    """Repeated until a report has its outcome. One refused for its epoch, session or lease gets no outcome."""
-
-    session: int
-    generation: int
-    term: int
-    position: Position
-    order: Order
-
-
-class Revoking(Message, frozen=True):
-    """Every signed `Revocation`: from a store to its gateways, and on to their agents. Neither core sees it."""
-
-    documents: list[Signed]
-
-
-FromAgent = Hello | Report | Answer | Waiting | Pong | Blinded | Declined | Offer | Recall | Proof
-ToAgent = Welcome | Ping | Saved | Call | Slot | Held | Challenge | Reset | Command
-ToAgentLink = ToAgent | Revoking

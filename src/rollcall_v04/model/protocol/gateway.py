@@ -10,21 +10,15 @@ import msgspec
 from rollcall_v04.model.protocol.agent import (
     Blinded,
     Declined,
-    Held,
     Hello,
     Message,
     Order,
     Position,
     Proof,
     Report,
-    Revoking,
 )
-from rollcall_v04.model.signed import Signed
 
 LEASE_S = 6.0  # Counted by the gateway from when it sent the renewal, and by the leader from when that arrived.
-RENEW_EVERY_S = 1.0
-MAX_FRAME_BYTES = 128 << 20
-STORE_SOCKET = "feeds.sock"  # In the data folder, for the front.
 
 
 class Opened(Message, frozen=True):
@@ -75,11 +69,6 @@ Item = Opened | Closed | Quiet | Said | Answered | Turned
 Doubts = tuple[tuple[float, tuple[int, ...]], ...]
 
 
-class Attach(Message, frozen=True):
-    gateway: str  # Random. A gateway whose lease has expired starts again under a new one.
-    after: int  # The index of the latest feed under this id. The store sends none until it has applied that far.
-
-
 class Renew(Message, frozen=True):
     """The ledger sees only those that say `logged` or `behind`. The first registers the gateway, and brings a feed."""
 
@@ -106,13 +95,6 @@ class Batch(Message, frozen=True):
     items: list[Item]
 
 
-class Fetch(Message, frozen=True):
-    """Passes on a `Recall`. Not logged, so ask again after moving."""
-
-    connection: int
-    session: int
-
-
 class Standing(msgspec.Struct, frozen=True, array_like=True):
     connection: int
     session: int = 0  # 0: none yet. A new one may come without a new Hello, when the generation changes.
@@ -126,54 +108,3 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     barred: bool = False  # With `ended`: its certificate is revoked, so close the link.
     heard: int | None = None  # For `Welcome`.
     quiet: bool = False  # One of `Renew.doubts` can make it so without the gateway's knowledge.
-
-
-class Feed(Message, frozen=True):
-    gateway: str
-    position: Position
-    term: int
-    generation: Signed | None
-    probed: int  # The highest probe applied.
-    sequence: int  # The last batch applied.
-    round: int  # The latest call to everyone. It counts for sessions older than itself.
-    standings: list[Standing]
-    whole: bool = False  # A connection opened by batch `sequence` or earlier that it does not list has ended.
-    expired: bool = False  # Reset every agent and start again under a new id.
-    gateways: int = 0  # How many hold a lease, and so share the store's time.
-    secret: bytes = b""  # For receipts. No agent may learn it.
-
-
-class Fetched(Message, frozen=True):
-    connection: int
-    held: Held
-
-
-class Renewed(Message, frozen=True):
-    """A quorum has confirmed the leader that took this renewal."""
-
-    number: int
-    position: Position  # Committed.
-    since: int  # No entry of that term after this index has ended the lease.
-    slow: bool = False  # This replica is far behind the others.
-    taken: int = 0  # The last of this gateway's batches that has reached the front.
-
-
-class Pending(Message, frozen=True):
-    """An earlier renewal is still unconfirmed, though this replica hears its leader: the network is congested."""
-
-
-class NoQuorum(Message, frozen=True):
-    """This replica has no leader, or is not serving: try another if that lasts."""
-
-
-class Watch(Message, frozen=True):
-    """From a front to its store: say which certificates are revoked, now and whenever that changes."""
-
-
-class Revoked(Message, frozen=True):
-    serials: list[str]
-
-
-FromGateway = Attach | Renew | Batch | Probe | Fetch
-ToGateway = Feed | Fetched | Renewed | Pending | NoQuorum | Revoking
-FromFront = Attach | Fetch | Watch

@@ -22,10 +22,6 @@ class Holders(msgspec.Struct, frozen=True, array_like=True):
     gap_s: float = 0.0
 
 
-def encode(holders: Holders) -> bytes:
-    return _PREFIX + msgspec.msgpack.encode(holders)
-
-
 def is_list(data: bytes | memoryview) -> bool:
     return data[: len(_PREFIX)] == _PREFIX
 
