@@ -1,14 +1,18 @@
 PYTHON ?= python3
 BIN := .venv/bin
+# nproc knows which cores we may use; pytest's `auto` counts all that the machine has.
+WORKERS ?= $(shell nproc)
+
+# Tests start thousands of processes, and each would compile the source again.
+unexport PYTHONDONTWRITEBYTECODE
 
 .PHONY: drill test lint test-real
 
 drill: .venv/installed
 	$(BIN)/rollcall drill --out out/drill
 
-# nproc knows which cores we may use; pytest's `auto` counts all that the machine has.
 test: .venv/installed-dev
-	$(BIN)/pytest -n $$(nproc) --maxprocesses 8 --dist worksteal -ra
+	$(BIN)/pytest -n $(WORKERS) --maxprocesses 16 --dist worksteal -ra
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .
