@@ -13,9 +13,9 @@ from benchmarks.ledger import encoded
 from rollcall.model import blocks
 from rollcall.model.protocol import agent
 from rollcall.model.tables import Tables
-from rollcall.replica.ledger import proofs
-from rollcall.replica.ledger.spaces import Spaces
-from rollcall.replica.ledger.world import World
+from rollcall.replica.rules.addresses.spaces import Spaces
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk
 
 REPORTS_PER_READ = 500

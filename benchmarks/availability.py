@@ -13,8 +13,8 @@ from rollcall.backup import read_rows
 from rollcall.model import blocks, requests
 from rollcall.model.protocol import agent
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.ledger import entries
-from rollcall.replica.ledger.reported import JUDGED
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, queue
 from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import KEY, Desk

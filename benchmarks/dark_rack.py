@@ -15,8 +15,9 @@ from benchmarks.ledger import encoded
 from rollcall.model import requests
 from rollcall.model.protocol import agent
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.ledger import entries, verdicts
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import census, diff, leftovers
+from rollcall.replica.rules.verdicts import verdicts
 from tests.ledger.desk import KEY, Desk
 
 

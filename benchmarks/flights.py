@@ -7,8 +7,8 @@ from random import Random
 from benchmarks.ledger import encoded, timed
 from rollcall.model import blocks
 from rollcall.model.protocol import agent
-from rollcall.replica.ledger import traced
 from rollcall.replica.queries import census
+from rollcall.replica.rules.moves import traced
 from tests.ledger.desk import Desk
 
 MOVES = 2000

@@ -20,7 +20,8 @@ from benchmarks.store_share import Share
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.ledger import entries, prefetch, snapshot
+from rollcall.replica.facts import entries
+from rollcall.replica.ledger import prefetch, snapshot
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.store import pages
 from tests.ledger.desk import KEY, Desk

@@ -14,7 +14,8 @@ from benchmarks.peers.workload import Workload
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.ledger import entries, snapshot
+from rollcall.replica.facts import entries
+from rollcall.replica.ledger import snapshot
 from rollcall.replica.queries import diff, queue
 from rollcall.replica.store import archive
 from tests.ledger.desk import KEY, Desk

@@ -29,15 +29,16 @@ from rollcall.model.protocol.agent import Report
 from rollcall.model.signed import Generation, contents
 from rollcall.model.tables import KEY_WIDTH
 from rollcall.replica.control.node import Node
-from rollcall.replica.control.planner import Planner, is_settled
-from rollcall.replica.ledger import entries, prefetch
+from rollcall.replica.decide.planner import Planner, is_settled
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.rows.reported import JUDGED
+from rollcall.replica.ledger import prefetch
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.reported import JUDGED
-from rollcall.replica.ledger.world import JUDGED_KEYS, World
 from rollcall.replica.log import frames
 from rollcall.replica.log.core.messages import Kind, term_of
 from rollcall.replica.queries import readings, status
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.world import JUDGED_KEYS, World
 from rollcall.replica.store.pages import provide_for
 from rollcall.replica.store.steps import lasting
 

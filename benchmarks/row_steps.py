@@ -6,9 +6,11 @@ from collections.abc import Callable
 
 from rollcall.model import blocks, requests
 from rollcall.model.protocol import agent
-from rollcall.replica.ledger import chores, entries, history
-from rollcall.replica.ledger.compaction import Compaction
-from rollcall.replica.ledger.world import JUDGED_KEYS
+from rollcall.replica.decide import history
+from rollcall.replica.decide.operator import chores
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.rows.compaction import Compaction
+from rollcall.replica.rules.world import JUDGED_KEYS
 from tests.ledger.desk import Desk
 
 HOSTS, PER_HOST, SUBNETS, CLONES = 200, 2000, 100, 5000

@@ -22,13 +22,15 @@ from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import Row
 from rollcall.replica.control.node import Node
-from rollcall.replica.control.planner import is_settled
-from rollcall.replica.ledger import chores, entries, prefetch, reports
-from rollcall.replica.ledger.rows import HostRow, SubnetRow
-from rollcall.replica.ledger.summary import Summary
-from rollcall.replica.ledger.world import World
+from rollcall.replica.decide.operator import chores
+from rollcall.replica.decide.planner import is_settled
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.fleet.rows import HostRow, SubnetRow
+from rollcall.replica.facts.rows.summary import Summary
+from rollcall.replica.ledger import prefetch, reports
 from rollcall.replica.queries import status
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.world import World
 from rollcall.replica.store.steps import lasting
 from tests.ledger.desk import KEY
 

@@ -5,7 +5,7 @@ from collections import Counter, deque
 
 import msgspec
 
-from rollcall.replica.ledger.column import Column
+from rollcall.replica.columns.column import Column
 
 
 def sizes(root):

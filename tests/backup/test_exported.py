@@ -14,7 +14,7 @@ from rollcall.export.archive import Archive, unpack
 from rollcall.export.sqlite import write_sqlite
 from rollcall.model.blocks import decode
 from rollcall.model.errors import BadInput
-from rollcall.replica.ledger import ranges
+from rollcall.replica.facts.fleet import ranges
 from tests.backup.test_files import save
 from tests.export import sample
 

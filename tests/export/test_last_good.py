@@ -14,7 +14,8 @@ from rollcall.export.files import write_jsonl
 from rollcall.export.sqlite import write_sqlite
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused
-from rollcall.replica.ledger import entries, snapshot
+from rollcall.replica.facts import entries
+from rollcall.replica.ledger import snapshot
 from rollcall.replica.store import archive
 from rollcall.replica.store.surveys import Surveys
 from tests.export import sample

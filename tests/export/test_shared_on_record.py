@@ -3,7 +3,7 @@
 import pytest
 
 from rollcall.model import blocks, requests
-from rollcall.replica.ledger import entries
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff
 from tests.export.test_truthful import SUBNET, VIP, cloud, holder, listed, table
 from tests.ledger.desk import Desk, host_row, rows, vm

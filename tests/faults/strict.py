@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 import numpy as np
 
-from rollcall.replica.ledger.column import Column
+from rollcall.replica.columns.column import Column
 
 
 def _point(column, memory, length):

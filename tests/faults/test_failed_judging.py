@@ -9,8 +9,8 @@ from rollcall.common import config
 from rollcall.model.errors import Unavailable
 from rollcall.model.protocol import log
 from rollcall.model.requests import Ref
-from rollcall.replica.ledger.judging import Judging
-from rollcall.replica.ledger.troubles import Troubles
+from rollcall.replica.rules.conflicts.judging import Judging
+from rollcall.replica.rules.conflicts.troubles import Troubles
 from rollcall.replica.server import layout
 from rollcall.replica.store.driver import Driver
 from rollcall.replica.store.service import StoreService

@@ -21,11 +21,14 @@ from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Generation, verify
 from rollcall.model.tables import row_key
 from rollcall.replica.api.parts import check_part
-from rollcall.replica.ledger import entries, intake, prefetch, verdicts
+from rollcall.replica.columns import intake
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.rows.reported import JUDGED
+from rollcall.replica.ledger import prefetch
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.reported import JUDGED
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census, diff, explain, lists, plans, queue, readings, search, status
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
 from rollcall.replica.store import archive
 from tests.faults import hostile
 from tests.faults.strict import strict_columns

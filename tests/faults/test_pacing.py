@@ -9,9 +9,11 @@ from rollcall.gateway.core.rates import Rates
 from rollcall.model import requests
 from rollcall.model.protocol.agent import QUIET_AFTER_S, Position, Report
 from rollcall.model.protocol.gateway import Batch, Quiet, Renew
-from rollcall.replica.control import planner
-from rollcall.replica.ledger import chores, entries, history, jobs
-from rollcall.replica.ledger.columns import Columns
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.decide import history, planner
+from rollcall.replica.decide.operator import chores
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import entries
 from tests.agent.fakes import guest
 from tests.agent.world import World
 from tests.ledger.desk import Desk, rows

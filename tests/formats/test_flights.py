@@ -5,8 +5,8 @@ from msgspec import msgpack
 
 from rollcall.model import requests
 from rollcall.model.protocol import log
+from rollcall.replica.facts import entries
 from rollcall.replica.formats.conversion import Conversion
-from rollcall.replica.ledger import entries
 from rollcall_v04.v03.ledger import entries as released_entries
 from rollcall_v04.v03.ledger.apply import apply
 from rollcall_v04.v03.ledger.state import RULES

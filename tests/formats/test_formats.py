@@ -17,10 +17,11 @@ from rollcall.export import unpack
 from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Position
 from rollcall.model.requests import Ref
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.formats.conversion import Conversion
-from rollcall.replica.ledger import entries, sessions, snapshot
+from rollcall.replica.ledger import snapshot
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.world import World
 from rollcall.replica.log import revoked
 from rollcall.replica.log.core.disk import Read, State
 from rollcall.replica.log.core.messages import term_of
@@ -28,6 +29,7 @@ from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.folder import RealFolder
 from rollcall.replica.log.storage import Storage
 from rollcall.replica.queries import readings
+from rollcall.replica.rules.world import World
 from rollcall_v04.v03.ledger import entries as released_entries
 from tests.api.scripted import make_site
 from tests.formats import write

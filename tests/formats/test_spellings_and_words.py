@@ -3,7 +3,7 @@
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import verdicts
+from rollcall.replica.rules.verdicts import verdicts
 from tests.formats.test_flights import ReleasedDesk, migrated
 from tests.formats.test_formats import agents_return
 from tests.ledger.desk import host_row, rows, vm

@@ -14,7 +14,8 @@ from rollcall.client.plans import PlanFile
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway, leases
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.ledger import entries, snapshot
+from rollcall.replica.facts import entries
+from rollcall.replica.ledger import snapshot
 from rollcall.replica.log import revoked
 from rollcall.replica.log.core.disk import Adopt, Save, State, Trim, Write
 from rollcall.replica.log.core.messages import STAMP_BITS, Record

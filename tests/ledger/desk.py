@@ -12,11 +12,13 @@ from rollcall.model import blocks, requests
 from rollcall.model.protocol import agent, gateway, leases, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import make_row
-from rollcall.replica.control.planner import Planner
-from rollcall.replica.ledger import entries, jobs, snapshot
+from rollcall.replica.decide.planner import Planner
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import entries
+from rollcall.replica.ledger import snapshot
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import readings
+from rollcall.replica.rules.world import World
 from tests.sim.truth import merged
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))

@@ -6,7 +6,7 @@ from rollcall.agent.core.inventory import Inventory
 from rollcall.drill.machine import Machine, Subnets
 from rollcall.model.machine import Change, Scan
 from rollcall.model.protocol import agent
-from rollcall.replica.ledger import entries
+from rollcall.replica.facts import entries
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}

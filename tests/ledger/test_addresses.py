@@ -5,11 +5,13 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import intake, jobs, proofs
+from rollcall.replica.columns import intake
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.state import Job
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import lists, plans, queue
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk, host_row, merged, rows
 from tests.ledger.test_model import everything
 

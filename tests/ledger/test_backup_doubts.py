@@ -5,8 +5,8 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.control.placement import Placement
-from rollcall.replica.ledger import jobs
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.decide.provision.placement import Placement
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import Desk, host_row, new_id, rows, vm
 from tests.ledger.test_addresses import WIDE, cloud, described

@@ -8,8 +8,10 @@ import pytest
 from rollcall.model import blocks, requests
 from rollcall.model.protocol import log
 from rollcall.model.signed import Generation, sign
+from rollcall.replica.columns import shelves
 from rollcall.replica.control.node import Node
-from rollcall.replica.ledger import entries, prefetch, shelves
+from rollcall.replica.facts import entries
+from rollcall.replica.ledger import prefetch
 from rollcall.replica.ledger.apply import apply
 from tests.ledger.desk import KEY, Desk, host_row, merged, rows, vm
 from tests.ledger.test_prefetch import ahead

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.control.placement import Placement
+from rollcall.replica.decide.provision.placement import Placement
 from tests.ledger.desk import Desk, host_row, merged, new_id, rows, vm
 
 IP = "10.0.0.5"

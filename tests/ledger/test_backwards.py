@@ -10,8 +10,10 @@ from rollcall.backup import read_backup
 from rollcall.export import unpack
 from rollcall.model import blocks, requests
 from rollcall.model.protocol import agent, gateway
-from rollcall.replica.ledger import entries, history, verdicts
+from rollcall.replica.decide import history
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff, explain, lists, readings
+from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.store import archive
 from tests.ledger.desk import vm
 from tests.ledger.racks import GONE, Racks, on

@@ -5,10 +5,11 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import entries, proofs
-from rollcall.replica.ledger.cables import UNLISTED
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import queue, status
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.cover.cables import UNLISTED
+from rollcall.replica.rules.grants import proofs
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.sim.truth import merged
 

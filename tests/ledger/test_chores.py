@@ -8,10 +8,12 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.control.planner import SLICES_AHEAD, Planner, is_settled
-from rollcall.replica.ledger import chores, entries, history, tracker
-from rollcall.replica.ledger.decisions import roster
+from rollcall.replica.decide import history
+from rollcall.replica.decide.operator import chores, roster
+from rollcall.replica.decide.planner import SLICES_AHEAD, Planner, is_settled
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import scopes, status
+from rollcall.replica.rules.moves import tracker
 from rollcall.replica.store import service
 from tests.ledger.desk import KEY, Desk, host_row, rows
 

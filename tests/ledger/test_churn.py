@@ -5,7 +5,10 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import clock, decisions, history, jobs, world
+from rollcall.replica.decide import history
+from rollcall.replica.decide.operator import decisions
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import clock, facts
 from tests import containers
 from tests.ledger.desk import Desk, rows, vm
 
@@ -50,7 +53,7 @@ class Churn:
         """Does the chores of the store's driver first."""
         self.desk.run(0.3)
         ledger = self.desk.world
-        ledger.effects = world.Effects()
+        ledger.effects = facts.Effects()
         ledger.judge()
         if ledger.claims.notes.forgotten > 50:
             ledger.claims.compact()
@@ -61,9 +64,9 @@ class Churn:
 def small_bounds(monkeypatch):
     for module, bound in [(jobs, "MAX_CREATED"), (jobs, "MAX_REFUSED"), (decisions, "MAX_DECIDED")]:
         monkeypatch.setattr(module, bound, 10)
-    monkeypatch.setattr(world, "MAX_DECISIONS", 10)
-    monkeypatch.setattr(world, "MAX_DECISION_TIMES", 10)
-    monkeypatch.setattr(world, "MAX_PROVISIONS", 10)
+    monkeypatch.setattr(facts, "MAX_DECISIONS", 10)
+    monkeypatch.setattr(facts, "MAX_DECISION_TIMES", 10)
+    monkeypatch.setattr(facts, "MAX_PROVISIONS", 10)
     monkeypatch.setattr(history, "KEPT_ROWS", 30)
     monkeypatch.setattr(history, "_STEP", 10)
     monkeypatch.setattr(clock, "KEPT_S", 10)

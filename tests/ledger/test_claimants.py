@@ -4,7 +4,8 @@ from random import Random
 
 import pytest
 
-from rollcall.replica.ledger import claimants, entries
+from rollcall.replica.facts import entries
+from rollcall.replica.rules.cover import claimants
 from tests.ledger.desk import Desk, host_row, rows
 
 HOSTS, RACKS, SUBNETS = ["hv-1", "hv-2", "hv-3", "hv-4"], ["r1", "r2", ""], ["s1", "s2", "s3"]

@@ -8,10 +8,10 @@ import pytest
 
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
-from rollcall.replica.ledger.column import view
-from rollcall.replica.ledger.columns import Columns, hash_key
-from rollcall.replica.ledger.hashing import among, hash_text, hash_texts
-from rollcall.replica.ledger.intake import Intake
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.hashing import among, hash_text, hash_texts
+from rollcall.replica.columns.intake import Intake
+from rollcall.replica.columns.tables import Columns, hash_key
 
 
 def add(columns, packed):

@@ -10,13 +10,14 @@ from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import KINDS
-from rollcall.replica.ledger import cover as cover_module
-from rollcall.replica.ledger import entries, roll
-from rollcall.replica.ledger.roll import host_status, is_fenced
-from rollcall.replica.ledger.rows import SubnetRow
-from rollcall.replica.ledger.topology import Subnet
-from rollcall.replica.ledger.world import World
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.fleet.catalogue import Subnet
+from rollcall.replica.facts.fleet.rows import SubnetRow
 from rollcall.replica.queries import status
+from rollcall.replica.rules.cover import cover as cover_module
+from rollcall.replica.rules.cover import roll
+from rollcall.replica.rules.cover.roll import host_status, is_fenced
+from rollcall.replica.rules.world import World
 from tests.ledger.desk import KEY, Desk, host_row, rows
 
 HOSTS = ["hv-1", "hv-2", "hv-3", "hv-4", "sw-1", "st-1"]

@@ -5,7 +5,7 @@ from itertools import permutations
 import pytest
 
 from rollcall.model.requests import Filter
-from rollcall.replica.ledger import history
+from rollcall.replica.decide import history
 from rollcall.replica.queries import diff, lists
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 

@@ -3,9 +3,9 @@
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import verdicts
 from rollcall.replica.queries import plans, queue
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.verdicts import verdicts
 from tests.ledger.desk import host_row, merged, rows
 from tests.ledger.racks import GONE, LIVE, SUBNET, Racks, on
 from tests.ledger.test_late_witnesses import VOLUME, readings

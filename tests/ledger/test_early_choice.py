@@ -5,8 +5,9 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.control.placement import Placement
-from rollcall.replica.ledger import entries, jobs
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.decide.provision.placement import Placement
+from rollcall.replica.facts import entries
 from tests.ledger.desk import Desk, host_row, new_id, rows
 from tests.ledger.test_addresses import WIDE, cloud, described
 from tests.ledger.test_backup_doubts import ATTACHED, SHARED, holder, with_volume

@@ -4,8 +4,9 @@ import pytest
 
 from rollcall.model import blocks, requests
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.ledger import entries, foreign
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import queue
+from rollcall.replica.rules.verdicts import foreign
 from tests.ledger.desk import KEY, Desk, host_row, rows, vm
 from tests.sim.truth import merged
 

@@ -2,8 +2,7 @@
 
 import pytest
 
-from rollcall.replica.control import placement
-from rollcall.replica.ledger import jobs
+from rollcall.replica.decide.provision import jobs, placement
 from tests.ledger.desk import Desk, host_row, rows
 
 

@@ -9,8 +9,9 @@ from rollcall.model.machine import UNCERTAIN, UNSTARTED
 from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import row_fields
-from rollcall.replica.control.planner import VOUCH_S, Planner
-from rollcall.replica.ledger import entries, jobs
+from rollcall.replica.decide.planner import VOUCH_S, Planner
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import entries
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import KEY, Desk, host_row, new_id, rows, vm

@@ -8,9 +8,10 @@ from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Approval, contents, sign
-from rollcall.replica.ledger import entries, proofs
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import plans
 from rollcall.replica.queries.queue import queue
+from rollcall.replica.rules.grants import proofs
 from tests.ledger.desk import KEY, Desk, host_row, new_id, rows, vm
 from tests.ledger.test_second_thoughts import BINDING, CONFLICTS, EXPORT, cloud
 from tests.sim.truth import merged

@@ -5,9 +5,10 @@ from itertools import permutations
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import entries, jobs
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import entries
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.world import World
+from rollcall.replica.rules.world import World
 from tests.ledger.desk import host_row, new_id, rows, vm
 from tests.ledger.test_grounds import LEFTOVERS, answer, approved, binding, ending, refusal, sent, start
 from tests.ledger.test_second_thoughts import cloud

@@ -6,11 +6,12 @@ from random import Random
 import pytest
 
 from rollcall.model.tables import row_key
-from rollcall.replica.ledger import entries, judging
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.reported import JUDGED
-from rollcall.replica.ledger.troubles import Troubles
-from rollcall.replica.ledger.world import World
+from rollcall.replica.rules.conflicts import judging
+from rollcall.replica.rules.conflicts.troubles import Troubles
+from rollcall.replica.rules.world import World
 from tests.faults.test_fuzz_ledger import Fuzzer
 from tests.ledger.desk import Desk, rows, vm
 from tests.ledger.test_model import play

@@ -4,9 +4,9 @@ from copy import deepcopy
 
 import pytest
 
-from rollcall.replica.ledger import cover
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import status
+from rollcall.replica.rules.cover import cover
+from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk, host_row, rows
 
 QUESTIONS = {

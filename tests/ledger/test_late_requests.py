@@ -9,8 +9,8 @@ from rollcall.client import rebuild as procedure
 from rollcall.model import blocks, requests
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.ledger import chores, entries
-from rollcall.replica.ledger.decisions import lateness
+from rollcall.replica.decide.operator import chores, lateness
+from rollcall.replica.facts import entries
 from rollcall.replica.store.service import StoreService
 from tests.api.scripted import status
 from tests.ledger.desk import KEY, Desk, host_row, rows

@@ -11,9 +11,10 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.tables import row_fields, row_key
-from rollcall.replica.ledger import traces, tracker, verdicts
-from rollcall.replica.ledger.reported import JUDGED
+from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census
+from rollcall.replica.rules.moves import traces, tracker
+from rollcall.replica.rules.verdicts import verdicts
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
 HYPERVISORS = {"a": "r1", "b": "r1", "c": "r2", "d": "r2"}

@@ -7,10 +7,10 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.protocol.agent import Outcome
-from rollcall.replica.control.placement import Placement
-from rollcall.replica.ledger import entries
-from rollcall.replica.ledger.proofs import port_id
+from rollcall.replica.decide.provision.placement import Placement
+from rollcall.replica.facts import entries
 from rollcall.replica.queries.queue import queue
+from rollcall.replica.rules.grants.proofs import port_id
 from tests.ledger.desk import host_row, new_id, rows, vm
 from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, obey, sent
 from tests.ledger.test_lost_history import TOO_LARGE, ending

@@ -6,10 +6,11 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.tables import COLUMNS
-from rollcall.replica.control.placement import Placement
-from rollcall.replica.ledger import entries, made
-from rollcall.replica.ledger.proofs import port_id
+from rollcall.replica.decide.provision.placement import Placement
+from rollcall.replica.facts import entries
 from rollcall.replica.queries.queue import queue
+from rollcall.replica.rules.grants import made
+from rollcall.replica.rules.grants.proofs import port_id
 from tests.ledger import test_grants as grants
 from tests.ledger import test_grounds as plans
 from tests.ledger.desk import Desk, host_row, new_id, rows, vm

@@ -7,9 +7,10 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.protocol.agent import Outcome
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.control.placement import Placement
-from rollcall.replica.ledger import entries, jobs
-from rollcall.replica.ledger.proofs import port_id
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.decide.provision.placement import Placement
+from rollcall.replica.facts import entries
+from rollcall.replica.rules.grants.proofs import port_id
 from tests.ledger.desk import KEY, Desk, host_row, new_id, rows
 from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, obey, sent
 from tests.sim.truth import merged

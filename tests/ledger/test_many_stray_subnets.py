@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.replica.ledger import ranges
+from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import merged, rows
 from tests.ledger.test_addresses import cloud, described, guest

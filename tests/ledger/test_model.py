@@ -7,11 +7,14 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.tables import row_key
-from rollcall.replica.ledger import entries, intake, reported, verdicts
+from rollcall.replica.columns import intake
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.rows import reported
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk, host_row, merged, rows
 
 HYPERVISORS = [f"hv{n}" for n in range(4)]

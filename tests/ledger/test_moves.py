@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from rollcall.model import requests
 from rollcall.model.protocol import gateway
-from rollcall.replica.ledger import stays, verdicts
+from rollcall.replica.facts.moves import stays
 from rollcall.replica.queries import queue
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.verdicts import verdicts
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.ledger.racks import GONE, LIVE, MOVING, Racks, on
 

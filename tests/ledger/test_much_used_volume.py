@@ -3,8 +3,8 @@
 import pytest
 
 from rollcall.model import blocks
-from rollcall.replica.ledger import verdicts
-from rollcall.replica.ledger.reported import Reported
+from rollcall.replica.facts.rows.reported import Reported
+from rollcall.replica.rules.verdicts import verdicts
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.sim.truth import merged
 

@@ -5,9 +5,9 @@ from random import Random
 
 import pytest
 
-from rollcall.replica.ledger import spaces, unbinding
 from rollcall.replica.queries import census, leftovers
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.addresses import spaces, unbinding
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
 RANGE = "10.0.0.0/24"

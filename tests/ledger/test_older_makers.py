@@ -4,8 +4,8 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.tables import COLUMNS
-from rollcall.replica.ledger import entries
-from rollcall.replica.ledger.proofs import port_id
+from rollcall.replica.facts import entries
+from rollcall.replica.rules.grants.proofs import port_id
 from tests.ledger.desk import new_id, rows
 from tests.ledger.test_grants import IP, advance, cloud, come_back, new_term, obey, said, sent
 from tests.ledger.test_lost_history import ending, never_heard, restored

@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.replica.ledger import entries
+from rollcall.replica.facts import entries
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import new_id, vm
 from tests.ledger.test_grants import advance, cloud, come_back, decline, new_term, said

@@ -4,8 +4,8 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.ids import main_cidr
-from rollcall.replica.ledger import verdicts
 from rollcall.replica.queries import census, leftovers
+from rollcall.replica.rules.verdicts import verdicts
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_parts_in_flight import IP, cloud, holding, refusal
 from tests.sim.truth import merged

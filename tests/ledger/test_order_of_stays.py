@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rollcall.model import requests
 from rollcall.model.protocol import gateway
-from rollcall.replica.ledger import stays
+from rollcall.replica.facts.moves import stays
 from tests.ledger.desk import Desk
 from tests.ledger.racks import GONE, LIVE, MOVING
 from tests.ledger.test_moves import after, by_todays_rules, items, retire

@@ -1,7 +1,7 @@
 """VMs that the store has made are no evidence against its backup."""
 
 from rollcall.model import requests
-from rollcall.replica.ledger import foreign
+from rollcall.replica.rules.verdicts import foreign
 from tests.ledger.desk import Desk, host_row, rows
 
 

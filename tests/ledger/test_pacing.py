@@ -5,9 +5,10 @@ from random import Random
 
 from rollcall.model.protocol import gateway
 from rollcall.model.requests import Provision
-from rollcall.replica.control.planner import Planner
-from rollcall.replica.ledger import entries, proofs
+from rollcall.replica.decide.planner import Planner
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import status
+from rollcall.replica.rules.grants import proofs
 from rollcall.replica.store import scope_counter
 from tests.ledger.desk import Desk, host_row, new_id, rows
 

@@ -4,9 +4,10 @@ from random import Random
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
-from rollcall.replica.control.placement import FEW_JOBS, PATIENCE_S, Placement
-from rollcall.replica.control.planner import STRAGGLER_S, Planner
-from rollcall.replica.ledger import entries, jobs
+from rollcall.replica.decide.planner import STRAGGLER_S, Planner
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.decide.provision.placement import FEW_JOBS, PATIENCE_S, Placement
+from rollcall.replica.facts import entries
 from tests.ledger.desk import Desk, host_row, new_id, rows
 
 HOSTS = [f"hv-{n}" for n in range(30)]

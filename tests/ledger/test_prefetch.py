@@ -9,20 +9,15 @@ from rollcall.model import blocks, requests
 from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import COLUMNS
-from rollcall.replica.ledger import (
-    chores,
-    compaction,
-    crossings,
-    entries,
-    history,
-    intake,
-    origins,
-    prefetch,
-    removals,
-    snapshot,
-)
+from rollcall.replica.columns import intake
+from rollcall.replica.decide import history
+from rollcall.replica.decide.operator import chores
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.rows import compaction, origins, removals
+from rollcall.replica.ledger import prefetch, snapshot
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.world import World
+from rollcall.replica.rules.addresses import crossings
+from rollcall.replica.rules.world import World
 from tests.ledger.desk import KEY, Desk, rows, vm
 from tests.ledger.test_model import everything, play
 from tests.sim.truth import merged

@@ -3,7 +3,8 @@
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import entries, proofs
+from rollcall.replica.facts import entries
+from rollcall.replica.rules.grants import proofs
 from tests.ledger.desk import new_id
 from tests.ledger.test_grounds import LEFTOVERS, answer, approved, binding, sent, start
 from tests.ledger.test_second_thoughts import EXPORT, cloud

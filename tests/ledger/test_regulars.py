@@ -3,7 +3,7 @@
 import pytest
 
 from rollcall.model.protocol import gateway
-from rollcall.replica.control.planner import is_covered, is_settled
+from rollcall.replica.decide.planner import is_covered, is_settled
 from tests.ledger.desk import Desk, host_row, rows, vm
 
 HOSTS = [f"hv{number}" for number in range(300)]

@@ -2,7 +2,7 @@
 
 from rollcall.model import blocks, requests
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.ledger import entries
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import census
 from tests.ledger.desk import KEY, host_row, rows
 from tests.ledger.test_parts_in_flight import SUBNET, cloud

@@ -2,7 +2,7 @@
 
 from rollcall.model.protocol import agent
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.world import World
+from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk, rows
 
 

@@ -7,7 +7,9 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
-from rollcall.replica.ledger import entries, jobs, terms, world
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import entries, facts
+from rollcall.replica.facts.requests import terms
 from tests.ledger.desk import vm
 from tests.ledger.test_addresses import WIDE, cloud, described, refusal
 
@@ -69,7 +71,7 @@ def test_a_decisions_id_keeps_its_terms_too():
 
 
 def test_provisions_are_audited_once_and_push_out_no_decision(monkeypatch):
-    monkeypatch.setattr(world, "MAX_PROVISIONS", 10)
+    monkeypatch.setattr(facts, "MAX_PROVISIONS", 10)
     desk = cloud(described(WIDE))
     state, decisions = desk.world.state, list(desk.world.state.decisions)
     request = requests.Provision(request="q1", vm="web", vcpus=1, ram_mb=1, subnet="s", ip="10.0.0.9", host="a")

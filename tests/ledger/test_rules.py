@@ -4,7 +4,8 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
-from rollcall.replica.ledger import entries, jobs
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff, explain, lists, plans, queue
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 

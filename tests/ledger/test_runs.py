@@ -7,7 +7,8 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Approval, sign
-from rollcall.replica.ledger import entries, runs
+from rollcall.replica.decide.plans import runs
+from rollcall.replica.facts import entries
 from tests.ledger.desk import KEY, Desk, host_row, rows
 
 HOSTS = ["a", "b", "c", "d"]

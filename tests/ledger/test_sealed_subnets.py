@@ -3,7 +3,7 @@
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import entries
+from rollcall.replica.facts import entries
 from tests.ledger.desk import Desk, host_row, rows
 
 

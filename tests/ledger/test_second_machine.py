@@ -4,7 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
-from rollcall.replica.ledger.sessions import MAX_CLONES
+from rollcall.replica.facts.fleet.sessions import MAX_CLONES
 from rollcall.replica.queries import queue
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_parts_in_flight import IP, VOLUME

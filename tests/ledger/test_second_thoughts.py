@@ -7,7 +7,7 @@ from rollcall.model import requests
 from rollcall.model.protocol import gateway
 from rollcall.model.protocol.agent import Passage
 from rollcall.model.signed import Approval, Generation, sign
-from rollcall.replica.ledger import stays
+from rollcall.replica.facts.moves import stays
 from rollcall.replica.queries import diff, plans, readings
 from tests.ledger.desk import KEY, Desk, host_row, rows, vm
 from tests.sim.truth import merged

@@ -5,9 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from rollcall.replica.ledger import latest
-from rollcall.replica.ledger.reported import Claim
-from rollcall.replica.ledger.state import Ending, Source
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.state import Ending
+from rollcall.replica.rules.conflicts import latest
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -3,8 +3,8 @@
 import pytest
 
 from rollcall.model.protocol import agent
-from rollcall.replica.control.planner import is_settled
-from rollcall.replica.ledger import jobs
+from rollcall.replica.decide.planner import is_settled
+from rollcall.replica.decide.provision import jobs
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_second_thoughts import EXPORT, cloud

@@ -4,8 +4,9 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
-from rollcall.replica.ledger import absences, entries
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff, explain, losses, plans, queue, readings
+from rollcall.replica.rules.cover import absences
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.ledger.test_model import everything
 

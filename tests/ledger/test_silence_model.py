@@ -6,10 +6,11 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import entries, verdicts
+from rollcall.replica.facts import entries
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.ledger.test_model import everything
 

@@ -4,7 +4,10 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
-from rollcall.replica.ledger import decisions, entries, jobs, terms
+from rollcall.replica.decide.operator import decisions
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests import terms
 from tests.ledger.desk import Desk, host_row, new_id, rows, vm
 
 

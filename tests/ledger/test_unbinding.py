@@ -3,7 +3,7 @@
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import entries
+from rollcall.replica.facts import entries
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import host_row, rows, vm
 from tests.ledger.test_grounds import (

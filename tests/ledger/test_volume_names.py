@@ -10,7 +10,7 @@ import zstandard
 
 from rollcall.model import blocks, requests
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.ledger import entries
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff
 from rollcall.replica.store import archive
 from tests.ledger.desk import KEY, Desk, host_row, rows, vm

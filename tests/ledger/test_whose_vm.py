@@ -5,7 +5,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.machine import UNCERTAIN
 from rollcall.model.protocol.agent import Outcome
-from rollcall.replica.ledger import entries
+from rollcall.replica.facts import entries
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import new_id, vm
 from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, obey, said, sent

@@ -3,8 +3,8 @@
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import unsure
 from rollcall.replica.queries import queue
+from rollcall.replica.rules.verdicts import unsure
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_cables import WHOLE, awaiting, fleet, links
 from tests.sim.truth import merged

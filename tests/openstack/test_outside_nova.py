@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.replica.ledger.proofs import port_id
+from rollcall.replica.rules.grants.proofs import port_id
 from tests.openstack.samples import section
 from tests.openstack.test_understood import BINDING, OTHER, statements
 

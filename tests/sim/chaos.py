@@ -9,7 +9,10 @@ from rollcall.agent.core import memory, session
 from rollcall.gateway.core import core as gateway
 from rollcall.model import requests
 from rollcall.model.protocol import agent as wire
-from rollcall.replica.ledger import compaction, history, intake, judging, removals
+from rollcall.replica.columns import intake
+from rollcall.replica.decide import history
+from rollcall.replica.facts.rows import compaction, removals
+from rollcall.replica.rules.conflicts import judging
 from tests.log.fakes import FakeFolder
 from tests.sim import estates
 from tests.sim.agents import OLD_MEMORY, Zombie

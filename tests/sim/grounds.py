@@ -2,7 +2,7 @@
 
 from math import inf
 
-from rollcall.replica.ledger.stays import MOST_STAYS
+from rollcall.replica.facts.moves.stays import MOST_STAYS
 
 
 class Grounds:

@@ -12,32 +12,24 @@ from rollcall.gateway.core import lease, outbox, peer
 from rollcall.model.machine import Scan
 from rollcall.model.views import Problem
 from rollcall.replica.control import inbox, node
-from rollcall.replica.ledger import (
-    absences,
-    cables,
-    changes,
-    cover,
-    destinations,
-    flights,
-    jobs,
-    last_calls,
-    latecomers,
-    latest,
-    proofs,
-    ranges,
-    reports,
-    sessions,
-    spaces,
-    state,
-    stays,
-    terms,
-    traces,
-    verdicts,
-)
-from rollcall.replica.ledger import history as ledger_history
-from rollcall.replica.ledger.decisions import release
+from rollcall.replica.decide import history as ledger_history
+from rollcall.replica.decide.operator import release
+from rollcall.replica.decide.plans import last_calls
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import state
+from rollcall.replica.facts.fleet import ranges, sessions
+from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.requests import terms
+from rollcall.replica.facts.rows import changes
+from rollcall.replica.ledger import reports
 from rollcall.replica.log.core import history, leader, leases, member, quorum
 from rollcall.replica.log.core.messages import Standing
+from rollcall.replica.rules.addresses import spaces
+from rollcall.replica.rules.conflicts import latest
+from rollcall.replica.rules.cover import absences, cables, cover
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.moves import destinations, flights, latecomers, traces
+from rollcall.replica.rules.verdicts import verdicts
 
 
 def _after(owner, name, then):

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from rollcall.model import blocks, requests
 from rollcall.model.errors import Refused, RollcallError
 from rollcall.model.signed import Approval, Generation, sign
-from rollcall.replica.ledger import entries
-from rollcall.replica.ledger.entries import part_id
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.entries import part_id
 from tests.sim.agents import KEY
 from tests.sim.owed import Violation
 from tests.sim.reader import Reader, decision, has_in_hand, outcome

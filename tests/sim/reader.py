@@ -10,7 +10,8 @@ from rollcall.model.protocol import gateway, log
 from rollcall.model.tables import COLUMNS
 from rollcall.model.views import ReplicaView
 from rollcall.replica.control.node import Node
-from rollcall.replica.ledger import entries, jobs
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff, explain, lists, plans, queue, readings, status
 from rollcall.replica.queries.scopes import Scopes
 

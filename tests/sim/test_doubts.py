@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
-from rollcall.replica.ledger import jobs
+from rollcall.replica.decide.provision import jobs
 from tests.sim.owed import Violation
 from tests.sim.stage import acts, rebuilt, restart
 

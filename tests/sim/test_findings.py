@@ -8,10 +8,15 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.machine import Change
 from rollcall.model.protocol import agent, gateway
-from rollcall.replica.control.planner import is_settled
-from rollcall.replica.ledger import absences, entries, history, jobs
-from rollcall.replica.ledger.reported import Claim
-from rollcall.replica.ledger.state import Ending, Proof, Release
+from rollcall.replica.decide import history
+from rollcall.replica.decide.planner import is_settled
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.operator import Release
+from rollcall.replica.facts.proofs import Proof
+from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.state import Ending
+from rollcall.replica.rules.cover import absences
 from tests.ledger.desk import Desk, merged, rows, vm
 from tests.ledger.test_rules import listed, pair, registered
 from tests.sim.estates import bare, guest, uncabled, unlisted

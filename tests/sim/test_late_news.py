@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from rollcall.model import requests
 from rollcall.model.machine import Change
-from rollcall.replica.ledger import history
+from rollcall.replica.decide import history
 from tests.sim.chaos import roll_back
 from tests.sim.estates import backup_of, bare, guest, unlisted
 from tests.sim.mutations import without

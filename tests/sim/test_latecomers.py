@@ -4,7 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.machine import Change
-from rollcall.replica.ledger import history
+from rollcall.replica.decide import history
 from tests.sim.estates import guest
 from tests.sim.mutations import without
 from tests.sim.owed import Violation

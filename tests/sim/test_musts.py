@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent as wire
-from rollcall.replica.ledger.entries import CallRound
+from rollcall.replica.facts.entries import CallRound
 from rollcall.replica.log.core.waiting import OVERRIDE
 from tests.log.fakes import FakeFolder
 from tests.sim.agents import Zombie

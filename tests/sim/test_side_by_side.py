@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.ledger import runs
+from rollcall.replica.decide.plans import runs
 from tests.sim import chaos, estates, people
 from tests.sim.stage import acts
 from tests.sim.truth import merged, rows

@@ -11,7 +11,7 @@ from rollcall.model.errors import BadInput, Unavailable
 from rollcall.model.protocol import log
 from rollcall.model.requests import MAX_PARTS
 from rollcall.model.service import Service
-from rollcall.replica.ledger import entries
+from rollcall.replica.facts import entries
 
 PROPOSE_AGAIN_S = 8.0  # With the same leader, a proposal is lost only to overload.
 TRIM_AFTER_S = 0.1

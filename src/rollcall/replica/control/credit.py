@@ -9,8 +9,11 @@ from itertools import islice
 
 from rollcall.model.protocol import gateway
 from rollcall.model.requests import Roster, is_being_read
-from rollcall.replica.ledger import entries, parts, prefetch
-from rollcall.replica.ledger.world import Expected, World
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.backup import parts
+from rollcall.replica.facts.facts import Expected
+from rollcall.replica.ledger import prefetch
+from rollcall.replica.rules.world import World
 
 # Less would leave the store idle while the leader hears of its progress. Links are more crowded in a large fleet.
 LEAST_S, MOST_S, HOSTS_PER_S = 0.04, 0.12, 300_000

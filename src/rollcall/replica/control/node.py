@@ -11,12 +11,16 @@ from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Held
 from rollcall.model.requests import Provision
 from rollcall.model.tables import COLUMNS
-from rollcall.replica.control.placement import Placement
-from rollcall.replica.control.planner import Planner
-from rollcall.replica.ledger import entries, parts, prefetch, sessions
+from rollcall.replica.decide.planner import Planner
+from rollcall.replica.decide.provision.placement import Placement
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.backup import parts
+from rollcall.replica.facts.facts import Effects
+from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.rows.compaction import Compaction
+from rollcall.replica.ledger import prefetch
 from rollcall.replica.ledger.apply import apply
-from rollcall.replica.ledger.compaction import Compaction
-from rollcall.replica.ledger.world import Effects, World
+from rollcall.replica.rules.world import World
 
 ASK_AGAIN_S = 0.3
 ASK_BESIDE_S = 0.003  # A new read waits no longer for the answer to an earlier question, which is of no use to it.

@@ -11,8 +11,9 @@ An upgrade is a cold start, and its entry comes before that index. So no agent i
 from typing import TYPE_CHECKING, BinaryIO
 
 from rollcall.model.protocol import log
+from rollcall.replica.facts import entries
 from rollcall.replica.formats import from_4
-from rollcall.replica.ledger import entries, snapshot
+from rollcall.replica.ledger import snapshot
 
 if TYPE_CHECKING:
     from rollcall_v04.replay import Replay

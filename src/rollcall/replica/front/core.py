@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Position
-from rollcall.replica.ledger import entries
+from rollcall.replica.facts import entries
 
 MOST_UNANSWERED = 64  # Renewals of one link. The older ones have run out anyway.
 NO_ITEM = (1 << 63) - 1  # For `Renew.behind`, when no item will say the same.

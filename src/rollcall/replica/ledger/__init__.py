@@ -1,1 +1,1 @@
-"""The ledger: a deterministic function of the log. Claims go in, verdicts come out."""
+"""The ledger is a deterministic function of the log. This package applies entries to the facts, and saves snapshots."""

@@ -5,25 +5,18 @@ from functools import partial
 from rollcall.model.protocol import gateway, leases, log
 from rollcall.model.protocol.agent import Proof, Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.ledger import (
-    absences,
-    chores,
-    clock,
-    decisions,
-    entries,
-    history,
-    jobs,
-    made,
-    parts,
-    prefetch,
-    reports,
-    runs,
-    sessions,
-    stays,
-    terms,
-)
-from rollcall.replica.ledger.decisions import order
-from rollcall.replica.ledger.world import World
+from rollcall.replica.decide import history, loading
+from rollcall.replica.decide.operator import chores, decisions, order
+from rollcall.replica.decide.plans import runs
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import clock, entries
+from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.requests import terms
+from rollcall.replica.ledger import prefetch, reports
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.grants import made
+from rollcall.replica.rules.world import World
 
 
 def apply(world: World, entry: log.Entry) -> None:
@@ -123,7 +116,7 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.Refuse():
             jobs.refuse(world, entry)
         case entries.BackupPart():
-            parts.add(world, entry)
+            loading.add(world, entry)
         case entries.Begin():
             world.decisions_at.append((state.index, state.at))
             _grow_wary(world, entry.wary)

@@ -4,10 +4,15 @@ from msgspec.structs import replace
 
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.ledger import displaced, dropped, jobs, sessions, stand_ins, stays
-from rollcall.replica.ledger.changes import change_rows
-from rollcall.replica.ledger.state import Connection, Provenance, SavedReport, Source
-from rollcall.replica.ledger.world import World
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts.fleet import displaced, sessions
+from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
+from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.rows import dropped
+from rollcall.replica.facts.rows.changes import change_rows
+from rollcall.replica.facts.rows.state import Provenance
+from rollcall.replica.ledger import stand_ins
+from rollcall.replica.rules.world import World
 
 
 def save(world: World, connection: Connection, source: Source, report: Report) -> None:

@@ -19,12 +19,13 @@ from xxhash import xxh3_64
 
 from rollcall.model.tables import Key
 from rollcall.replica import native
-from rollcall.replica.ledger.column import view
-from rollcall.replica.ledger.columns import Columns
-from rollcall.replica.ledger.origins import Origins
-from rollcall.replica.ledger.reported import Notes
-from rollcall.replica.ledger.state import Provenance, State
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.rows.origins import Origins
+from rollcall.replica.facts.rows.reported import Notes
+from rollcall.replica.facts.rows.state import Provenance
+from rollcall.replica.facts.state import State
+from rollcall.replica.rules.world import World
 
 MAGIC = b"rollcall ledger 4\n"
 _FRAME_BYTES = 4 << 20

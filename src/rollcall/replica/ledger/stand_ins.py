@@ -8,10 +8,10 @@ from collections.abc import Iterator
 
 from rollcall.model.places import Place
 from rollcall.model.tables import row_key
-from rollcall.replica.ledger.decisions import hosts
-from rollcall.replica.ledger.reported import JUDGED
-from rollcall.replica.ledger.state import Source
-from rollcall.replica.ledger.world import World
+from rollcall.replica.decide.operator import hosts
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.rows.reported import JUDGED
+from rollcall.replica.rules.world import World
 
 
 def retire_renamed(world: World, reporter: Source) -> None:

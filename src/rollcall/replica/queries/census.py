@@ -12,19 +12,18 @@ from numpy.typing import NDArray
 
 from rollcall.model.tables import Key, row_key
 from rollcall.model.views import State
-from rollcall.replica.ledger import identity, verdicts
-from rollcall.replica.ledger.chains import Flags as Flags
-from rollcall.replica.ledger.chains import Layer, layers, within
-from rollcall.replica.ledger.column import Hashes, Numbers, view
-from rollcall.replica.ledger.columns import Columns
-from rollcall.replica.ledger.hashing import hash_keys, hash_texts
-from rollcall.replica.ledger.index import Index
-from rollcall.replica.ledger.reported import BINDING, CURRENT, ENDED, FORGOTTEN
-from rollcall.replica.ledger.troubles import Trouble
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import Hashes, Numbers, view
+from rollcall.replica.columns.hashing import hash_keys, hash_texts
+from rollcall.replica.columns.index import Index
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.rows.chains import Flags, Layer, layers, within
+from rollcall.replica.facts.rows.reported import BINDING, CURRENT, ENDED, FORGOTTEN
 from rollcall.replica.queries import pairs
 from rollcall.replica.queries.likeness import Grounds, Likeness
 from rollcall.replica.queries.pairs import Bytes
+from rollcall.replica.rules.conflicts.troubles import Trouble
+from rollcall.replica.rules.verdicts import identity, verdicts
+from rollcall.replica.rules.world import World
 
 LABELS: list[tuple[State, str]] = [("live", ""), ("absent", ""), ("reserved", "")]
 LABELS += [("unknown", reason) for reason in ("conflict", "moving", "unreachable", "unconfirmed", "unconfirmed")]

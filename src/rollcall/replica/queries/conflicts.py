@@ -5,10 +5,13 @@ from typing import NamedTuple
 
 from rollcall.model.requests import Like
 from rollcall.model.tables import Key
-from rollcall.replica.ledger import cards, clock, verdicts
-from rollcall.replica.ledger.reported import JUDGED, Claim
-from rollcall.replica.ledger.world import World
+from rollcall.replica.facts import clock
+from rollcall.replica.facts.rows import cards
+from rollcall.replica.facts.rows.reported import JUDGED, Claim
 from rollcall.replica.queries.lookups import Lookups
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
+from rollcall.replica.rules.world import World
 
 LONG_MOVE_S = 300.0  # A migration that lasts longer than this needs a look.
 LASTING_S = 10.0  # A conflict has lasted by then, whoever has scanned.
@@ -61,9 +64,9 @@ def sides(rows: Lookups, table: str, key: Key) -> Sides:
         )
         strange = cards.strange(rows.world.claims, rows.current(table, key))
         claims = [claim for claim in claims if claim.role == "claim" or claim.row[2] or claim in strange]
-        column = 2 if strange or len({claim.row[2] for claim in claims}) > 1 else verdicts.HOST_COLUMN[table]
+        column = 2 if strange or len({claim.row[2] for claim in claims}) > 1 else HOST_COLUMN[table]
     else:
-        claims, column = rows.current(table, key), verdicts.HOST_COLUMN[table]
+        claims, column = rows.current(table, key), HOST_COLUMN[table]
     found: Sides = {}
     for claim in claims:
         card = cards.named(claim.row[-1]) if claim.role == "binding" else ""
@@ -147,7 +150,7 @@ def _in_the_backup(world: World, cause: Cause) -> list[str]:
         by_vm = all(claim.row[1] == side for side, claims in cause.sides.items() for claim in claims)
         named = {row[1 if by_vm else 2] for row in rows}
     else:
-        column = 2 if cause.table == "ips" else verdicts.HOST_COLUMN[cause.table]
+        column = 2 if cause.table == "ips" else HOST_COLUMN[cause.table]
         named = {row[column] for row in world.backup.find(cause.table, cause.key)}
     return [side for side in cause.sides if side in named]
 

@@ -10,15 +10,17 @@ from numpy.typing import NDArray
 
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields, row_key
 from rollcall.model.views import Diff, Difference
-from rollcall.replica.ledger import traced
-from rollcall.replica.ledger.column import Hashes, Numbers, view
-from rollcall.replica.ledger.columns import PARENT_COLUMN, Columns
-from rollcall.replica.ledger.hashing import hash_text
-from rollcall.replica.ledger.reported import CURRENT, FORGOTTEN, JUDGED
-from rollcall.replica.ledger.troubles import PARENT_TABLE, hiding_sharing, unseen_columns
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import Hashes, Numbers, view
+from rollcall.replica.columns.hashing import hash_text
+from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.rows.chains import Flags
+from rollcall.replica.facts.rows.reported import CURRENT, FORGOTTEN, JUDGED
 from rollcall.replica.queries import census, holders, losses, pairs, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
+from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, hiding_sharing, unseen_columns
+from rollcall.replica.rules.moves import traced
+from rollcall.replica.rules.world import World
 
 Change = Literal["created", "changed", "gone", "lost", "unknown"]
 CHANGES: tuple[Change, ...] = ("created", "changed", "gone", "lost", "unknown")
@@ -42,7 +44,7 @@ def _suspects(world: World, found: census.Survey) -> census.Census:
     return found.census(rows, _is_suspect(label, census.at_rows(same, claim)))
 
 
-def _is_suspect(label: census.Labels, same: NDArray[np.uint8] | census.Flags) -> census.Flags:
+def _is_suspect(label: census.Labels, same: NDArray[np.uint8] | Flags) -> Flags:
     return np.asarray(
         (label != census.NO_ENTRY) & ((same == 0) | ~np.isin(label, (census.LIVE, census.RESERVED, census.ONCE_PROVEN)))
     )

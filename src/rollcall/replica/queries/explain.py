@@ -3,12 +3,13 @@
 from rollcall.model.requests import Ref
 from rollcall.model.tables import Key, Row, row_fields
 from rollcall.model.views import ClaimView, Explanation
-from rollcall.replica.ledger import identity, proofs, verdicts
-from rollcall.replica.ledger.hashing import hash_text
-from rollcall.replica.ledger.reported import Claim
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.hashing import hash_text
+from rollcall.replica.facts.rows.reported import Claim
 from rollcall.replica.queries import readings, related
 from rollcall.replica.queries.scopes import Scopes, tainted_by, troubles
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.verdicts import identity, verdicts
+from rollcall.replica.rules.world import World
 
 MAX_CLAIMS = 200
 MAX_NAMES = 100

@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from rollcall.model.tables import Key, Row
-from rollcall.replica.ledger import verdicts
-from rollcall.replica.ledger.chains import within
-from rollcall.replica.ledger.column import view
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import view
+from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.queries import census, readings
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
 
 
 class _Address(NamedTuple):

@@ -7,15 +7,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.model.tables import Row
-from rollcall.replica.ledger import absences, left_out, traced, traces, unbinding, unplaced, unsure, verdicts
-from rollcall.replica.ledger.chains import within
-from rollcall.replica.ledger.column import Numbers, view
-from rollcall.replica.ledger.grounds import Promised, blind_to_guests, is_open_to_all
-from rollcall.replica.ledger.hashing import BLANK, hash_keys, hash_texts
-from rollcall.replica.ledger.reported import BINDING, CURRENT, Claim
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import Numbers, view
+from rollcall.replica.columns.hashing import BLANK, hash_keys, hash_texts
+from rollcall.replica.facts.rows.chains import within
+from rollcall.replica.facts.rows.reported import BINDING, CURRENT, Claim, last_mention
 from rollcall.replica.queries import census
 from rollcall.replica.queries.lookups import Lookups
+from rollcall.replica.rules.addresses import unbinding, unplaced
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.grants.grounds import Promised, blind_to_guests, is_open_to_all
+from rollcall.replica.rules.moves import traced, traces
+from rollcall.replica.rules.verdicts import left_out, unsure, verdicts
+from rollcall.replica.rules.world import World
 
 _FEW_HOLDERS = 20
 
@@ -90,7 +93,7 @@ def exports(rows: Lookups) -> list[Claim]:
         if _is_at_rest(rows, volume, travelling, absent):
             attachments = rows.find("attachments", (volume,))
             users = {claim.source.host for claim in attachments if not claim.ending}
-            since = verdicts.last_mention(attachments)
+            since = last_mention(attachments)
             for export in unused:
                 clients = users if is_open_to_all(world, export.row) else world.topology.hosts_named(export.row[2])
                 if users.isdisjoint(clients) and answered(export, since):
@@ -141,7 +144,7 @@ def nowhere(world: World) -> Iterator[str]:
     hypervisors = absences.anywhere(world, "vms")
     if hypervisors.whole() and not hypervisors.unfenced:
         for vm in traced.find(world).vms:
-            if hypervisors.whole(verdicts.last_mention(world.claims.find("vms", (vm,)))):
+            if hypervisors.whole(last_mention(world.claims.find("vms", (vm,)))):
                 yield vm
 
 

@@ -16,17 +16,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.model.tables import Key, unpack_attributes
-from rollcall.replica.ledger import absences, cards, suspects, traced, traces, unplaced, unsure, verdicts, whereabouts
-from rollcall.replica.ledger.chains import Flags, Layer, distinct, layers, within
-from rollcall.replica.ledger.column import Hashes, Numbers, view
-from rollcall.replica.ledger.columns import PARENT_COLUMN, Columns
-from rollcall.replica.ledger.cover import Windows
-from rollcall.replica.ledger.hashing import BLANK, hash_keys, hash_text, mix
-from rollcall.replica.ledger.index import Index
-from rollcall.replica.ledger.reported import BINDING, CURRENT, ENDED
-from rollcall.replica.ledger.state import Source
-from rollcall.replica.ledger.troubles import hiding_sharing
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import Hashes, Numbers, view
+from rollcall.replica.columns.hashing import BLANK, hash_keys, hash_text, mix
+from rollcall.replica.columns.index import Index
+from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.rows import cards
+from rollcall.replica.facts.rows.chains import Flags, Layer, distinct, layers, within
+from rollcall.replica.facts.rows.reported import BINDING, CURRENT, ENDED
+from rollcall.replica.rules.addresses import unplaced
+from rollcall.replica.rules.conflicts.troubles import hiding_sharing
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.cover.cover import Windows
+from rollcall.replica.rules.moves import suspects, traced, traces
+from rollcall.replica.rules.verdicts import unsure, verdicts, whereabouts
+from rollcall.replica.rules.world import World
 
 UNREACHABLE, CLONED = 1, 2  # All that `judge` reads of the source of a claim that stands alone.
 _MIX = np.uint64(0x9E3779B97F4A7C15)

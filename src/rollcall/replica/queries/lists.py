@@ -9,16 +9,16 @@ from rollcall.model.errors import BadInput
 from rollcall.model.requests import Filter, Ref
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, row_key
 from rollcall.model.views import Listing, Reading
-from rollcall.replica.ledger.chains import within
-from rollcall.replica.ledger.column import view
-from rollcall.replica.ledger.columns import Columns
-from rollcall.replica.ledger.hashing import hash_text
-from rollcall.replica.ledger.reported import CURRENT
-from rollcall.replica.ledger.troubles import hiding_sharing, unseen_columns
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.hashing import hash_text
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.rows.chains import Flags, within
+from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.queries import census, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.conflicts.troubles import hiding_sharing, unseen_columns
+from rollcall.replica.rules.world import World
 
 _TRUE = hash_text("true")
 
@@ -73,7 +73,7 @@ def _select(world: World, wanted: Filter) -> census.Census:
     return _each_once(world, chosen)
 
 
-def _fill_in(world: World, found: census.Survey, ours: census.Flags, listed: census.Flags) -> None:
+def _fill_in(world: World, found: census.Survey, ours: Flags, listed: Flags) -> None:
     """Where an agent cannot see the project, its row shows the backup's. So `ours` takes that row's flag."""
     table, rest = found.rest.table, found.rest.only(found.rest.claim >= 0)
     backup = found.backup.astype(np.int64)
@@ -85,7 +85,7 @@ def _fill_in(world: World, found: census.Survey, ours: census.Flags, listed: cen
     ours[rows] = theirs[rows]
 
 
-def _on_another_side(world: World, found: census.Census, ours: census.Flags) -> census.Flags:
+def _on_another_side(world: World, found: census.Census, ours: Flags) -> Flags:
     """What several hosts report shows one of their rows, but is on each of them."""
     table, key = found.table, range(KEY_WIDTH[found.table])
     current = np.flatnonzero(ours & (view(world.claims.status[table]) == CURRENT))
@@ -133,7 +133,7 @@ def _read_all(world: World, found: census.Census) -> list[Reading]:
     return sorted(shown, key=attrgetter("within", "id"))
 
 
-def _having(columns: Columns, table: str, column: str, text: str) -> census.Flags:
+def _having(columns: Columns, table: str, column: str, text: str) -> Flags:
     found = np.zeros(len(columns.keys[table]), np.bool_)
     found[columns.scan(table, COLUMNS[table].index(column), text)] = True
     return found

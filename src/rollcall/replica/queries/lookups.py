@@ -4,12 +4,13 @@ from collections.abc import Callable, Iterable
 from functools import cache, partial
 
 from rollcall.model.tables import Key
-from rollcall.replica.ledger.chains import layers
-from rollcall.replica.ledger.columns import INDEXED
-from rollcall.replica.ledger.hashing import hash_keys
-from rollcall.replica.ledger.reported import Claim
-from rollcall.replica.ledger.state import Provenance, Source
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.hashing import hash_keys
+from rollcall.replica.columns.shelves import INDEXED
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.rows.chains import layers
+from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.state import Provenance
+from rollcall.replica.rules.world import World
 
 
 class Lookups:

@@ -7,13 +7,14 @@ import numpy as np
 
 from rollcall.model.tables import row_fields
 from rollcall.model.views import Losses
-from rollcall.replica.ledger import verdicts
-from rollcall.replica.ledger.column import view
-from rollcall.replica.ledger.decisions.hosts import is_silent
-from rollcall.replica.ledger.hashing import among, hash_text
-from rollcall.replica.ledger.reported import JUDGED
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.hashing import among, hash_text
+from rollcall.replica.decide.operator.hosts import is_silent
+from rollcall.replica.facts.rows.chains import Flags
+from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, readings
+from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
+from rollcall.replica.rules.world import World
 
 MAX_LISTED = 10_000
 
@@ -48,7 +49,7 @@ def _not_live(world: World, table: str, written: Written) -> census.Census:
     return found.only(held_by(world, found, written))
 
 
-def held_by(world: World, found: census.Census, written: Written) -> census.Flags:
+def held_by(world: World, found: census.Census, written: Written) -> Flags:
     """The entries that these hosts had to the last. An address goes with its port."""
     table, claims, held = found.table, world.claims, np.zeros(len(found.label), np.bool_)
     if not (written.hosts or written.sources):
@@ -56,7 +57,7 @@ def held_by(world: World, found: census.Census, written: Written) -> census.Flag
     if table == "ips":
         held[among(found.hashes(world, 2), set(_not_live(world, "ports", written).hashes(world, 0).tolist()))] = True
         return held
-    held[among(found.hashes(world, verdicts.HOST_COLUMN[table]), set(map(hash_text, written.unheard)))] = True
+    held[among(found.hashes(world, HOST_COLUMN[table]), set(map(hash_text, written.unheard)))] = True
     at = np.flatnonzero(found.claim >= 0)
     at = at[np.isin(view(claims.source[table])[found.claim[at]], written.sources)]
     held[at] = [not row.ending or row.ending.why == "retired" for row in claims.at(table, found.claim[at].tolist())]

@@ -9,13 +9,13 @@ from rollcall.model.requests import Goal
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, unpack_attributes
 from rollcall.model.views import Plan, Step
-from rollcall.replica.ledger import verdicts
-from rollcall.replica.ledger.reported import Claim
-from rollcall.replica.ledger.world import World
+from rollcall.replica.facts.rows.reported import Claim
 from rollcall.replica.queries import census, conflicts, readings
 from rollcall.replica.queries import leftovers as left
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.steps import Move, Steps
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
 
 MAX_STEPS = 10_000
 _MAX_NAMED = 100

@@ -7,14 +7,16 @@ from rollcall.model.errors import BadInput
 from rollcall.model.requests import Kind, Ref
 from rollcall.model.tables import KINDS, Key, Row, first_part, row_fields, unpack_attributes
 from rollcall.model.views import Reading, ScopeView, State
-from rollcall.replica.ledger import crossings, dropped, identity, verdicts
-from rollcall.replica.ledger.columns import hash_key
-from rollcall.replica.ledger.reported import Claim
-from rollcall.replica.ledger.troubles import rows_for_holder, unseen_columns
-from rollcall.replica.ledger.volume_names import BY_VOLUME
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.tables import hash_key
+from rollcall.replica.facts.rows import dropped
+from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.volume_names import BY_VOLUME
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.queries.status import host_view
+from rollcall.replica.rules.addresses import crossings
+from rollcall.replica.rules.conflicts.troubles import rows_for_holder, unseen_columns
+from rollcall.replica.rules.verdicts import identity, verdicts
+from rollcall.replica.rules.world import World
 
 TABLE: dict[Kind, str] = {"vm": "vms", "port": "ports", "ip": "ips", "volume": "volumes", "attachment": "attachments"}
 KIND: dict[str, Kind] = {table: kind for kind, table in TABLE.items()}

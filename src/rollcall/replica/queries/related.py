@@ -3,9 +3,9 @@
 from rollcall.model.requests import Ref
 from rollcall.model.tables import Key, Row, row_key
 from rollcall.model.views import Reading
-from rollcall.replica.ledger.columns import PARENT_COLUMN
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.queries import readings
+from rollcall.replica.rules.world import World
 
 
 def of(world: World, reading: Reading) -> list[Ref]:

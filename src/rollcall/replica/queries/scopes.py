@@ -5,14 +5,16 @@ from itertools import chain
 
 from rollcall.model.tables import KINDS
 from rollcall.model.views import ScopeView
-from rollcall.replica.ledger import proofs, tracker, unsure, verdicts
-from rollcall.replica.ledger.cables import UNLISTED
-from rollcall.replica.ledger.cover import Windows
-from rollcall.replica.ledger.spaces import Sample
-from rollcall.replica.ledger.state import Source
-from rollcall.replica.ledger.topology import Subnet
-from rollcall.replica.ledger.troubles import Name, Place, Trouble, places
-from rollcall.replica.ledger.world import World
+from rollcall.replica.facts.fleet.catalogue import Subnet
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.rules.addresses.spaces import Sample
+from rollcall.replica.rules.conflicts.troubles import Name, Place, Trouble, places
+from rollcall.replica.rules.cover.cables import UNLISTED
+from rollcall.replica.rules.cover.cover import Windows
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.moves import tracker
+from rollcall.replica.rules.verdicts import unsure, verdicts
+from rollcall.replica.rules.world import World
 
 UNSURE_GUEST = "a VM may have more ports or attachments than are reported"
 UNFOLLOWED = "the store is still looking for what vanished VMs have left behind: ask again"

@@ -10,8 +10,8 @@ from rollcall.model.errors import BadInput
 from rollcall.model.requests import Ref
 from rollcall.model.tables import COLUMNS, Key
 from rollcall.model.views import MAX_FOUND, Reading
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import readings, related
+from rollcall.replica.rules.world import World
 
 _UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}", re.IGNORECASE)
 _MAC = re.compile(r"([0-9a-f]{2}[:.-]?){5}[0-9a-f]{2}", re.IGNORECASE)

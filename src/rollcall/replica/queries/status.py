@@ -8,12 +8,13 @@ from operator import attrgetter, not_
 from rollcall.model.signed import Generation, contents
 from rollcall.model.tables import COLUMNS, Row, unpack_attributes
 from rollcall.model.views import HostView, Phase, ReplicaView, Status
-from rollcall.replica.control.planner import is_covered, is_settled
-from rollcall.replica.ledger import foreign, proofs, verdicts
-from rollcall.replica.ledger.roll import NEVER, host_status, is_fenced
-from rollcall.replica.ledger.topology import unsure_of
-from rollcall.replica.ledger.world import World
+from rollcall.replica.decide.planner import is_covered, is_settled
+from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.cover.roll import NEVER, host_status, is_fenced
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.verdicts import foreign, verdicts
+from rollcall.replica.rules.world import World
 
 HOSTS_PER_SLICE = 10_000
 MOST_DESCRIBED = 3000  # Hosts that `host_view` describes in one step.

@@ -8,12 +8,14 @@ from rollcall.model.errors import Refused
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.model.views import Step
-from rollcall.replica.ledger import grounds, unbinding, unsure, verdicts
-from rollcall.replica.ledger.columns import PARENT_COLUMN
-from rollcall.replica.ledger.reported import Claim
-from rollcall.replica.ledger.state import Source
+from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.rows.reported import Claim
 from rollcall.replica.queries import conflicts, leftovers
 from rollcall.replica.queries.lookups import Lookups
+from rollcall.replica.rules.addresses import unbinding
+from rollcall.replica.rules.grants import grounds
+from rollcall.replica.rules.verdicts import unsure, verdicts
 
 Move = tuple[Changing, Claim]
 _BY_HAND = {"unassign": "Change the address in the guest or in its network service, or plan to delete one of the VMs."}

@@ -2,15 +2,15 @@
 
 import numpy as np
 
-from rollcall.replica.ledger import dropped
-from rollcall.replica.ledger.chains import within
-from rollcall.replica.ledger.column import view
-from rollcall.replica.ledger.columns import hash_key
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.tables import hash_key
+from rollcall.replica.facts.rows import dropped
+from rollcall.replica.facts.rows.chains import Flags, within
 from rollcall.replica.queries import census
+from rollcall.replica.rules.world import World
 
 
-def among(world: World, found: census.Census) -> census.Flags:
+def among(world: World, found: census.Census) -> Flags:
     claims, table, flags = world.claims, found.table, np.zeros(len(found.label), np.bool_)
     if keys := claims.notes.outdated.get(table):
         hashes = [hash_key(table, (name, *key[1:])) for key in keys for name in claims.names.all(key[0])]

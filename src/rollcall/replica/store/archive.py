@@ -23,16 +23,19 @@ from rollcall.common import heap
 from rollcall.export.threads import map_ahead
 from rollcall.model.tables import COLUMNS, pack_attributes, row_fields, unpack_attributes
 from rollcall.model.views import AuditRecord
-from rollcall.replica.ledger import contradictions, foreign, proofs, ranges
-from rollcall.replica.ledger.chains import within
-from rollcall.replica.ledger.column import Numbers, view
-from rollcall.replica.ledger.reported import JUDGED
-from rollcall.replica.ledger.state import Provenance
-from rollcall.replica.ledger.volume_names import BY_VOLUME
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import Numbers, view
+from rollcall.replica.facts.backup import contradictions
+from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.rows.chains import within
+from rollcall.replica.facts.rows.reported import JUDGED
+from rollcall.replica.facts.rows.state import Provenance
+from rollcall.replica.facts.rows.volume_names import BY_VOLUME
 from rollcall.replica.queries import census, holders, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.readings import VERDICT_COLUMNS, header
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.verdicts import foreign
+from rollcall.replica.rules.world import World
 from rollcall.replica.store import cells, child, pending
 from rollcall.replica.store.unshown import unshown
 

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from rollcall.replica.ledger.columns import Columns
+from rollcall.replica.columns.tables import Columns
 
 _TYPE = pa.large_binary()
 _NOTHING, _QUOTE, _QUOTE_AND_END = (pa.scalar(text, _TYPE) for text in (b"", b'"', b'"\0'))

@@ -24,13 +24,15 @@ from rollcall.replica.control import credit
 from rollcall.replica.control.credit import Credit
 from rollcall.replica.control.inbox import Inbox
 from rollcall.replica.control.node import Node
-from rollcall.replica.control.planner import is_settled
+from rollcall.replica.decide.operator import chores
+from rollcall.replica.decide.planner import is_settled
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.rows.compaction import Compaction
 from rollcall.replica.formats.conversion import Conversion
-from rollcall.replica.ledger import chores, entries, prefetch, snapshot
-from rollcall.replica.ledger.compaction import Compaction
-from rollcall.replica.ledger.world import JUDGED_KEYS, World
+from rollcall.replica.ledger import prefetch, snapshot
 from rollcall.replica.log import revoked
 from rollcall.replica.log.admin import socket_address
+from rollcall.replica.rules.world import JUDGED_KEYS, World
 from rollcall.replica.store import child
 from rollcall.replica.store.feeds import Feeds
 from rollcall.replica.store.inlet import Inlet

@@ -3,7 +3,7 @@
 import numpy as np
 
 from rollcall.replica import native
-from rollcall.replica.ledger.world import World
+from rollcall.replica.rules.world import World
 from rollcall.replica.store import child
 
 _GROWTH_BYTES = 16 << 20  # Of a pool of strings, which is about a quarter of its columns.

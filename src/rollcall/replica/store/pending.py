@@ -4,12 +4,12 @@ import numpy as np
 
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Key
 from rollcall.model.views import ScopeView
-from rollcall.replica.ledger import verdicts
-from rollcall.replica.ledger.chains import within
-from rollcall.replica.ledger.hashing import hash_keys
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.hashing import hash_keys
+from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.queries import census
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
 
 
 def _keys(world: World, table: str) -> list[Key]:

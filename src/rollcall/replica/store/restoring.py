@@ -4,7 +4,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from rollcall.replica.ledger import snapshot
-from rollcall.replica.ledger.world import World
+from rollcall.replica.rules.world import World
 
 
 def _read(path: Path) -> World:

@@ -5,11 +5,11 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 
-from rollcall.replica.control.planner import is_settled
-from rollcall.replica.ledger import tracker
-from rollcall.replica.ledger.world import World
+from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.queries import status
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.moves import tracker
+from rollcall.replica.rules.world import World
 from rollcall.replica.store.driver import is_gathering
 
 SHARE = 1 / 20  # Of the store's time, at most.

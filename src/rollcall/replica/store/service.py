@@ -15,12 +15,16 @@ from rollcall.model.errors import Refused, Revoked, RollcallError, Unavailable
 from rollcall.model.ids import vm_for
 from rollcall.model.protocol.gateway import Turned
 from rollcall.replica.control.node import PROPOSE_AGAIN_S, Done
-from rollcall.replica.ledger import entries, jobs, parts, terms, tracker
-from rollcall.replica.ledger.decisions import lateness
-from rollcall.replica.ledger.decisions.hosts import retirable
-from rollcall.replica.ledger.world import JUDGED_KEYS, World
+from rollcall.replica.decide.operator import lateness
+from rollcall.replica.decide.operator.hosts import retirable
+from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.backup import parts
+from rollcall.replica.facts.requests import terms
 from rollcall.replica.queries import diff, explain, losses, plans, queue, readings, search, status
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.moves import tracker
+from rollcall.replica.rules.world import JUDGED_KEYS, World
 from rollcall.replica.store.driver import PASSES, Driver, is_gathering
 from rollcall.replica.store.scope_counter import FOLLOW_S, ScopeCounter
 from rollcall.replica.store.steps import lasting

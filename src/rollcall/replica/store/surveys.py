@@ -11,9 +11,9 @@ import msgspec
 from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 from rollcall.model.requests import Filter
 from rollcall.model.views import Listing, Problem
-from rollcall.replica.ledger import foreign
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import lists
+from rollcall.replica.rules.verdicts import foreign
+from rollcall.replica.rules.world import World
 from rollcall.replica.store import child
 
 T = TypeVar("T")

@@ -5,10 +5,11 @@ import re
 import numpy as np
 
 from rollcall.model.tables import COLUMNS, Key, gathered, row_fields
-from rollcall.replica.ledger import renumbered, verdicts
-from rollcall.replica.ledger.column import view
-from rollcall.replica.ledger.reported import BINDING, CURRENT, WITNESS
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.column import view
+from rollcall.replica.facts.rows import renumbered
+from rollcall.replica.facts.rows.reported import BINDING, CURRENT, WITNESS
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
 
 Rows = list[dict[str, str]]
 _ROUTER_DEVICES = ("qr-", "qg-", "sg-", "fg-")  # As neutron names them.

@@ -2,7 +2,6 @@
 
 from rollcall.model.requests import QueueQuery
 from rollcall.model.views import QueueItem, QueuePage
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries.queue.hosts import host_items, store_items
 from rollcall.replica.queries.queue.items import Line
 from rollcall.replica.queries.queue.provisions import provision_items
@@ -11,6 +10,7 @@ from rollcall.replica.queries.queue.traces import trace_items
 from rollcall.replica.queries.queue.troubles import Troubles
 from rollcall.replica.queries.queue.unused import leftover_items
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.world import World
 
 _TROUBLES = ("conflict:", "moving:", "like:")  # How the ids of conflicts, moves and their groups begin.
 

@@ -8,13 +8,14 @@ from functools import cache
 import numpy as np
 
 from rollcall.model.views import HostView, QueueItem, ScopeView
-from rollcall.replica.ledger import foreign, proofs, verdicts
-from rollcall.replica.ledger.cables import UNLISTED
-from rollcall.replica.ledger.cover import unknown_rack
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census, explain, status
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
 from rollcall.replica.queries.scopes import UNSURE_GUEST
+from rollcall.replica.rules.cover.cables import UNLISTED
+from rollcall.replica.rules.cover.cover import unknown_rack
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.verdicts import foreign, verdicts
+from rollcall.replica.rules.world import World
 
 MAX_HINTED = 500  # A hint takes some twenty lookups, and thousands of them were most of the queue's time.
 # What an item's commands would do. Some cannot be undone, and the queue may be all that a tired operator reads.

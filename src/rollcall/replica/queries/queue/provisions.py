@@ -3,9 +3,9 @@
 from collections.abc import Iterator
 
 from rollcall.model.views import QueueItem
-from rollcall.replica.ledger import made
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries.queue.items import command, make_item
+from rollcall.replica.rules.grants import made
+from rollcall.replica.rules.world import World
 
 _ADVICE = [
     "What each has reserved stays reserved. One whose VM is reported whole and running clears by itself.",

@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 
 from rollcall.model.views import QueueItem, ScopeView
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
+from rollcall.replica.rules.world import World
 
 _ORPHAN_ADVICE = [
     "Best is to have another agent serve them as their registrar: this item then clears by itself.",

@@ -4,11 +4,11 @@ from collections.abc import Iterator
 from itertools import islice
 
 from rollcall.model.views import QueueItem, ScopeView
-from rollcall.replica.ledger import traced, traces
-from rollcall.replica.ledger.reported import Claim
-from rollcall.replica.ledger.world import World
+from rollcall.replica.facts.rows.reported import Claim
 from rollcall.replica.queries import leftovers, plans
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
+from rollcall.replica.rules.moves import traced, traces
+from rollcall.replica.rules.world import World
 
 _ADVICE = "Each was deleted unseen, or is between two hosts. One that arrives clears by itself."
 _WITH_PLAN = "Once you know that they are gone, the plan removes these records. `abandon` gives one up and keeps them."

@@ -7,17 +7,20 @@ from operator import itemgetter
 from rollcall.model.requests import Like
 from rollcall.model.tables import Key, Row
 from rollcall.model.views import QueueItem, ScopeView
-from rollcall.replica.ledger import cards, flights, verdicts
-from rollcall.replica.ledger.columns import PARENT_COLUMN
-from rollcall.replica.ledger.reported import JUDGED, Claim
-from rollcall.replica.ledger.troubles import PARENT_TABLE, Name, Place, places
-from rollcall.replica.ledger.world import World
+from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.facts.rows import cards
+from rollcall.replica.facts.rows.reported import JUDGED, Claim
 from rollcall.replica.queries import conflicts, plans, readings
 from rollcall.replica.queries.conflicts import Cause
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.queue.items import Line, blocking, command, make_item, some
 from rollcall.replica.queries.scopes import scope_of
 from rollcall.replica.queries.steps import Steps
+from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, Name, Place, places
+from rollcall.replica.rules.moves import flights
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
+from rollcall.replica.rules.world import World
 
 MOST_APART = 10  # More of one class than this are one item.
 MOST_SIDES = 10  # That get a command each.
@@ -211,5 +214,5 @@ def _in_the_backup(world: World, table: str, key: Key) -> list[str]:
     elif table == "ips":
         places = [f"on port {row[2]}" for row in world.backup.find(table, key) if row[2]]
     else:
-        places = [f"on {row[verdicts.HOST_COLUMN[table]]}" for row in world.backup.find(table, key)]
+        places = [f"on {row[HOST_COLUMN[table]]}" for row in world.backup.find(table, key)]
     return [f"The backup has it {some(places)}."] if places else []

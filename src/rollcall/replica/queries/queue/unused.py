@@ -3,11 +3,11 @@
 from collections.abc import Iterator
 
 from rollcall.model.views import QueueItem
-from rollcall.replica.ledger.world import World
 from rollcall.replica.queries import census, leftovers
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.queue.items import command, make_item
 from rollcall.replica.queries.steps import Steps
+from rollcall.replica.rules.world import World
 
 
 def leftover_items(world: World) -> Iterator[QueueItem]:

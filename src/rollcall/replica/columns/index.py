@@ -1,0 +1,104 @@
+"""From a 64-bit hash to row numbers: a hash table whose buckets are chains of rows, newest first.
+
+Adding rows costs the same for each, however many came before. Callers that answer for one resource compare the real
+strings as well.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rollcall.replica import native
+from rollcall.replica.columns.column import Column, Hashes, Numbers, view
+
+_FEW = 16  # Python follows this many chains as soon as the kernel does.
+_KEEP_ALL = 1  # No text is known to have this hash.
+
+
+class Chains(NamedTuple):
+    heads: Column
+    links: Column
+    shift: int  # From a key to its bucket.
+
+    @staticmethod
+    def for_keys(count: int) -> "Chains":
+        bits = max(count, 2).bit_length()
+        return Chains(Column("I", 1 << bits), Column("I"), 64 - bits)
+
+
+class Index:
+    """Its chains may also hold rows beyond the end of `keys`, which threads are adding. No search finds those."""
+
+    def __init__(self, keys: Column) -> None:
+        self.keys, self.chains = keys, Chains.for_keys(len(keys))
+
+    @staticmethod
+    def of(hashes: Hashes) -> "Index":
+        (keys := Column("Q")).extend(hashes)
+        index, count = Index(keys), len(hashes)
+        index.chains.links.grow(count)
+        native.run("clear_heads", len(index.chains.heads), *index._chains(), grain=16 * native.ROWS_PER_GRAIN)
+        native.run("link_rows", count, *index._chains(), 0, _KEEP_ALL, grain=count)
+        return index
+
+    def find(self, hashed: int) -> list[int]:
+        """Oldest first."""
+        heads, chained, shift = self.chains
+        keys, links, found, seen = self.keys.cells, chained.cells, [], len(self.keys)
+        link = heads.cells[hashed >> shift]
+        while link > seen:
+            link = links[link - 1]
+        while link:
+            if keys[link - 1] == hashed:
+                found.append(link - 1)
+            link = links[link - 1]
+        found.reverse()
+        return found
+
+    def find_all(self, wanted: Hashes) -> Numbers:
+        """The rows with any of these keys, in no order, and some perhaps twice."""
+        found, rows = [], self.newest(wanted) if len(wanted) > _FEW else None
+        while rows is not None and len(rows := rows[rows >= 0]) > _FEW:
+            found.append(rows)
+            rows = self.before(rows)
+        rest = wanted if rows is None else view(self.keys)[rows]
+        return np.concatenate([*found, np.array([row for key in rest.tolist() for row in self.find(key)], np.int64)])
+
+    def newest(self, wanted: Hashes) -> Numbers:
+        """For each key its last row, or -1."""
+        return self._find(np.ascontiguousarray(wanted, np.uint64), 0)
+
+    def before(self, rows: Numbers | slice) -> Numbers:
+        """For each row the one before it with the same key, or -1."""
+        return self._find(view(self.keys)[rows], view(self.chains.links)[: len(self.keys)][rows])
+
+    def tally(self, marks: NDArray[np.uint8], plain: int) -> NDArray[np.uint8]:
+        """For each row the marks of all with its key, and four bits higher those that two have. A crowd gets 255.
+        A row whose mark is `plain` counts for the others, and gets only its own."""
+        if marks.shape != (len(self.keys),):
+            raise ValueError(f"{marks.shape} marks for {len(self.keys)} rows")
+        marks, tallies = np.ascontiguousarray(marks, np.uint8), np.empty(len(marks), np.uint8)
+        native.run("tally_marks", len(marks), *self._chains(), self.keys.address, 0, marks, plain, tallies)
+        return tallies
+
+    def match(self, wanted: Hashes, marks: NDArray[np.uint8], skip: int) -> tuple[NDArray[np.int32], NDArray[np.bool_]]:
+        """As `newest`, and for each row whether it was found. A key whose mark is `skip` finds nothing."""
+        if marks.shape != wanted.shape:
+            raise ValueError(f"{marks.shape} marks for {wanted.shape} keys")
+        wanted, marks = np.ascontiguousarray(wanted, np.uint64), np.ascontiguousarray(marks, np.uint8)
+        rows, met = np.empty(len(wanted), np.int32), np.zeros(len(self.keys), np.bool_)
+        native.run("match_rows", len(wanted), *self._chains(), wanted, 0, marks, skip, rows, met)
+        return rows, met
+
+    def _find(self, wanted: Hashes, starts: NDArray[np.uint32] | int) -> Numbers:
+        rows = np.empty(len(wanted), np.int64)
+        native.run("find_rows", len(wanted), *self._chains(), wanted, starts, rows)
+        return rows
+
+    def _chains(self) -> tuple[int, ...]:
+        return self.fields(self.chains)
+
+    def fields(self, chains: Chains) -> tuple[int, ...]:
+        """The kernel's `Chains`."""
+        return self.keys.address, chains.heads.address, chains.links.address, chains.shift, len(self.keys)

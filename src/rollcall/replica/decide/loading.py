@@ -1,0 +1,46 @@
+"""Taking in a backup, part by part, and dropping the one before it."""
+
+from rollcall.model import requests
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.backup import parts
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.verdicts import left_out
+from rollcall.replica.rules.world import World
+
+
+def _finish(world: World) -> None:
+    world.backup.finish()
+    left_out.hold_again(world)
+
+
+def change_backup(world: World, order: requests.Rebuild) -> None:
+    state = world.state
+    if parts.continues(state, order):
+        state.backup_read_as = state.backup
+    else:
+        state.backup_read_as = ""
+        absences.keep_releases(world)
+        world.backup.clear()
+        world.backup.foresee(order.rows)
+        world.claims.columns.foresee({table: rows * 9 // 8 for table, rows in order.rows.items()})  # Some come twice.
+    state.backup, state.backup_index = order.backup, state.index
+    state.backup_parts = 1 if requests.is_being_read(order.backup) else order.parts
+    state.backup_missing = set(range(state.backup_parts + bool(state.backup_read_as))) - world.backup.parts.keys()
+    if not state.backup_missing:
+        _finish(world)
+    world.backup_changed()
+
+
+def add(world: World, part: entries.BackupPart) -> None:
+    state = world.state
+    if (is_last := part == parts.last_part(state)) or parts.wanted(state, part.backup, part.number):
+        if requests.is_being_read(state.backup):
+            state.backup_missing.update(range(state.backup_parts, part.number + 2))
+            state.backup_parts = max(state.backup_parts, part.number + 2)
+        if not is_last:
+            world.backup.add(part.number, part.block)
+        state.backup_missing.remove(part.number)
+        if not state.backup_missing:
+            _finish(world)
+            world.backup_changed()
+    world.effects.finished.append(entries.part_id(part.backup, part.number))

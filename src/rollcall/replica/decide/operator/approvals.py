@@ -1,0 +1,36 @@
+"""Starting an approved plan."""
+
+from rollcall.model import requests
+from rollcall.model.actions import MAY_KEEP_A_SIDE
+from rollcall.model.errors import Refused
+from rollcall.model.signed import Approval, contents
+from rollcall.model.views import Progress
+from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
+from rollcall.replica.decide.plans import runs
+from rollcall.replica.facts.plans import Run
+from rollcall.replica.rules.world import World
+
+MAX_RUNS = 1000
+
+
+def apply_plan(world: World, what: requests.Apply) -> Result:
+    need_rebuild(world)
+    state = world.state
+    steps = [contents(signed, Approval) for signed in what.approvals]
+    plan, length = (steps[0].plan, steps[0].steps and len(steps)) if steps else ("", 0)
+    if not steps or any((step.plan, step.step, step.steps) != (plan, n, length) for n, step in enumerate(steps)):
+        raise Refused("The approvals are not all the steps of one plan, in order.", code="bad-plan")
+    if not length and any(step.action in MAY_KEEP_A_SIDE for step in steps):
+        message = "An older release signed this plan, and left out what must stay."
+        raise Refused(message, code="bad-plan", next_step="Draft and approve it with this release's `rollcall`.")
+    if any(step.generation != state.generation for step in steps):
+        raise Refused("The plan is of another generation.", code="plan-lapsed", next_step="Draft it again.")
+    if plan in state.runs:
+        raise Refused("This plan has been applied already.", code="plan-used", next_step="Draft it again.")
+    for old in [name for name, run in state.runs.items() if run.progress.state != "running"][:-MAX_RUNS]:
+        del state.runs[old]
+    progress = Progress(plan=plan, state="running", done=0, steps=len(steps))
+    run = state.runs[plan] = Run(progress, what.approvals, what.side_by_side, began=state.index)
+    runs.advance(world, run)
+    actions = [f"{step.action} {step.resource} on {step.host}" for step in steps]
+    return f"Applied plan {plan[:16]}: {name_some(actions)}", len(steps)

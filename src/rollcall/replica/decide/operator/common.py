@@ -1,0 +1,17 @@
+"""What all decisions share."""
+
+from rollcall.model.errors import Refused
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
+
+Result = tuple[str, int]  # A summary, and how many things it concerned.
+
+
+def name_some(names: list[str]) -> str:
+    return ", ".join(names[:50]) + (f" and {len(names) - 50} more" if len(names) > 50 else "")
+
+
+def need_rebuild(world: World) -> None:
+    if obstacle := proofs.open_for_business(world):
+        raise Refused(f"Not yet: {verdicts.why_not_counting(world)}.", code=obstacle.code, next_step=obstacle.next_step)

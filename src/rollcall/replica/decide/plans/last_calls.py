@@ -1,0 +1,37 @@
+"""The roll call before a step of a plan: its witnesses must have answered since the step's turn came.
+
+Steps that run side by side share one call, for a few seconds.
+"""
+
+from rollcall.replica.facts import clock
+from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.plans import LastCall
+from rollcall.replica.rules.grants.grounds import Witnesses
+from rollcall.replica.rules.world import World
+
+FRESH_S = 5.0  # From the first step that a call has let pass.
+PATIENCE_S = 60.0  # A step that has waited this long lapses.
+
+
+def awaited(world: World, call: LastCall, witnesses: Witnesses, *, everyone: bool) -> str:
+    """Call those who have yet to answer, and name one. With `everyone`, one call serves many steps."""
+    state, windows = world.state, witnesses.windows
+    if silent := windows.missing + windows.attested:
+        call.index = 0  # The others' answers will be old by the time that it is back.
+        return silent[0]
+    if not call.index or (call.used_at is not None and clock.now(state) > call.used_at + FRESH_S):
+        call.index, call.used_at = state.index, None
+    if windows.answered(call.index - 1):
+        call.used_at = clock.now(state) if call.used_at is None else call.used_at
+        return ""
+    sources = sorted(filter(None, map(world.topology.agent, witnesses.hosts or ())), key=lambda source: source.round)
+    if state.round < call.index:
+        uncalled = [source.host for source in sources if source.called < call.index]
+        sessions.call(world, None if everyone or witnesses.hosts is None else uncalled)
+    return sources[0].host if sources else "every host"
+
+
+def is_pausing(world: World, host: str) -> bool:
+    """It is connected, and is likely to answer again soon."""
+    source = world.topology.agent(host)
+    return bool(source and source.session and not source.reachable)

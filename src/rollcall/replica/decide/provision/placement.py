@@ -1,0 +1,311 @@
+"""The leader's choices for each waiting job: whom to call, where to place it, which address, and when to give up."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import chain
+from random import Random
+
+from rollcall.model.requests import Provision
+from rollcall.model.tables import ANY_NETWORK, unpack_attributes
+from rollcall.replica.decide.provision import inherited
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.fleet.catalogue import Subnet
+from rollcall.replica.facts.requests.state import Choice, Job
+from rollcall.replica.rules.cover.cables import STORM
+from rollcall.replica.rules.cover.roll import ANSWERING, FRESH, LOST
+from rollcall.replica.rules.grants import made, proofs
+from rollcall.replica.rules.grants.proofs import Obstacle
+from rollcall.replica.rules.world import World
+
+PATIENCE_S = 10.0  # How long a request waits out something that is likely to pass, once the store has caught up.
+LONGEST_WAIT_S = 120.0  # And for a backlog or a roll call. An agent that cannot answer turns blind or silent sooner.
+STALL_S = 0.25  # A longer pause between two plans is the store's own, and costs no request its patience.
+PROBE_S = 0.7  # How long a chosen host has to answer before another is called as well.
+RETRY_S = 0.5  # A proposal that has not been applied by then is made again.
+LOOK_AGAIN_S = 0.1  # The longest that a waiting job goes unchecked, unless there are many.
+# With many, the leader has these pauses for each, so that they take a tenth of its thread at most.
+PAUSE_PER_LOOK_S, PAUSE_PER_JOB_S = 0.002, 0.00006
+FEW_JOBS = 100  # Of more, one plan looks at this many or a tenth.
+STALE_S = 30.0  # A job that has been interrupted for this long is refused, since its caller has gone.
+MOST_CHOICES = 32  # With more under way, requests do better to share the planner's calls.
+_RANDOM_TRIES = 200
+_SWEEP_STEP = 1000
+
+
+@dataclass(slots=True)
+class Calls:
+    """Who must answer a call later than which index. Requests share rounds."""
+
+    hosts: dict[str, int] = field(default_factory=dict)
+    everyone: int = -1
+
+    def want(self, obstacle: Obstacle) -> None:
+        if obstacle.call is None:
+            self.everyone = max(self.everyone, obstacle.after)
+        for host in obstacle.call or ():
+            self.hosts[host] = max(self.hosts.get(host, 0), obstacle.after)
+
+
+@dataclass(slots=True)
+class Draft:
+    since: float
+    state: tuple[int, int] = (0, -1)  # The job's (asked, tries) when it was last looked at.
+    look_at: float = 0  # It is left alone until then, unless those whom it has called answer first.
+    calls: Calls | None = None  # Those still to answer, if it waits for any.
+    hosts: list[str] = field(default_factory=list)  # Chosen and called.
+    chosen_at: float = 0
+    sweeps_from: int | None = None  # Where its search for an address began, until that ends.
+    placed_at: float = 0  # When it was first seen with a host.
+
+
+@dataclass(slots=True)
+class _Sweep:
+    """Goes round a subnet's addresses, a step at a time. All requests share it, so that none searches them alone."""
+
+    seen: int = 0  # How many it has looked at,
+    found: int = 0  # and had when one was last free.
+
+    def left(self, began: int, size: int) -> int:
+        return max(0, max(began, self.found) + size - 1 - self.seen)
+
+    def places(self, began: int, size: int) -> Iterator[int]:
+        for _ in range(min(self.left(began, size), _SWEEP_STEP)):
+            self.seen += 1
+            yield 1 + (self.seen - 1) % (size - 1)
+        if size and not self.left(began, size):
+            yield 0  # The first address comes last: routers favour it.
+
+
+def _answered(world: World, calls: Calls) -> bool:
+    """Strikes off the hosts that have answered, so that each costs about one look."""
+    while calls.hosts:
+        host, after = calls.hosts.popitem()
+        source = world.topology.agent(host)
+        if source and source.reachable and source.round <= after:
+            calls.hosts[host] = after
+            return False
+    return calls.everyone < 0 or world.cover.progress().round > calls.everyone
+
+
+def _waits_its_turn(world: World, job: Job) -> bool:
+    """Its create is queued at an agent that answers, which is no interruption."""
+    source = world.topology.agent(job.host) if job.orders and not job.doubt else None
+    if not (source and source.reachable):
+        return False
+    return any(task.vm == job.request.vm and task.intent == "awaited" for task in source.tasks)
+
+
+def _would_refuse(world: World, host: str, subnet: Subnet) -> bool:
+    attributes = world.topology.hosts[host].row.attributes
+    networks = unpack_attributes(attributes).get("creates_on") if "creates_on" in attributes else None
+    return networks not in (None, ANY_NETWORK) and f" {subnet.row.network} " not in f" {networks} "
+
+
+def _new_draft(world: World, vm: str, now: float) -> Draft:
+    """A job that came with a choice needs the planner only if that fails, or takes long."""
+    if not (choice := world.state.choices.get(vm)):
+        return Draft(now)
+    job = world.state.jobs[vm]
+    return Draft(now, (job.asked, job.tries), now + LOOK_AGAIN_S, hosts=[choice.host], chosen_at=now)
+
+
+class Placement:
+    def __init__(self, random: Random) -> None:
+        self._random = random
+        self._drafts: dict[str, Draft] = {}
+        self._sweeps: dict[str, _Sweep] = {}  # By subnet, if it is large.
+        self._silent_since: dict[str, float] = {}
+        self._backlog, self._planned_at, self._next_plan_at = 0, 0.0, 0.0
+        self._busy_at = -PATIENCE_S  # When the store was last working through a backlog, or held up.
+
+    def note_silence(self, world: World, now: float) -> None:
+        """Hosts that have reported and are not reachable now may be only reconnecting."""
+        self._silent_since = {host: self._silent_since.get(host, now) for host in world.cover.roll().marked(LOST)}
+
+    def _note_backlog(self, world: World, now: float) -> None:
+        roll = world.cover.roll()
+        backlog = len(world.state.backup_missing) + roll.owing + roll.count(FRESH)
+        if backlog < self._backlog or now > self._planned_at + STALL_S:
+            self._busy_at = now
+        self._backlog, self._planned_at = backlog, now
+
+    def plan(self, world: World, now: float, calls: Calls) -> list[entries.Planned]:
+        if jobs := world.state.jobs:
+            self._note_backlog(world, now)
+        if len(jobs) > FEW_JOBS and now < self._next_plan_at:
+            return []
+        looks = max(FEW_JOBS, len(jobs) // 10)
+        self._drafts = {vm: self._drafts.get(vm) or _new_draft(world, vm, now) for vm in jobs}
+        planned: list[entries.Planned] = []
+        for vm, draft in self._drafts.items():
+            job = jobs[vm]
+            if job.host and (not draft.placed_at or _waits_its_turn(world, job)):
+                draft.placed_at = now
+            if looks and job.doubt and now >= draft.look_at:
+                looks -= 1
+                draft.look_at, draft.calls = now + max(LOOK_AGAIN_S, PAUSE_PER_LOOK_S * len(jobs)), None
+                planned += [entries.Confirm(vm)] if made.next_step(world, job) else []
+            elif looks and not (job.orders or job.doubt) and self._is_due(world, job, draft, now):
+                looks -= 1
+                planned += self._look_at(world, job, draft, now, calls)
+            if not job.orders and draft.calls:
+                calls.everyone = max(calls.everyone, draft.calls.everyone)
+        self._next_plan_at = now + PAUSE_PER_JOB_S * len(jobs) if looks else now
+        return planned
+
+    def choose(self, world: World, request: Provision) -> Choice | None:
+        """On any replica, before the request is logged. None unless all that it lacks is a call of a few hosts."""
+        state = world.state
+        if not state.has_settled or state.awaits_vouching or len(state.choices) >= MOST_CHOICES:
+            return None
+        job = Job(request, [], 0, state.generation)
+        if inherited.possible_holders(world, job) is not None or proofs.may_no_longer_be_shared(world, request):
+            return None
+        if inherited.may_be_between_hosts(world, job):
+            return None
+        if proofs.foreign_backup(world) or isinstance(grant := proofs.check_request(world, job), list):
+            return None
+        if inherited.is_any_unheard(world):  # The registrar's answer may yet bring a binding to its port.
+            return None
+        if state.cold_before_loss:  # An answer may yet name a host that the lost history has used.
+            return None
+        if not all(each.is_sure for each in world.spaces.possible_neighbours(grant.subnet)):
+            return None  # Only the planner waits for their proofs.
+        if request.host and proofs.check_host(world, grant.subnet, request.host, job, wary=True):
+            return None
+        hosts = [request.host] if request.host else self._choose_host(world, grant.subnet, job, [])
+        if not hosts or not isinstance(ip := self._address(world, grant, job, Draft(0)), str):
+            return None
+        job.asked, calls = state.index, Calls({hosts[0]: 0})
+        for obstacle in found if isinstance(found := proofs.check_request(world, job), list) else ():
+            calls.want(obstacle)
+        call = [host for host in calls.hosts if world.topology.answers(host)]
+        return Choice(hosts[0], ip, call) if calls.everyone < 0 else None
+
+    def _is_due(self, world: World, job: Job, draft: Draft, now: float) -> bool:
+        """Checking every waiting job after every input would cost the most just when the leader is behind."""
+        if draft.state != (job.asked, job.tries) or now >= draft.look_at:
+            return True
+        return draft.calls is not None and _answered(world, draft.calls)
+
+    def _look_at(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> list[entries.Planned]:
+        draft.state, own = (job.asked, job.tries), Calls()
+        if entry := self._step(world, job, draft, now, own):
+            draft.look_at, draft.calls = now + RETRY_S, None
+            return [entry]
+        for host, after in own.hosts.items():
+            calls.hosts[host] = max(calls.hosts.get(host, 0), after)
+        draft.calls = None if _answered(world, own) else own
+        longest_s = max(LOOK_AGAIN_S, PAUSE_PER_LOOK_S * len(self._drafts))
+        pause_s = min((now - draft.since) / 4, longest_s) if draft.calls is None else longest_s
+        draft.look_at = now + pause_s if draft.sweeps_from is None else now
+        calls.everyone = max(calls.everyone, own.everyone)
+        return []
+
+    def _step(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> entries.Planned | None:
+        request = job.request
+        if job.host and (now > (draft.placed_at or now) + STALE_S or job.generation != world.state.generation):
+            interrupted = Obstacle("interrupted", f"A fault interrupted the work on {job.host}", "Try again.")
+            return entries.Refuse(request.vm, job.asked, job.tries, interrupted.problem())
+        misfit = (None if job.host else proofs.foreign_backup(world)) or proofs.doubt_of_sharing(world, job)
+        grant = [misfit] if misfit else proofs.check_request(world, job)
+        obstacles = grant if isinstance(grant, list) else []
+        subnet = world.topology.subnet(request.subnet)
+        if subnet and all(obstacle.call != () for obstacle in obstacles):
+            host = self._host(world, subnet, job, draft, now, calls)
+            ip = (
+                "" if isinstance(grant, list) or isinstance(host, Obstacle) else self._address(world, grant, job, draft)
+            )
+            obstacles += [choice for choice in (host, ip) if isinstance(choice, Obstacle)]
+            if not obstacles:
+                return entries.Reserve(request.vm, job.asked, job.tries, str(host), str(ip))
+        lasting = [obstacle for obstacle in obstacles if not self._may_pass(world, obstacle, now)]
+        called = all(obstacle.call != () for obstacle in obstacles)
+        outwaited = not called and draft.sweeps_from is None and now > max(draft.since, self._busy_at) + PATIENCE_S
+        if lasting or outwaited or now > draft.since + LONGEST_WAIT_S:
+            return entries.Refuse(request.vm, job.asked, job.tries, (lasting or obstacles)[0].problem())
+        for obstacle in obstacles:
+            calls.want(obstacle)
+        return None
+
+    def _may_pass(self, world: World, obstacle: Obstacle, now: float) -> bool:
+        if obstacle.passing or not obstacle.hosts:
+            return obstacle.passing
+        early = (
+            not world.state.has_settled and world.cover.awaits_reports()
+        )  # Any of them may place a host or add a subnet.
+        return early or all(self._due_back(world, host, now) for host in obstacle.hosts)
+
+    def _due_back(self, world: World, host: str, now: float) -> bool:
+        if not (source := world.topology.agent(host)):
+            return host in (STORM, ANSWERING)
+        if source.stage not in ("silent", "lapsed"):
+            return True
+        return bool(source.last_report) and now < self._silent_since.get(host, now) + PATIENCE_S
+
+    def _host(self, world: World, subnet: Subnet, job: Job, draft: Draft, now: float, calls: Calls) -> str | Obstacle:
+        """A host that has room, and has answered since the request came."""
+        if fixed := job.request.host or (job.host if job.exported else ""):
+            obstacle = proofs.check_host(world, subnet, fixed, job, wary=True)
+            return obstacle or proofs.answering(world, fixed, "hypervisor", job.asked) or fixed
+        draft.hosts = [host for host in draft.hosts if not proofs.check_host(world, subnet, host, job, wary=True)]
+        if not draft.hosts or now > draft.chosen_at + PROBE_S:
+            draft.chosen_at = now
+            draft.hosts += self._choose_host(world, subnet, job, draft.hosts)
+        obstacle = None
+        for host in draft.hosts:
+            if not (obstacle := proofs.answering(world, host, "hypervisor", job.asked)):
+                return host
+            calls.want(obstacle)
+        if obstacle:
+            return obstacle
+        reach = world.cover.racks(subnet.racks) if subnet.racks else world.cover.everyone()
+        size = f"{job.request.vcpus} vcpus and {job.request.ram_mb} MiB"
+        message = f"No reachable, fenced hypervisor that subnet {subnet.name} reaches has {size} free"
+        passing = any(self._due_back(world, host, now) for host in reach.missing)
+        return Obstacle("no-room", message, "Ask for less, or choose another subnet.", reach.missing, passing)
+
+    def _choose_host(self, world: World, subnet: Subnet, job: Job, tried: list[str]) -> list[str]:
+        """Random choices spread the load, and keep requests that are planned together apart."""
+        racks, last_resort = list(subnet.racks or world.topology.racks), list[str]()
+        at = self._random.randrange(len(racks)) if racks else 0
+        for rack in racks[at:] + racks[:at]:
+            hosts = list(world.topology.racks.get(rack, ()))
+            while hosts:  # A shuffle that stops at the first to fit.
+                host, hosts[place] = hosts[place := self._random.randrange(len(hosts))], hosts[-1]
+                hosts.pop()
+                if host in tried or ((refuses := _would_refuse(world, host, subnet)) and (last_resort or tried)):
+                    continue
+                if not proofs.check_host(world, subnet, host, job, wary=True):
+                    if not refuses:
+                        return [host]
+                    last_resort = [host]  # Its refusal says what to change.
+        return last_resort
+
+    def _address(self, world: World, grant: proofs.Grant, job: Job, draft: Draft) -> str | Obstacle:
+        if job.request.ip:
+            return job.request.ip
+        subnet, spans = grant.subnet, grant.supply.spans
+        left = [binding.row[1] for binding in world.claims.bindings_to(proofs.port_id(job.request.vm))]
+        for ip in filter(None, (job.ip, *left)):  # An earlier try or request may have bound one already.
+            if ranges.holds(spans, ip) and not proofs.check_address(world, subnet, ip, job):
+                return ip
+        size = ranges.size(spans)
+        guesses = (self._random.randrange(1, size) for _ in range(_RANDOM_TRIES if size > 64 else 0))
+        sweep = self._sweeps.setdefault(subnet.name, _Sweep()) if size > _SWEEP_STEP else _Sweep()
+        began = sweep.seen if draft.sweeps_from is None else draft.sweeps_from
+        places = chain(guesses if draft.sweeps_from is None else (), sweep.places(began, size))
+        draft.sweeps_from = None
+        for place in places:
+            ip = ranges.nth(spans, place)
+            if proofs.is_unnamed(world, subnet, ip, job):
+                sweep.found = sweep.seen
+                return ip
+        if sweep.left(began, size):
+            draft.sweeps_from = began
+            message = f"The search for a free address of subnet {subnet.name} has not ended"
+            return Obstacle("subnet-blocked", message, "Try again, or name an address.", passing=True)
+        passing = any(key[0] in world.spaces.mates(subnet) for key in world.reserved.addresses)
+        next_step = "Release reserved addresses (`rollcall release`), or add a range (`rollcall subnet add`)."
+        return Obstacle("subnet-full", f"Subnet {subnet.name} has no free address", next_step, passing=passing)

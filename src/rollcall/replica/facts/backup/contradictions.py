@@ -1,0 +1,44 @@
+"""Two rows of the backup for one host or subnet become one that claims no more than both do, in any order."""
+
+from rollcall.model.tables import pack_attributes, unpack_attributes
+from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.fleet.rows import HostRow, SubnetRow
+
+NO_POOL = "none"  # It holds no address, whereas no value would allow any.
+
+
+def safer_host(one: HostRow, other: HostRow) -> HostRow:
+    """A host of no kind, or in no rack, is waited for in all."""
+    fields = map(_agreed, one[:-1], other[:-1])
+    return HostRow._make([*fields, pack_attributes(_either(one.attributes, other.attributes))])
+
+
+def safer_subnet(one: SubnetRow, other: SubnetRow) -> SubnetRow:
+    if one == other:
+        return one
+    spans = ranges.common(allowed(one), allowed(other)) if one.network == other.network else []
+    attributes = _either(one.attributes, other.attributes) | {
+        "allocation_pools": spell_pools(spans),
+        "gateway_ip": " ".join(sorted({*ranges.gateways(one), *ranges.gateways(other)})),
+        "cidrs": " ".join(sorted({cidr for row in (one, other) for cidr in (row.cidr, *ranges.listed(row, "cidrs"))})),
+    }
+    agreed = _agreed(one.racks, other.racks), _agreed(one.registrar, other.registrar)
+    network, cidr = max(one.network, other.network), max(one.cidr, other.cidr)
+    return SubnetRow(one.subnet, network, cidr, *agreed, pack_attributes(attributes))
+
+
+def spell_pools(spans: list[range]) -> str:
+    return " ".join(f"{ranges.spell(span.start)}-{ranges.spell(span.stop - 1)}" for span in spans) or NO_POOL
+
+
+def allowed(row: SubnetRow) -> list[range]:
+    whole, pools = [ranges.usable(row.cidr)], ranges.pools(row)
+    return whole if pools is None else ranges.common(whole, pools)
+
+
+def _agreed(one: str, other: str) -> str:
+    return one if one == other else ""
+
+
+def _either(*packed: str) -> dict[str, str]:
+    return dict(sorted(pair for each in packed for pair in unpack_attributes(each).items()))

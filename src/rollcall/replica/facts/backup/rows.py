@@ -1,0 +1,121 @@
+"""The backup's rows. They never meet agents' rows in one table, so they cannot overwrite one.
+
+Its parts are indexed as they come, but no row of it can be read until all are in.
+"""
+
+from itertools import chain
+
+import msgspec
+import numpy as np
+
+from rollcall.model.tables import COLUMNS, Key, Row
+from rollcall.replica import native
+from rollcall.replica.columns.column import Numbers
+from rollcall.replica.columns.index import Index
+from rollcall.replica.columns.intake import DISTINCT, ROWS_WITH, Intake, Parcel, Pick
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.fleet.rows import HostRow, SubnetRow
+from rollcall.replica.facts.fleet.topology import Topology
+
+_HOLDERS = [Pick(DISTINCT, table, COLUMNS[table].index("host")) for table in ("vms", "ports", "volumes", "attachments")]
+_PICKS = Pick(ROWS_WITH, "hosts"), Pick(ROWS_WITH, "subnets"), *_HOLDERS
+_summaries = msgspec.msgpack.Decoder(tuple[list[HostRow], list[SubnetRow], list[str], list[str], list[str], list[str]])
+
+
+class _Coming:
+    """Columns that nothing reads yet."""
+
+    def __init__(self, parts: dict[int, bytes]) -> None:
+        self.columns = Columns()
+        self.intake = Intake(self.columns, _PICKS)
+        self.parcels: dict[int, Parcel] = {number: self.intake.expect([part]) for number, part in parts.items()}
+        self._survey: tuple[native.Errand, np.ndarray] | None = None
+
+    def expect(self, number: int, block: bytes) -> None:
+        if self._survey:  # The entry that was to finish it has been void.
+            self._survey[0].wait()
+            self._survey = None
+        self.parcels[number] = self.intake.expect([block])
+
+    def survey(self) -> tuple[native.Errand, np.ndarray]:
+        """Once every part is in the columns."""
+        if not self._survey:
+            self.columns.reveal_all()
+            self._survey = (errand := native.Errand()), self.columns.find_places(errand)
+            errand.start()
+        return self._survey
+
+
+class Backup:
+    def __init__(self, topology: Topology) -> None:
+        self._topology = topology
+        self.columns = Columns()
+        self.telling: Numbers = np.zeros(0, np.int64)  # Addresses that show all its subnets, and where they have ports.
+        self.parts: dict[int, bytes] = {}  # Those that are saved, until all are.
+        self._coming: _Coming | None = None
+
+    def expect(self, number: int, block: bytes) -> None:
+        """This part may be about to be added."""
+        coming = self._coming = self._coming or _Coming(self.parts)
+        if number not in coming.parcels:
+            coming.expect(number, block)
+
+    def foresee(self, rows: dict[str, int]) -> None:
+        if rows:
+            self._coming = self._coming or _Coming(self.parts)
+            self._coming.columns.foresee(rows)
+
+    def pump(self) -> None:
+        if self._coming:
+            self._coming.intake.pump()
+
+    def can_finish(self) -> bool:
+        """Whether `finish` would not have to wait. Every part must be expected by now."""
+        return not self._coming or (self._coming.intake.pump() and self._coming.survey()[0].done)
+
+    def add(self, number: int, block: bytes) -> None:
+        """It need not be indexed yet, so it holds up no entry behind it."""
+        self.expect(number, block)
+        assert self._coming
+        self.parts[number] = block
+        if self._coming.parcels[number].blocks[0] != block:  # Another came first, in an entry that was void.
+            self._coming = _Coming(self.parts)
+
+    def finish(self) -> None:
+        """Every part has been added."""
+        if not (coming := self._coming) or coming.parcels.keys() != self.parts.keys():  # It may hold a void part.
+            coming = _Coming(self.parts)
+        for parcel in map(coming.parcels.__getitem__, self.parts):
+            hosts, subnets, *holders = _summaries.decode(coming.intake.wait(parcel).summary(parcel.number))
+            self._topology.take_backup(hosts, [*chain(*holders), *(row.registrar for row in subnets)], subnets)
+        errand, marks = coming.survey()
+        errand.wait()
+        self.columns, self.telling, self.parts, self._coming = coming.columns, np.flatnonzero(marks), {}, None
+        self._topology.list_volume_hosts(self.columns.values("volumes", COLUMNS["volumes"].index("host"))[0])
+
+    def restore(self, columns: Columns, telling: Numbers, parts: dict[int, bytes]) -> None:
+        """From a snapshot."""
+        self.columns, self.telling, self.parts = columns, telling, parts
+
+    def find(self, table: str, key: Key) -> list[Row]:
+        """Sorted, because the backup's parts may arrive in any order. A volume's safer row comes first."""
+        found = sorted(set(self.columns.find(table, key)))
+        return sorted(found, key=lambda row: row[4] == "true") if table == "volumes" else found
+
+    def by_parent(self, table: str) -> Index:
+        return self.columns.children[table]
+
+    def children(self, table: str, parent: str) -> list[Row]:
+        """A VM's ports or attachments, or a port's addresses."""
+        return sorted(found[1] for found in self.columns.look_up(table, (parent,), by_parent=True))
+
+    def clear(self) -> None:
+        known = self._topology.map
+        hosts, subnets = [*known.backup_hosts, *known.backup_holders], known.backup_subnets
+        self.columns, self.telling, self.parts, self._coming = Columns(), self.telling[:0], {}, None
+        known.backup_hosts, known.backup_holders, known.backup_subnets = {}, {}, {}
+        self._topology.list_volume_hosts(())
+        for host in hosts:
+            self._topology.locate(host)
+        for subnet in subnets:
+            self._topology.forget_subnet(subnet)

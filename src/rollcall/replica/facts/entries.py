@@ -1,0 +1,155 @@
+"""What the ledger finds in the log. Format 2 is a version byte, then MessagePack of (time, entry).
+
+Any entry may commit twice or late, so each is harmless when repeated and checks its own conditions when applied.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from rollcall.model.protocol.agent import Message
+from rollcall.model.protocol.gateway import Batch, Probe, Renew, Turned
+from rollcall.model.requests import Decision, Provision, Rebuild
+from rollcall.model.views import Problem
+from rollcall.replica.facts.requests.state import Choice
+
+FORMAT = b"\x02"
+SECRET_BYTES = 16
+
+
+class Begin(Message, frozen=True):
+    id: str
+    who: str
+    order: Rebuild
+    secret: bytes = b""  # Random. The store keeps the first that comes with a new generation.
+    wary: bool = False  # Sets `Map.wary`. The store always says so, but earlier versions did not.
+    thorough: bool = False  # Likewise for `Notes.thorough`.
+
+
+class BackupPart(Message, frozen=True):
+    backup: str
+    number: int
+    block: bytes
+
+
+class Decide(Message, frozen=True):
+    who: str
+    decision: Decision
+    secret: bytes = b""  # As in `Begin`,
+    wary: bool = False  # and so is this.
+    deferred: bool = False  # Even the first slice of its chore waits for a `Continue`.
+    thorough: bool = False  # As in `Begin`.
+    across: bool = False  # Likewise for `Notes.across`.
+
+
+class Ask(Message, frozen=True):
+    request: Provision
+    who: str = ""
+    choice: Choice | None = None  # With it, this entry is a roll call too.
+    chosen_at: int = 0  # How far its replica had applied the log by then.
+    wary: bool = False  # Sets `Job.wary`. The store always says so, but earlier versions did not.
+    thorough: bool = False  # As in `Begin`.
+    across: bool = False  # As in `Decide`.
+    heedful: bool = False  # Sets `Job.heedful`, as `wary` does.
+
+
+class ByClient(Message, frozen=True):
+    """Void if the certificate is revoked by now. The replica that took the request may not have known yet."""
+
+    serial: str
+    id: str  # What the client waits for.
+    entry: Begin | BackupPart | Decide | Ask
+
+
+class Reserve(Message, frozen=True):
+    vm: str
+    asked: int
+    tries: int
+    host: str
+    ip: str
+
+
+class Refuse(Message, frozen=True):
+    vm: str
+    asked: int
+    tries: int
+    problem: Problem
+
+
+class Confirm(Message, frozen=True):
+    """Reports have settled a job that was in doubt."""
+
+    vm: str
+
+
+class Waited(Message, frozen=True):
+    """Agents have had their time to vouch for the history before this cold start."""
+
+    cold: int
+
+
+class CallRound(Message, frozen=True):
+    hosts: list[str] | None  # None: everyone. The round's number is this entry's index.
+    for_seal: bool = False
+    wary: bool = False  # As in `Begin`, so that an upgraded store need not wait for a decision.
+    thorough: bool = False  # Likewise.
+
+
+class Warm(Message, frozen=True):
+    generation: int
+
+
+class Withdraw(Message, frozen=True):
+    generation: int
+    subnet: str
+    trust: Literal["registrar", "reach"]
+    evidence: str
+
+
+class Overdue(Message, frozen=True):
+    """See `decide.calls.laggards`."""
+
+    sources: list[int]
+
+
+class Forget(Message, frozen=True):
+    before: int
+    short: bool = False  # As in `Continue`.
+
+
+class Continue(Message, frozen=True):
+    """Apply one more slice of the work in hand, if there is any."""
+
+    short: bool = False  # The leader always says so. Under 0.4.0, a sweep that was far behind took longer slices.
+
+
+class BeginReceipts(Message, frozen=True):
+    """For a generation that began under a release, and so without a secret."""
+
+    secret: bytes
+
+
+class Migrated(Message, frozen=True):
+    """Does nothing. Being of this format, it ends the part of the log that a released version wrote."""
+
+
+Planned = Reserve | Refuse | Confirm | Waited | CallRound | Warm | Withdraw | Overdue | Forget | Continue
+Written = Begin | BackupPart | Decide | Ask
+Entry = Written | ByClient | Renew | Probe | Batch | Turned | BeginReceipts | Migrated | Planned
+
+_encoder = msgspec.msgpack.Encoder()
+_decoder = msgspec.msgpack.Decoder(tuple[float, Entry])
+
+
+def part_id(backup: str, number: int) -> str:
+    return f"backup {backup} part {number}"
+
+
+def encode(entry: Entry, at: float) -> bytes:
+    return FORMAT + _encoder.encode((at, entry))
+
+
+def decode(data: bytes) -> tuple[float, Entry]:
+    if data[:1] != FORMAT:
+        raise ValueError(f"the log holds an entry of format {data[:1].hex()}, which this version does not read")
+    return _decoder.decode(memoryview(data)[1:])

@@ -1,0 +1,78 @@
+"""All the facts, wired together."""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from rollcall.model.protocol.gateway import Standing
+from rollcall.model.views import AuditRecord
+from rollcall.replica.columns.intake import Parcel
+from rollcall.replica.facts.backup.rows import Backup
+from rollcall.replica.facts.entries import Entry
+from rollcall.replica.facts.fleet.state import Connection, Source
+from rollcall.replica.facts.fleet.topology import Topology
+from rollcall.replica.facts.requests.reserved import Reserved
+from rollcall.replica.facts.rows.claims import Claims
+from rollcall.replica.facts.rows.reported import Notes
+from rollcall.replica.facts.state import State
+
+MAX_DECISIONS = 100_000
+MAX_DECISION_TIMES = 1000
+MAX_REFUSALS = 20_000
+MAX_PROVISIONS = 20_000
+
+
+@dataclass(slots=True)
+class Effects:
+    """Whom to tell about the entries applied since the driver last looked."""
+
+    gateways: dict[str, dict[int, Standing | None]] = field(default_factory=dict)  # None: look the standing up.
+    everyone: bool = False
+    barred: list[str] = field(default_factory=list)  # Hosts that came with a revoked certificate.
+    finished: list[str] = field(default_factory=list)  # Ids of requests, decisions and backup parts.
+
+
+@dataclass(slots=True)
+class Expected:
+    at: float
+    entry: Entry
+    last: Parcel | None = None  # Of its reports.
+    weight: int = 0  # See `control.credit`.
+
+
+class Facts:
+    """The stored state and the indexes on it. Code that takes only this can reach no rule."""
+
+    def __init__(self, state: State | None = None, notes: Notes | None = None) -> None:
+        self.state = state = state or State()
+        self.topology = Topology(state)
+        self.claims = Claims(state, self.topology, notes or Notes())
+        self.backup = Backup(self.topology)
+        self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
+        self.reserved = Reserved(state.jobs.values())
+        self.effects = Effects()
+        self.travelled = deque[str](maxlen=0)  # VMs whose stays have changed, once `tracker` has made room.
+        self.decisions_at = deque[tuple[int, float]](maxlen=MAX_DECISION_TIMES)  # Index, and proposer's time of day.
+        self.newcomers: dict[str, list[Connection]] = {}  # By host: those not yet known to be restarts or clones.
+        for gateway in state.gateways.values():
+            for connection in gateway.connections.values():
+                if not connection.source:
+                    self.newcomers.setdefault(connection.hello.host, []).append(connection)
+
+    def notify(self, gateway: str, connection: int) -> None:
+        if (changes := self.effects.gateways.get(gateway)) is not None:
+            changes.setdefault(connection, None)
+        elif gateway:
+            self.effects.gateways[gateway] = {connection: None}
+
+    def changed(self, source: Source) -> None:
+        self.topology.touch_source(source)
+        self.notify(source.gateway, source.connection)
+
+    def audit(self, record: AuditRecord) -> None:
+        """Refusals and provisions have their own bounds, so that a flood of them cannot push decisions out."""
+        state = self.state
+        own = {"decision": (state.decisions, MAX_DECISIONS), "provision": (state.provisions, MAX_PROVISIONS)}
+        records, limit = own.get(record.kind, (state.refusals, MAX_REFUSALS))
+        records.append(record)
+        if len(records) > limit:
+            del records[: limit // 10]

@@ -1,0 +1,85 @@
+"""An agent has taken over rows that may be another machine's. What its first report lacks may be on that one.
+
+A second machine gets a source of its own (see `stand_ins`). So this is for agents that name no place, for a host that
+has too many sources, and for logs from before that rule.
+
+Each such VM or port gets a flight. If it lacks volumes or bindings, the host is unsure of those. Both end when the
+first machine reports again, or by the operator's word.
+"""
+
+from msgspec.structs import replace
+
+from rollcall.model.places import Place
+from rollcall.model.protocol.agent import Hello
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import Displaced, Source
+
+MOST_MACHINES = 8  # For one host. An earlier one can no longer be told from a stranger.
+
+
+def _is_same(boot: str, place: str, hello: Hello) -> bool | None:
+    return boot == hello.boot or Place.parse(place).is_same_machine(Place.parse(hello.place))
+
+
+def by(facts: Facts, source: Source, hello: Hello) -> Displaced | None:
+    """An empty record, if the source's rows may be those of another machine than this process's."""
+    if not source.last_report:
+        return None
+    boot = source.heard[0] if source.heard else ""
+    if (same := _is_same(boot, source.place, hello)) is None:
+        same = source.last_report.log_index > source.usurped
+    return None if same else Displaced(boot, source.place, facts.state.index)
+
+
+def returning(facts: Facts, host: str, hello: Hello) -> list[Displaced]:
+    """Takes away the records of this process's machine."""
+    records = facts.state.map.displaced.get(host, [])
+    if own := [record for record in records if _is_same(record.boot, record.place, hello)]:
+        _set(facts, host, [record for record in records if record not in own])
+    return own
+
+
+def _has_doubts(record: Displaced) -> bool:
+    return bool(record.travellers or record.tables or record.stopped)
+
+
+def keep(facts: Facts, host: str, record: Displaced) -> None:
+    if _has_doubts(record):
+        records = [*facts.state.map.displaced.get(host, ()), record]
+        if len(records) > MOST_MACHINES:
+            first, second, *rest = records
+            second.stopped |= first.stopped
+            tables, travellers = sorted({*first.tables, *second.tables}), first.travellers | second.travellers
+            records = [
+                replace(second, boot="", place="", tables=tables, travellers=travellers, is_interim=False),
+                *rest,
+            ]
+        _set(facts, host, records)
+
+
+def note_renamed(facts: Facts) -> None:
+    """A machine that has given the name back reports under its own. Its volumes are then in doubt no longer."""
+    for host, records in list(facts.state.map.displaced.items()):
+        for record in records:
+            if record.is_interim and record.volumes and all(_is_elsewhere(facts, host, v) for v in record.volumes):
+                record.volumes, record.tables = [], [table for table in record.tables if table == "ips"]
+                _set(facts, host, list(filter(_has_doubts, records)))
+
+
+def _is_elsewhere(facts: Facts, host: str, volume: str) -> bool:
+    return any(claim.source.host != host for claim in facts.claims.current("volumes", (volume,)))
+
+
+def give_up(facts: Facts, host: str) -> list[Displaced]:
+    if records := facts.state.map.displaced.get(host, []):
+        _set(facts, host, [])
+    return records
+
+
+def _set(facts: Facts, host: str, records: list[Displaced]) -> None:
+    state, known = facts.state, facts.state.map.displaced
+    known.pop(host, None)
+    if records:
+        known[host] = records
+    state.changed_index = state.index
+    facts.topology.redoubt(host)

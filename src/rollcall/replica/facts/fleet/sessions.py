@@ -1,0 +1,375 @@
+"""Gateways, connections and sessions: who is there, and whether it is one process or two."""
+
+from bisect import bisect_right
+from collections.abc import Iterable
+
+from rollcall.model.places import Place
+from rollcall.model.protocol.agent import Blinded, Declined, Position
+from rollcall.model.protocol.gateway import Opened, Renew, Standing
+from rollcall.model.protocol.leases import RUN_OUT_S, Holders
+from rollcall.model.signed import MAX_HEARD_GENERATION
+from rollcall.replica.facts.bounded import remember
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import Connection, Gateway, Lapse, Source, Window
+from rollcall.replica.facts.moves.stays import has_reported
+from rollcall.replica.facts.operator import Chore
+from rollcall.replica.facts.state import State
+
+MAX_EXPIRED = 10_000
+KEPT_WINDOWS = 8
+MAX_CLONES = 8
+
+
+def nonce_at(state: State, index: int) -> bytes:
+    if not 0 < index <= state.index:
+        return b""
+    if index >= state.terms[-1][0]:
+        return state.terms[-1][2]
+    return state.terms[bisect_right(state.terms, index, key=lambda term: term[0]) - 1][2]
+
+
+def position(state: State) -> Position:
+    return Position(state.index, nonce_at(state, state.index))
+
+
+def renew(facts: Facts, renewal: Renew) -> None:
+    state = facts.state
+    facts.effects.gateways.setdefault(renewal.gateway, {})
+    known = renewal.gateway in state.gateways or not renewal.seen.index
+    if renewal.gateway in state.expired or not known or nonce_at(state, renewal.seen.index) != renewal.seen.nonce:
+        expire(facts, renewal.gateway)
+        return
+    gateway = state.gateways.setdefault(renewal.gateway, Gateway())
+    for number, item in renewal.behind:
+        if item > gateway.items and (connection := gateway.connections.get(number)):
+            set_quiet(facts, connection, True)
+
+
+def keep_leases(facts: Facts, holders: Holders) -> None:
+    state = facts.state
+    state.at = holders.at or state.at
+    for name, gateway in sorted(state.gateways.items()):
+        more_s = holders.elapsed_s + (holders.gap_s if gateway.silent_s else 0)
+        gateway.silent_s = holders.silent_s.get(name, gateway.silent_s + more_s)
+        if gateway.silent_s > RUN_OUT_S or (holders.names is not None and name not in holders.names):
+            expire(facts, name)
+
+
+def expire(facts: Facts, name: str) -> None:
+    if gateway := facts.state.gateways.get(name):
+        # Newcomers first, so that none takes over a source only to be dropped in turn.
+        for connection in [connection for connection in gateway.connections.values() if not connection.source]:
+            close(facts, connection)
+        sources, contested, touch = facts.state.sources, [], facts.topology.touch_source
+        for connection in gateway.connections.values():
+            source = sources[connection.source]
+            source.gateway, source.quiet = "", False
+            if source.lapse:
+                source.lapse.past = False
+            source.session = source.sequence = source.baseline = 0
+            touch(source)
+            if source.host in facts.newcomers:
+                contested.append(source.host)
+        for host in contested:
+            _admit(facts, host)
+        del facts.state.gateways[name]
+    remember(facts.state.expired, name, facts.state.index, MAX_EXPIRED)
+    facts.effects.gateways[name] = {}
+
+
+def open_connection(facts: Facts, gateway: str, opened: Opened) -> None:
+    state, hello = facts.state, opened.hello
+    connection = Connection(
+        gateway, opened.connection, hello, opened.serial, by_machine=opened.by_machine, timed=opened.timed
+    )
+    connection.wary = opened.wary
+    state.gateways[gateway].connections[opened.connection] = connection
+    if opened.serial in state.revoked:
+        facts.effects.barred.append(hello.host)  # The gateway misses the notice if it is changing stores.
+        return drop(facts, connection, "its certificate is revoked", barred=True)
+    _hear_of(state, hello.generation)
+    for earlier in [c for c in facts.newcomers.get(hello.host, ()) if c.hello.boot == hello.boot]:
+        if earlier.hello.attempt >= hello.attempt:
+            return drop(facts, connection, "it has a newer connection")
+        drop(facts, earlier, "it has a newer connection")
+    for source in facts.topology.sources.get(hello.host, ()):
+        if source.boot == hello.boot:
+            if source.attempt >= hello.attempt:
+                return drop(facts, connection, "it has a newer connection")
+            _seat(facts, connection, source)
+            break
+    else:
+        facts.newcomers.setdefault(hello.host, []).append(connection)
+    return _admit(facts, hello.host)
+
+
+def _hear_of(state: State, generation: int) -> None:
+    state.highest_generation = max(state.highest_generation, min(generation, MAX_HEARD_GENERATION))
+
+
+def _admit(facts: Facts, host: str) -> None:
+    """A new process inherits the rows of a silent one on its machine, and stands beside those on other machines.
+    It and any that are not silent are challenged: if both answer, they are clones."""
+    state = facts.state
+    for newcomer in sorted(facts.newcomers.get(host, ()), key=lambda c: (c.challenge, c.gateway, c.number)):
+        sources = facts.topology.sources.get(host, [])
+        silent = [source for source in sources if source.stage == "silent"]
+        vacant = _vacancy(newcomer, silent, has_room=len(sources) < MAX_CLONES)
+        rivals = [rival for source in sources if (rival := connection_of(state, source))]
+        alike = newcomer.challenge > 0 and all(rival.challenge == newcomer.challenge for rival in rivals)
+        proved = alike and newcomer.proved == newcomer.challenge and any(r.proved == r.challenge for r in rivals)
+        if newcomer.quiet:
+            continue
+        if vacant:
+            _seat(facts, newcomer, vacant)
+        elif len(silent) == len(sources) or (proved and len(sources) < MAX_CLONES):
+            _seat(facts, newcomer, _stand_in(facts, silent[-1]) if silent else _new_source(facts, host))
+        elif not alike:  # Only answers to one challenge show that two processes ran at one time.
+            for connection in (*facts.newcomers[host], *rivals):
+                connection.challenge = state.index
+                facts.notify(connection.gateway, connection.number)
+
+
+def _vacancy(newcomer: Connection, silent: list[Source], has_room: bool) -> Source | None:
+    """The source that it takes over. If that may be another machine's, see `displaced`."""
+    if not (silent and newcomer.by_machine):
+        return next(iter(silent), None)
+    place = Place.parse(newcomer.hello.place)
+    own = [source for source in silent if place.is_same_machine(Place.parse(source.place))]
+    unplaced = [source for source in silent if not (place.kernel and Place.parse(source.place).kernel)]
+    return next(iter(own + unplaced), None if has_room else silent[-1])
+
+
+def _stand_in(facts: Facts, silent: Source) -> Source:
+    """It may have that one's disk, and so repeat its journal."""
+    source = _new_source(facts, silent.host)
+    source.last_passage, source.last_numbered = silent.last_passage, silent.last_numbered
+    facts.state.map.stand_ins[source.id] = None
+    return source
+
+
+def _new_source(facts: Facts, host: str) -> Source:
+    """An agent that comes back from retirement repeats its journal, and what it had told before is no news."""
+    state, peers = facts.state, facts.topology.sources.get(host)
+    state.last_source += 1
+    source = Source(state.last_source, host)
+    for earlier in state.sources.values() if peers or has_reported(facts, host) else ():
+        if earlier.retired and earlier.host == host:
+            source.last_passage = earlier.last_passage or source.last_passage
+            source.last_numbered = earlier.last_numbered or source.last_numbered
+    state.sources[source.id] = source
+    facts.topology.add_source(source)
+    return source
+
+
+def connection_of(state: State, source: Source) -> Connection | None:
+    return state.gateways[source.gateway].connections[source.connection] if source.gateway else None
+
+
+def _seat(facts: Facts, connection: Connection, source: Source) -> None:
+    state, host = facts.state, source.host
+    _stop_waiting(facts, connection)
+    if old := connection_of(state, source):
+        hello = connection.hello
+        if old.hello.boot != hello.boot and (old.hello.place != hello.place or not (hello.place or hello.generation)):
+            source.usurped = state.index
+        _forget(facts, old, Standing(old.number, ended="a newer connection has replaced it"))
+    if connection.by_machine and not source.last_report:
+        source.place = connection.hello.place
+    connection.source = source.id
+    source.boot, source.attempt = connection.hello.boot, connection.hello.attempt
+    source.gateway, source.connection, source.quiet = connection.gateway, connection.number, False
+    if host in state.attested:
+        state.attested[host] = False
+    if state.map.retired.pop(host, None) or host not in facts.topology.hosts:
+        facts.topology.locate(host)
+    grant(facts, source)
+
+
+def grant(facts: Facts, source: Source) -> None:
+    """End the source's session, and start another if it is connected and the rebuild has been ordered."""
+    state = facts.state
+    connection = connection_of(state, source)
+    source.session = source.sequence = source.baseline = 0
+    if source.lapse:
+        source.lapse.past = bool(connection) and not state.ordered
+    if connection and state.ordered:
+        _begin_session(state, source, connection)
+    facts.changed(source)
+
+
+def regrant(facts: Facts, sources: Iterable[Source]) -> None:
+    """End these sources' sessions at once. The next ones are granted in slices."""
+    facts.effects.everyone, waiting = True, []
+    for source in sources:
+        if source.gateway and not source.blind:
+            if source.baseline:
+                facts.topology.touch_source(source)
+            source.session = source.sequence = source.baseline = 0
+            waiting.append(str(source.id))
+    facts.state.chores.append(Chore("grant", waiting))
+
+
+def grant_waiting(facts: Facts, ids: list[str]) -> list[str]:
+    """One that has connected again meanwhile has its session already."""
+    state = facts.state
+    for source in map(state.sources.__getitem__, map(int, ids)):
+        if not source.gateway or source.session or source.blind:
+            continue
+        if source.lapse:
+            facts.topology.touch_source(source)
+        _begin_session(state, source, state.gateways[source.gateway].connections[source.connection])
+        facts.notify(source.gateway, source.connection)
+    return []
+
+
+def _begin_session(state: State, source: Source, connection: Connection) -> None:
+    source.session, source.proof = state.index, nonce_at(state, connection.hello.index)
+    source.lapse = None
+
+
+def _stop_waiting(facts: Facts, connection: Connection) -> None:
+    host = connection.hello.host
+    if others := [other for other in facts.newcomers.pop(host, ()) if other is not connection]:
+        facts.newcomers[host] = others
+
+
+def _forget(facts: Facts, connection: Connection, notice: Standing | None) -> None:
+    del facts.state.gateways[connection.gateway].connections[connection.number]
+    if notice:
+        facts.effects.gateways.setdefault(connection.gateway, {})[connection.number] = notice
+
+
+def close(facts: Facts, connection: Connection, notice: Standing | None = None) -> None:
+    if connection.number not in facts.state.gateways[connection.gateway].connections:
+        return
+    _forget(facts, connection, notice)
+    _stop_waiting(facts, connection)
+    if source := facts.state.sources.get(connection.source):
+        source.gateway, source.quiet = "", False
+        grant(facts, source)
+        _admit(facts, source.host)
+
+
+def drop(facts: Facts, connection: Connection, why: str, barred: bool = False) -> None:
+    close(facts, connection, Standing(connection.number, ended=why, barred=barred))
+
+
+def set_quiet(facts: Facts, connection: Connection, quiet: bool) -> None:
+    state = facts.state
+    connection.quiet = quiet
+    if source := state.sources.get(connection.source):
+        source.quiet = quiet
+        if not quiet:
+            source.resumed = source.called = state.index
+            if source.host in state.attested:
+                state.attested[source.host] = False
+            state.round_wanted = state.index
+        facts.changed(source)
+    _admit(facts, connection.hello.host)
+
+
+def prove(facts: Facts, connection: Connection, challenge: int) -> None:
+    connection.proved = max(connection.proved, min(challenge, connection.challenge))
+    _admit(facts, connection.hello.host)
+
+
+def end_session(facts: Facts, source: Source, message: Blinded | Declined) -> None:
+    state = facts.state
+    if isinstance(message, Blinded):
+        source.lapse = Lapse("blind", message.reason[:300] or "its scan failed")
+    elif message.session == source.session:
+        source.lapse = Lapse("declined", f"{message.code[:40]} (it remembers {message.generation})")
+        _hear_of(state, message.generation)
+        if (not message.unproven or _may_lack_a_receipt(facts, source.host)) and _knows_better(state, source, message):
+            state.rolled_back = source.host
+    else:
+        return
+    source.session = source.sequence = source.baseline = 0
+    facts.changed(source)
+
+
+def begin_receipts(facts: Facts, secret: bytes) -> None:
+    state = facts.state
+    if state.signed and not state.secret:
+        state.secret, state.receipts_from = secret, state.index
+        call(facts, None)
+
+
+def _may_lack_a_receipt(facts: Facts, host: str) -> bool:
+    """It has not answered since the secret began. The store may be a copy from before that, with another secret."""
+    since = facts.state.receipts_from
+    return since > 0 and all(source.round < since for source in facts.topology.sources.get(host, ()))
+
+
+def _knows_better(state: State, source: Source, declined: Declined) -> bool:
+    """It remembers more of this store than the store does, or has gone on from this generation to a later one."""
+    if declined.code == "continuity" and declined.generation == state.generation:
+        return True
+    obeyed = source.obeys and source.last_report is not None and source.last_report.generation == state.generation
+    return bool(state.signed) and declined.generation > state.generation and (declined.code == "continuity" or obeyed)
+
+
+def mark_overdue(facts: Facts, ids: list[int]) -> None:
+    """One that has caught up since the leader looked is called again, and is back with its answer."""
+    state = facts.state
+    for source in filter(None, map(state.sources.get, ids)):
+        if source.gateway:
+            source.overdue, source.called = True, state.index
+            facts.changed(source)
+
+
+def answer(facts: Facts, sources: Iterable[Source], called: int) -> None:
+    """They have scanned since this call, and the ledger holds all that they saw."""
+    state, answered, host_of = facts.state, facts.topology.answered, facts.topology.host_of
+    of_everyone, counts = called <= state.round, state.reports_count
+    for source in sources:
+        if source.baseline and source.session < called and (of_everyone or called <= source.called):
+            if called > source.round:
+                source.round = called
+                source.overdue &= called <= source.baseline
+                if counts and not source.legacy:
+                    _widen_window(state, source)
+            if not source.counted:
+                source.counted = source.covered
+            answered[host_of[source.id]] = None
+
+
+def _widen_window(state: State, source: Source) -> None:
+    if source.windows and (last := source.windows[-1]).baseline == source.baseline:
+        last.round, last.index, last.at = source.round, state.index, state.at
+    else:
+        window = Window(source.baseline, source.round, state.index, state.at)
+        source.windows.append(window)
+        del source.windows[:-KEPT_WINDOWS]
+
+
+def standing(state: State, connection: Connection) -> Standing:
+    challenge = connection.challenge if connection.challenge > connection.proved else 0
+    source = state.sources.get(connection.source)
+    if not source or not source.session:
+        return Standing(connection.number, challenge=challenge, quiet=connection.quiet)
+    tasks = source.tasks
+    orders = [task.order for task in tasks if task.session == source.session] if tasks and not state.rolled_back else []
+    return Standing(
+        connection.number,
+        source.session,
+        source.proof,
+        source.digest,
+        source.sequence,
+        source.called,
+        challenge,
+        orders,
+        heard=source.heard_version,
+        quiet=connection.quiet,
+    )
+
+
+def call(facts: Facts, hosts: list[str] | None) -> None:
+    """Call a round, numbered by the current index, of these hosts or of everyone."""
+    if hosts is None:
+        facts.state.round, facts.effects.everyone = facts.state.index, True
+    for host in hosts or ():
+        for source in facts.topology.sources.get(host, ()):
+            source.called = facts.state.index
+            facts.notify(source.gateway, source.connection)

@@ -1,0 +1,184 @@
+"""What is stored of gateways, agents, hosts and subnets."""
+
+from typing import Literal
+
+import msgspec
+
+from rollcall.model.protocol.agent import Hello, Order, Report
+from rollcall.model.tables import Row
+from rollcall.model.travellers import Traveller
+from rollcall.replica.facts.fleet.rows import HostRow, SubnetRow
+from rollcall.replica.facts.rows.state import Provenance
+
+
+class Displaced(msgspec.Struct, array_like=True):
+    """A machine that may still have what its successor's first report lacked. See `displaced`."""
+
+    boot: str  # Of its last agent.
+    place: str
+    index: int  # Of that report.
+    travellers: dict[Traveller, str] = {}  # Each with its power.
+    tables: list[str] = []  # Of which it may have other rows.
+    volumes: list[str] = []  # Those that the report lacked, or lacked an export of.
+    stopped: dict[Traveller, str] = {}  # VMs that ran there, each with its power. The successor has them stopped.
+    is_interim: bool = False  # It was a machine's return that displaced it.
+
+
+class SavedReport(msgspec.Struct, frozen=True, array_like=True):
+    report: Report
+    origin: Provenance
+    heard: int | None = None  # The version of its process's previous saved report: 0 if none, None if unknown.
+    boot: str = ""  # That process.
+    displaces: Displaced | None = None  # To be filled in with what the report lacks.
+
+
+class Connection(msgspec.Struct, array_like=True):
+    gateway: str
+    number: int
+    hello: Hello
+    serial: str
+    source: int = 0  # 0 while it waits to learn whether it is a restart or a clone.
+    quiet: bool = False
+    challenge: int = 0
+    proved: int = 0
+    by_machine: bool = False  # As in `Opened`.
+    timed: bool = False  # Likewise,
+    wary: bool = False  # and so is this.
+
+
+class Gateway(msgspec.Struct):
+    probed: int = 0
+    sequence: int = 0
+    items: int = 0  # In all its batches.
+    silent_s: float = 0.0  # It has had no renewal for at least this long, over however many terms.
+    connections: dict[int, Connection] = {}
+
+
+class Task(msgspec.Struct, array_like=True):
+    """An order that an agent may have received. Only its outcome, or a later session's baseline, removes it."""
+
+    order: Order
+    session: int
+    vm: str = ""  # Whose provisioning it serves,
+    plan: str = ""  # or else which plan.
+    intent: Literal["", "awaited", "saved"] = ""  # Of a create whose agent asks before it begins.
+
+
+class Window(msgspec.Struct, array_like=True, gc=False):
+    """A stretch in which an agent told of all that came and went."""
+
+    baseline: int
+    round: int  # The last call that it answered,
+    index: int  # and when.
+    at: float
+
+
+class Lapse(msgspec.Struct, array_like=True):
+    """Why an agent has no session, in its own words. Only the grant of one ends it."""
+
+    kind: Literal["blind", "declined"]
+    why: str
+    past: bool = False  # It has said hello since, but no session can be granted before the order.
+
+
+# How far an agent has come. It is `owing` until its baseline is in or, after a silence, until it has answered a call.
+Stage = Literal["silent", "lapsed", "owing", "reported", "covered"]
+
+
+class Source(msgspec.Struct):
+    """One agent's place in the ledger. A host has one, or one for each clone or machine."""
+
+    id: int
+    host: str
+    boot: str = ""
+    attempt: int = 0
+    gateway: str = ""  # Empty: not connected.
+    connection: int = 0
+    quiet: bool = False
+    resumed: int = 0  # It counts as reachable again only once it has answered this call.
+    lapse: Lapse | None = None
+    session: int = 0
+    proof: bytes = b""
+    sequence: int = 0
+    digest: bytes = b""
+    baseline: int = 0  # Where this session's first report is in the log.
+    round: int = 0  # The last call that it answered, in any session.
+    called: int = 0
+    counted: bool = False  # It has been covered at some time in this generation.
+    obeys: bool = False
+    legacy: list[str] = []
+    last_report: Provenance | None = None
+    tasks: list[Task] = []
+    retired: bool = False  # Only its history remains.
+    last_passage: str = ""  # Names the last one that it told,
+    last_numbered: str = ""  # and the last with a serial number, which another process can tell again.
+    heard: tuple[str, int | None] | None = None  # The boot and the version of `last_report`.
+    windows: list[Window] = []  # Of its last few sessions. They outlast its silence.
+    overdue: bool = False  # It counts as silent until it has answered a call that came after its baseline.
+    unfit: str = ""  # Why it takes no commands, although it would obey.
+    place: str = ""  # Where `last_report` came from. Until there is one, where its agent is.
+    usurped: int = 0  # When a process that may be elsewhere last replaced one that was silent on an open connection.
+    tells_intents: bool = False  # By its last report.
+
+    @property
+    def heard_version(self) -> int | None:
+        """Of its present process's last saved report: 0 if none, None if unknown."""
+        return self.heard and (self.heard[1] if self.heard[0] == self.boot else 0)
+
+    @property
+    def reachable(self) -> bool:
+        if not self.baseline or self.quiet or self.overdue:
+            return False
+        return self.baseline >= self.resumed or self.round >= self.resumed
+
+    @property
+    def stage(self) -> Stage:
+        if not self.gateway or self.quiet:
+            return "silent"
+        if self.reachable:
+            return "covered" if self.round > self.baseline else "reported"
+        return "lapsed" if self.lapse or self.overdue else "owing"
+
+    @property
+    def blind(self) -> bool:
+        return self.lapse is not None and self.lapse.kind == "blind"
+
+    @property
+    def covered(self) -> bool:
+        return self.reachable and self.round > self.baseline
+
+
+class Map(msgspec.Struct):
+    """Hosts and subnets, by who vouches for them."""
+
+    reported_hosts: dict[int, HostRow] = {}  # By source.
+    backup_hosts: dict[str, HostRow] = {}
+    roster_hosts: dict[str, HostRow] = {}
+    named_hosts: dict[str, list[str]] = {}  # By witnesses: the switches cabled to each, if any.
+    retired: dict[str, int] = {}
+    retired_racks: dict[str, int] = {}
+    # Racks that have lost a hypervisor with no cable, and whether it had shown a switch's list there to be partial.
+    retired_uncabled: dict[str, bool] = {}
+    reported_subnets: dict[str, dict[SubnetRow, set[int]]] = {}
+    former_subnets: dict[str, SubnetRow] = {}  # The row that ended last. It counts once no agent sees the subnet.
+    added_subnets: dict[str, SubnetRow] = {}
+    backup_subnets: dict[str, SubnetRow] = {}
+    usage: dict[int, tuple[int, int, int]] = {}  # source -> VMs, vcpus, RAM
+    backup_holders: dict[str, None] = {}  # Hosts of the backup's VMs that its list of hosts lacked when they came.
+    unsure_vms: dict[str, list[Row]] = {}  # By VM: its current rows that say `unsure`.
+    displaced: dict[str, list[Displaced]] = {}  # By host.
+    stand_ins: dict[int, None] = {}  # Sources that began while another machine of their host was silent.
+    volume_hosts: dict[str, None] = {}  # Those that have ever reported a volume,
+    backup_volume_hosts: dict[str, None] = {}  # and those on which the backup puts one.
+    former_gateways: dict[str, set[str]] = {}  # By subnet: all that its ended rows named.
+    observed_hosts: dict[str, HostRow] = {}  # Of a roster that was given only to observe.
+    # By host of a roster: the switches that had stopped leading to it by then, and have not led to it since.
+    pulled_before_roster: dict[str, list[str]] = {}
+    excused: dict[str, int] = {}  # By host: when it was last attested, readmitted or retired. A seal may rest on that.
+    # Whether the two above are kept, a word on a rack leaves out who has left it, and a backup's holds outlast an older
+    # release. The first decision or call that says so turns it on, so that the log before it keeps its meaning.
+    wary: bool = False
+
+    def listed(self, host: str) -> list[HostRow]:
+        """Its rows in the lists that the operator gave, the best first."""
+        return [each[host] for each in (self.roster_hosts, self.backup_hosts, self.observed_hosts) if host in each]

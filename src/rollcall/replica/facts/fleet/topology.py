@@ -1,0 +1,552 @@
+"""Which hosts and subnets exist, and where. Agents' rows outrank the operator's, which outrank the backup's.
+
+It never reads the columns. Rows reach it through `take`, `take_back`, `take_backup` and `replug`, and it owns all that
+is derived from them here. `Roll`, `Cables` and `Claimants` follow it by the lists of changes that it leaves for them.
+"""
+
+import sys
+from array import array
+from collections.abc import Iterable, Iterator
+from functools import partial
+from itertools import chain, filterfalse
+
+from rollcall.model.tables import KINDS, MAX_RENUMBERED, Row, gathered, make_row, row_fields, unpack_attributes
+from rollcall.replica.facts.backup.contradictions import safer_host, safer_subnet
+from rollcall.replica.facts.bounded import remember
+from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.fleet.catalogue import Catalogue, Subnet, describe
+from rollcall.replica.facts.fleet.host import Host, KnownFrom, take_first
+from rollcall.replica.facts.fleet.names import Names, Pairs
+from rollcall.replica.facts.fleet.rows import HostRow, LinkRow, SubnetRow
+from rollcall.replica.facts.fleet.state import Map, Source
+from rollcall.replica.facts.rows.summary import Summary, decode_subnets
+from rollcall.replica.facts.state import State
+
+KIND_CODES = {kind: number for number, kind in enumerate(("", *KINDS), 1)}  # 0: not expected.
+_MOST_ALIKE, _MOST_ALIKE_BYTES = 10_000, 4096
+LOCATED_AT_ONCE = 2500  # Hosts of the backup: about 15 ms.
+# With `port-ids` a VM reports every port and address, but perhaps under other ids than those on record.
+_HIDES = {"vms": ("vms", "ports", "ips", "attachments"), "ports": ("ports", "ips"), "port-ids": ("ports",)}
+
+
+def unsure_of(row: Row) -> list[str]:
+    """The tables of which a host or a VM may have more than is reported. What is hidden hides its parts too."""
+    named = unpack_attributes(row[-1]).get("unsure", "").split() if "unsure" in row[-1] else []
+    return list(dict.fromkeys(chain(*(_HIDES.get(word, (word,)) for word in named))))
+
+
+def _with_pools(row: SubnetRow, earlier: SubnetRow | None) -> SubnetRow:
+    """Most agents cannot see a subnet's allocation pools, so a row that names none does not end them."""
+    if not earlier or earlier.cidr != row.cidr or ranges.pools(row) is not None or ranges.pools(earlier) is None:
+        return row
+    pools = {"allocation_pools": " ".join(ranges.listed(earlier, "allocation_pools"))}
+    return SubnetRow._make(make_row("subnets", row_fields("subnets", row) | pools))
+
+
+def _is_cable(link: LinkRow) -> bool:
+    """Any other link only makes its peer expected."""
+    return not (link.attributes and unpack_attributes(link.attributes).get("via"))
+
+
+def _is_spaced(rack: str) -> bool:
+    return rack.split() not in ([], [rack])
+
+
+class Topology:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self.map: Map = state.map
+        self.sources: dict[str, list[Source]] = {}
+        self._hosts: dict[str, Host] = {}  # Those that are expected.
+        self._racks: dict[str, dict[str, None]] = {}
+        self._records: dict[str, Host] = {}
+        self.host_of: list[Host] = [Host("", 0)] * (max(state.sources, default=0) + 1)  # By source.
+        self.places: list[Host] = []  # Every record, and by the same places:
+        self.names: list[str] = []
+        self.host_racks: list[str] = []
+        self.kinds = array("B")
+        self.unlocated: dict[str, None] = {}  # Names in a large backup, of which `locate` has yet to hear.
+        self.dirty_hosts: dict[Host, None] = {}  # For `Roll`, which empties it,
+        self.dirty_racks: set[str] = set()  # as it does the racks of hosts whose row or doubts changed,
+        self.answered: dict[Host, None] = {}  # and the hosts of which only a round has changed.
+        self.rewired: dict[Host, None] = {}  # For `Cables`, likewise.
+        self.registrars: dict[str, set[int]] = {}  # By subnet: sources whose own report makes them its registrar.
+        self.unsure: dict[str, list[str]] = {}  # By host: the tables of which it may hold more than it reports.
+        self.needs_witness: dict[str, str] = {}  # By host: a port that may have addresses which it cannot see.
+        self.on_bases = Pairs()  # By id: the hosts where a VM rests on an image that may have it.
+        self.renumbered = Pairs()  # By `SUBNET,IP`: the MACs that a DHCP server has moved from there.
+        self.no_longer_renumbered: set[str] = set()  # For `renumbered.recast`, which empties it.
+        self.unsure_guests = Pairs()  # By host: the tables of which one of its VMs may have more.
+        self.reach_changes = 0  # Rises whenever `empty_racks` or `needs_witness` may have changed.
+        self._names = Names()
+        self._spaced_racks: set[str] = set()
+        self.plugged = Pairs()  # By switch: the names that it has a cable to now.
+        known = self.map
+        tables = known.reported_subnets, known.former_subnets, known.added_subnets, known.backup_subnets
+        self.catalogue = Catalogue(partial(describe, known, self._racks, self._spaced_racks), chain(*tables))
+        self.rack_names, self._rack_numbers = [""], {"": 0}  # Of all that there have been.
+        self.source_racks = array("I", [0]) * len(self.host_of)  # Those numbers, by source.
+        self.rehoused: set[int] = set()  # For `Claimants`, which empties it: sources that have changed racks,
+        self.rereached: set[str] = set()  # and subnets whose reach may have changed.
+        # By a report's rows of subnets, packed: who reports each, and the registrars that they name.
+        self._alike: dict[bytes, tuple[tuple[set[int], ...], tuple[str, ...]]] = {}
+        self._empty_racks: tuple[str, ...] | None = None
+        for source in state.sources.values():
+            host = self.host_of[source.id] = self.record(source.host)
+            if not source.retired:
+                self.sources.setdefault(source.host, host.sources).append(source)
+        for row in self.map.reported_hosts.values():
+            self._names.count(row, 1)
+        for source in chain.from_iterable(self.sources.values()):
+            self._count_lists(self.map.reported_hosts.get(source.id), 1)
+        for vm in chain.from_iterable(self.map.unsure_vms.values()):
+            self._count_guest(vm, 1)
+        self._spaced_racks.update(filter(_is_spaced, self.map.retired_racks))
+        named = [*self.map.backup_hosts, *self.map.roster_hosts, *self.map.named_hosts, *self.map.backup_holders]
+        for name in dict.fromkeys([*self.sources, *named, *self.map.observed_hosts]):
+            self._locate(self.record(name))
+        self.rehoused.clear()
+        for rows in self.map.reported_subnets.values():
+            for subnet, reporters in rows.items():
+                for reporter in list(reporters):
+                    self._report_subnet(state.sources[reporter], subnet)
+
+    @property
+    def hosts(self) -> dict[str, Host]:
+        """Those that are expected."""
+        if self.unlocated:
+            self.catch_up()
+        return self._hosts
+
+    @property
+    def racks(self) -> dict[str, dict[str, None]]:
+        """Their names. "" holds hosts with no known rack."""
+        if self.unlocated:
+            self.catch_up()
+        return self._racks
+
+    def catch_up(self, most: int = sys.maxsize) -> None:
+        """Locate so many of the backup's hosts. Nothing else may change before all are."""
+        for name in take_first(self.unlocated, most):
+            host = self._records.get(name) or self.record(name)
+            if not (host.reported and host.rack):  # Or the backup adds nothing.
+                self._locate_with_aliases(host)
+
+    def record(self, name: str) -> Host:
+        if not (host := self._records.get(name)):
+            host = self._records[name] = Host(name, len(self.places))
+            self.places.append(host)
+            self.names.append(name)
+            self.host_racks.append("")
+            self.kinds.append(0)
+        return host
+
+    def records(self, names: Iterable[str]) -> Iterator[Host]:
+        return filter(None, map(self._records.get, names))
+
+    def add_source(self, source: Source) -> None:
+        """It has the next id."""
+        host, gap = self.record(source.host), source.id + 1 - len(self.host_of)
+        self.sources.setdefault(source.host, host.sources).append(source)
+        self.host_of += [host] * gap
+        self.source_racks.extend([self._rack_numbers[host.rack]] * gap)
+
+    def remove_source(self, source: Source) -> None:
+        (peers := self.sources[source.host]).remove(source)
+        if not peers:
+            del self.sources[source.host]
+        self._count_lists(self.map.reported_hosts.get(source.id), -1)
+
+    def touch(self, name: str) -> None:
+        """Something that cover depends on has changed for this host."""
+        self.dirty_hosts[self.record(name)] = None
+
+    def touch_source(self, source: Source) -> None:
+        self.dirty_hosts[self.host_of[source.id]] = None
+
+    def take(self, source: Source, summary: Summary, current: bool = True) -> list[SubnetRow]:
+        """A report has added these rows. If they are not `current`, they came and went between two reports.
+
+        Returns the rows of subnets that are new, or that make the source a registrar."""
+        for link in summary.links:
+            self._link(link, int(current))
+        if summary.clients:
+            for client in filterfalse(self.map.named_hosts.__contains__, summary.clients):
+                self.witness(client)
+        if not current:
+            return []
+        for row in summary.hosts:
+            self._report_host(source, row)
+        if summary.vms:
+            self._use(source, summary.vms, summary.vcpus, summary.ram_mb)
+        for vm in summary.unsure_vms:
+            if unsure_of(vm):
+                self._doubt_vm(vm, 1)
+        return self._report_subnets(source, bytes(summary.subnets))
+
+    def take_back(self, source: Source, table: str, row: Row) -> None:
+        """A current row has ended."""
+        if table == "subnets":
+            self._unreport_subnet(source, SubnetRow._make(row))
+        elif table == "links":
+            self._link(LinkRow._make(row), -1)
+        elif table == "vms":
+            *_, vcpus, ram_mb, _power, _attributes = row
+            self._use(source, -1, -int(vcpus or 0), -int(ram_mb or 0))
+            if unsure_of(row):
+                self._doubt_vm(row, -1)
+
+    def take_backup(self, hosts: list[HostRow], holders: list[str], subnets: list[SubnetRow]) -> None:
+        """What some of the backup's parts say. `holders` are the hosts that its other rows name."""
+        known, listed = self.map, [row.host for row in hosts]
+        for host in hosts:
+            if (earlier := known.backup_hosts.setdefault(host.host, host)) != host:
+                known.backup_hosts[host.host] = safer_host(earlier, host)
+        unlisted = dict.fromkeys(filter(None, filterfalse(known.backup_hosts.__contains__, holders)))
+        known.backup_holders |= unlisted
+        self.unlocated |= dict.fromkeys(listed) | unlisted
+        if self._spaced_racks or any(map(_is_spaced, {row.rack for row in hosts})):  # They change how a reach is read.
+            self.catch_up()
+        for row in subnets:
+            known.backup_subnets[row.subnet] = safer_subnet(known.backup_subnets.get(row.subnet, row), row)
+            self.forget_subnet(row.subnet)
+
+    def serves_volumes(self, host: str) -> None:
+        if host not in self.map.volume_hosts:
+            self.map.volume_hosts[host] = None
+            self.reach_changes += 1
+
+    def list_volume_hosts(self, hosts: Iterable[str]) -> None:
+        """All on which the backup puts a volume."""
+        self.map.backup_volume_hosts = dict.fromkeys(sorted(filter(None, hosts)))
+        self.reach_changes += 1
+
+    def _use(self, source: Source, vms: int, vcpus: int, ram: int) -> None:
+        """VMs have come or, with negative amounts, gone."""
+        used = self.map.usage.get(source.id)
+        self.map.usage[source.id] = (used[0] + vms, used[1] + vcpus, used[2] + ram) if used else (vms, vcpus, ram)
+        self.touch_source(source)
+
+    def _report_host(self, source: Source, row: HostRow) -> None:
+        reported, host = self.map.reported_hosts, self.host_of[source.id]
+        old, reported[source.id] = reported.get(source.id), row
+        if not (row.attributes or (old and old.attributes)):
+            self._locate_with_aliases(host)
+            return
+        self._count_lists(old, -1)
+        self._count_lists(row, 1)
+        names = (self._names.count(old, -1) if old else []) + self._names.count(row, 1)
+        self._locate_with_aliases(host)
+        for name in filter(self.map.named_hosts.__contains__, names):
+            self._locate(self.record(name))
+
+    def _count_lists(self, row: HostRow | None, change: int) -> None:
+        if row and "bases" in row.attributes:
+            for id in gathered(unpack_attributes(row.attributes), "bases"):
+                self.on_bases.count(id, row.host, change)
+        if row and "renumbered" in row.attributes:
+            for word in unpack_attributes(row.attributes).get("renumbered", "").split()[:MAX_RENUMBERED]:
+                address, _, mac = word.rpartition(",")
+                self.renumbered.count(address, mac, change)
+                if not self.renumbered[address]:
+                    self.no_longer_renumbered.add(address)
+
+    def locate(self, name: str) -> None:
+        """Call after any change to what is known of a host."""
+        self._locate_with_aliases(self.record(name))
+
+    def _locate_with_aliases(self, host: Host) -> None:
+        self._locate(host)
+        if self._names.of_host.by_owner:
+            for name in filter(self.map.named_hosts.__contains__, self._names.of_host[host.name]):
+                self._locate(self.record(name))
+
+    def _locate(self, host: Host) -> None:
+        row, host.known_from = self._describe(host)
+        self.dirty_hosts[host] = self.rewired[host] = None
+        if self._names.hosts.by_owner:
+            self._rewire(host)
+        if not (row and host.expected and row.rack == host.rack):
+            self._move(host, row)
+        if not (row and host.expected and row.kind == host.kind):
+            host.kind, self.kinds[host.place] = (sys.intern(row.kind), KIND_CODES[row.kind]) if row else ("", 0)
+        host.row, host.expected, host.reported = row or host.row, bool(row), host.known_from == "agent"
+        self.dirty_racks.add(host.rack)
+        if (row and row.attributes) or self.unsure or self.needs_witness or self.map.displaced:
+            self._note_attributes(host.name, host, row.attributes if row else "")
+
+    def displaced_tables(self, name: str) -> list[str]:
+        """Those of which a machine that reported under this name before may have more rows."""
+        return [table for record in self.map.displaced.get(name, ()) for table in record.tables]
+
+    def redoubt(self, name: str) -> None:
+        """Call after a change to those."""
+        self.locate(name)
+        self.reach_changes += 1
+
+    def _note_attributes(self, name: str, host: Host, attributes: str) -> None:
+        own = unsure_of(host.row) if attributes else []
+        if host.reported and (tables := list(dict.fromkeys([*own, *self.displaced_tables(name)]))):
+            self.unsure[name] = tables
+        else:
+            self.unsure.pop(name, None)
+        if "needs_witness" in attributes and (port := unpack_attributes(attributes).get("needs_witness")):
+            self.reach_changes += name not in self.needs_witness
+            self.needs_witness[name] = port
+        elif name in self.needs_witness:
+            del self.needs_witness[name]
+            self.reach_changes += 1
+
+    def _move(self, host: Host, row: HostRow | None) -> None:
+        name, racks = host.name, self._racks
+        if host.expected:
+            del racks[host.rack][name]
+            self.dirty_racks.add(host.rack)
+            if not racks[host.rack]:
+                del racks[host.rack]
+                self._rack_changed(host.rack)
+        if not row:
+            self._hosts.pop(name, None)
+            host.rack = self.host_racks[host.place] = ""
+            return
+        if not host.expected:
+            self._hosts[name] = host
+        if (number := self._rack_numbers.setdefault(row.rack, len(self.rack_names))) == len(self.rack_names):
+            self.rack_names.append(row.rack)
+        rack = host.rack = self.host_racks[host.place] = self.rack_names[number]
+        if rack not in racks:
+            racks[rack] = {}
+            self._rack_changed(rack)
+        racks[rack][name] = None
+        for source in host.sources:
+            self.source_racks[source.id] = number
+            if source.last_report:
+                self.rehoused.add(source.id)
+
+    def _rack_changed(self, rack: str) -> None:
+        """It has come to be known, or ceased to be."""
+        self._empty_racks = None
+        self.reach_changes += 1
+        if self._spaced_racks or _is_spaced(rack):
+            self._spaced_racks.update(filter(_is_spaced, [rack]))
+            self._spaced_racks &= self._racks.keys() | self.map.retired_racks.keys()
+            self.catalogue.forget_all()
+            self.rereached.update(self.catalogue.stale)
+
+    def _describe(self, host: Host) -> tuple[HostRow | None, KnownFrom]:
+        """With no row if it is not expected."""
+        known, name = self.map, host.name
+        if known.retired and name in known.retired:
+            return None, "witness"
+        for source in host.sources:
+            if row := known.reported_hosts.get(source.id):
+                return row if row.rack else row._replace(rack=self._rack_on_record(name)), "agent"
+        if row := known.roster_hosts.get(name):
+            return row, "operator"
+        if row := known.backup_hosts.get(name):
+            return row, "backup"
+        if row := known.observed_hosts.get(name):
+            return row, "operator"
+        if name in known.backup_holders:
+            return HostRow(name), "backup"
+        if host.sources or (name in known.named_hosts and not any(self._meant(name))):
+            return HostRow(name), "witness"
+        return None, "witness"
+
+    def _rack_on_record(self, name: str) -> str:
+        rows = self.map.listed(name)
+        return next((row.rack for row in rows if row.rack), "")
+
+    def own_rack(self, host: Host) -> str:
+        """The one that its agent has named, if any."""
+        rows = (self.map.reported_hosts.get(source.id) for source in host.sources)
+        return next((row.rack for row in rows if row), "")
+
+    def _meant(self, name: str) -> Iterator[str]:
+        """The hosts that this is another name of. They must be known by more than a witness's word."""
+        known = self.map
+        lists = self.sources, known.roster_hosts, known.backup_hosts, known.observed_hosts, known.backup_holders
+        return (host for host in self._names.hosts[name] if any(host in each for each in (*lists, known.retired)))
+
+    def hosts_named(self, name: str) -> list[str]:
+        """The expected hosts that a witness may mean by this name. None, once they are retired."""
+        return [name] if name in self.hosts else sorted(host for host in self._meant(name) if host in self.hosts)
+
+    def witness(self, name: str) -> None:
+        """A name stays expected even if the witness later forgets it, until it turns out to be a known host's."""
+        if name and name not in self.map.named_hosts:
+            self.map.named_hosts[name] = []
+            if not (host := self.record(name)).expected:  # Any other word on a host outranks a witness's.
+                self._locate(host)
+
+    def _link(self, link: LinkRow, change: int) -> None:
+        """A row of links has come (1), ended (-1), or come and gone between two reports (0)."""
+        self.witness(peer := link.peer)
+        if peer and _is_cable(link):
+            switch, host = self.record(link.host), self.record(peer)
+            if switch.name not in (switches := self.map.named_hosts[peer]):
+                switches.append(switch.name)
+            self.plugged.count(switch.name, host.name, change)
+            for name in (peer, *self._names.hosts[peer]) if change >= 0 and self.map.pulled_before_roster else ():
+                if switch.name in (pulled := self.map.pulled_before_roster.get(name, [])):
+                    pulled.remove(switch.name)
+            self._plug(host, switches)
+            self.rewired[switch] = None
+            self._rewire(host)
+
+    def _plug(self, host: Host, switches: list[str]) -> None:
+        host.plugged = tuple(sorted([switch for switch in switches if host.name in self.plugged[switch]]))
+
+    def replug(self, links: Iterable[Row]) -> None:
+        """Start again from these, which are all the current rows."""
+        old, self.plugged = self.plugged, Pairs()
+        for link in map(LinkRow._make, links):
+            if link.peer and _is_cable(link):
+                self.plugged.count(link.host, link.peer, 1)
+        if old.by_owner != self.plugged.by_owner:
+            for name, switches in self.map.named_hosts.items():
+                self._plug(self.record(name), switches)
+            self.rewired |= dict.fromkeys(self.hosts.values())
+
+    def _rewire(self, host: Host) -> None:
+        self.rewired[host] = None
+        if host.name in self._names.hosts.by_owner and self.map.named_hosts.get(host.name):
+            self.rewired |= dict.fromkeys(map(self.record, self._names.hosts[host.name]))
+
+    def _all_cables(self, host: str) -> list[Row]:
+        """Past and present. A name that several hosts share proves nothing of any."""
+        named, names = self.map.named_hosts, [host]
+        if aliases := self._names.of_host[host]:
+            names += [name for name in aliases if name not in self.hosts and len(self._names.hosts[name]) == 1]
+        return [(switch, name) for name in names for switch in named.get(name, ())]
+
+    def cables(self, name: str) -> tuple[str, ...]:
+        """The switches that led to the host when they last reported."""
+        return self.cables_of(host) if (host := self._records.get(name)) else ()
+
+    def cables_of(self, host: Host) -> tuple[str, ...]:
+        if not (self._names.of_host.by_owner and host.name in self._names.of_host.by_owner):
+            return host.plugged
+        return tuple(sorted({switch for switch, name in self._all_cables(host.name) if name in self.plugged[switch]}))
+
+    def pulled_from(self, host: str) -> list[str]:
+        """The switches that led to the host, and no longer do."""
+        if not self.map.named_hosts.get(host) and host not in self._names.of_host.by_owner:
+            return []
+        return [switch for switch, name in self._all_cables(host) if name not in self.plugged[switch]]
+
+    def was_unplugged(self, host: str) -> bool:
+        return bool(self.pulled_from(host))
+
+    def has_left_roster_rack(self, name: str) -> bool:
+        """Whether it has lost its last cable since a roster gave its rack."""
+        earlier = self.map.pulled_before_roster.get(name)
+        return earlier is not None and not self.cables(name) and not set(self.pulled_from(name)) <= set(earlier)
+
+    def _doubt_vm(self, row: Row, change: int) -> None:
+        """A row of vms that is unsure of something has come (1) or ended (-1)."""
+        rows = self.map.unsure_vms.setdefault(row[0], [])
+        if change > 0:
+            rows.append(row)
+        elif row in rows:
+            rows.remove(row)
+        else:
+            change = 0
+        if not rows:
+            del self.map.unsure_vms[row[0]]
+        self._count_guest(row, change)
+        self.touch(row[1])
+        self.dirty_racks.add(self.record(row[1]).rack)
+
+    def _count_guest(self, row: Row, change: int) -> None:
+        for table in unsure_of(row):
+            self.unsure_guests.count(row[1], table, change)
+
+    def _report_subnets(self, source: Source, packed: bytes) -> list[SubnetRow]:
+        """A rack's hypervisors all say the same, so what they say is read once."""
+        if (alike := self._alike.get(packed)) and source.host not in alike[1]:
+            for reporters in alike[0]:
+                reporters.add(source.id)
+            return []
+        rows = decode_subnets(packed)
+        news = [row for row in rows if self._report_subnet(source, row)]
+        for row in news:
+            if row.registrar != source.host:
+                self.witness(row.registrar)
+        if not news and len(packed) < _MOST_ALIKE_BYTES:
+            known = self.map.reported_subnets
+            found = (
+                tuple([known[row.subnet][row] for row in rows]),
+                tuple({row.registrar for row in rows if row.registrar}),
+            )
+            remember(self._alike, packed, found, _MOST_ALIKE)
+        return news
+
+    def _report_subnet(self, source: Source, row: SubnetRow) -> bool:
+        """Returns whether it is more than one further voice."""
+        is_new = False
+        try:
+            self.map.reported_subnets[row.subnet][row].add(source.id)
+        except KeyError:
+            self.map.reported_subnets.setdefault(row.subnet, {})[row] = {source.id}
+            self.forget_subnet(row.subnet)
+            is_new = True
+        if row.registrar == source.host:
+            self.registrars.setdefault(row.subnet, set()).add(source.id)
+        return is_new or row.registrar == source.host
+
+    def _unreport_subnet(self, source: Source, row: SubnetRow) -> None:
+        rows = self.map.reported_subnets.get(row.subnet, {})
+        rows.get(row, set()).discard(source.id)
+        if row in rows and not rows[row]:
+            del rows[row]
+            self._alike.clear()
+            if not rows:
+                del self.map.reported_subnets[row.subnet]
+        self.map.former_subnets[row.subnet] = _with_pools(row, self.map.former_subnets.get(row.subnet))
+        if gateways := set(ranges.gateways(row)):
+            self.map.former_gateways.setdefault(row.subnet, set()).update(gateways)
+        if not any(other.registrar == source.host and source.id in by for other, by in rows.items()):
+            self.registrars.get(row.subnet, set()).discard(source.id)
+        self.forget_subnet(row.subnet)
+
+    def binds(self, source: int, subnet: str) -> bool:
+        return source in self.registrars.get(subnet, ())
+
+    def forget_subnet(self, name: str) -> None:
+        """Call after any change to what is known of a subnet."""
+        self.catalogue.stale.add(name)
+        self.rereached.add(name)
+        self._empty_racks = None
+        self.reach_changes += 1
+
+    def subnet_names(self) -> tuple[str, ...]:
+        return self.catalogue.names()
+
+    def subnet(self, name: str) -> Subnet | None:
+        return self.catalogue.get(name)
+
+    def reporters(self, subnet: str) -> list[Source]:
+        rows = self.map.reported_subnets.get(subnet, {})
+        return [self._state.sources[source] for source in sorted(set().union(*rows.values()))]
+
+    def empty_racks(self) -> tuple[str, ...]:
+        """Racks that a subnet reaches, but in which no agent is known."""
+        if self._empty_racks is None:
+            reached = set(self.catalogue.reached_racks())
+            self._empty_racks = tuple(sorted(reached - self.racks.keys() - self.map.retired_racks.keys()))
+        return self._empty_racks
+
+    def retire_racks(self, racks: list[str], index: int) -> None:
+        self.map.retired_racks |= dict.fromkeys(racks, index)
+        for rack in racks:
+            self._rack_changed(rack)
+
+    def agent(self, host: str) -> Source | None:
+        """The host's one source. None if it has none, or is cloned."""
+        sources = self.sources.get(host, ())
+        return sources[0] if len(sources) == 1 else None
+
+    def answers(self, host: str) -> bool:
+        sources = self.sources.get(host, ())
+        return len(sources) == 1 and sources[0].reachable

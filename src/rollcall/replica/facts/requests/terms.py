@@ -1,0 +1,117 @@
+"""A request's or a decision's id keeps its first terms. So even a replica that lags is right to object to others."""
+
+from collections.abc import Iterable
+from itertools import takewhile
+
+import msgspec
+from xxhash import xxh3_64_digest, xxh3_128_digest
+
+from rollcall.model.errors import BadInput
+from rollcall.model.requests import Decision, Provision
+from rollcall.replica.facts.bounded import remember
+from rollcall.replica.facts.requests.state import Created
+from rollcall.replica.facts.state import State
+
+
+def digest(request: Provision | Decision) -> bytes:
+    terms = request.what if isinstance(request, Decision) else msgspec.structs.astuple(request)[1:]
+    return xxh3_128_digest(msgspec.msgpack.encode(terms, order="deterministic"))
+
+
+def is_reused(state: State, request: Provision | Decision) -> bool:
+    if isinstance(request, Decision):
+        first = state.decided_terms.get(request.id)
+    else:
+        id = request.request
+        refused = None if predates_refusal(state, request) else state.refused_terms.get(id)
+        first = state.open_terms.get(id) or state.created_terms.get(id) or refused
+    return first is not None and first != digest(request)
+
+
+def predates_refusal(state: State, request: Provision) -> bool:
+    """These terms made their VM under a release that kept no request ids. Other terms under this id came later."""
+    made, refused = state.created.get(request.vm), state.refused_terms.get(request.request)
+    return bool(made and refused and not made.by_request and refused != made.terms == digest(request))
+
+
+def made_without_ids(state: State, request: Provision) -> list[tuple[str, Created]]:
+    """The VMs that an unknown id may have made, under a release that kept no request ids. They are the oldest."""
+    id = request.request
+    if id in state.open_terms or id in state.created_terms or id in state.refused or request.vm in state.created:
+        return []
+    return list(takewhile(lambda each: not each[1].by_request, state.created.items()))
+
+
+def check_unlike(request: Provision, earlier: Iterable[tuple[str, Created]]) -> None:
+    """Such a release drew a random VM id for a request that gave none, so its repeat differs in that alone."""
+    for vm, made in earlier:
+        if made.terms == digest(msgspec.structs.replace(request, vm=vm)):
+            message = (
+                f"VM {vm} was made with these terms before the upgrade, when request ids were not kept."
+                f" So {request.request} may have made it, or one like it. Nothing was changed."
+            )
+            next_step = "To repeat a request, give its VM's id with --vm. For a new VM, give a random UUID or a --name."
+            raise BadInput(message, code="request-ambiguous", next_step=next_step)
+
+
+def _mark(id: str, kind: int) -> tuple[int, bytes]:
+    """The kind is 0 for a request, 1 for a decision, 2 for a VM and 3 for a departure."""
+    hashed = xxh3_64_digest(id.encode(), int(kind))
+    return int.from_bytes(hashed[:2]), hashed[2:]
+
+
+def _spend(state: State, id: str, kind: int) -> None:
+    bucket, mark = _mark(id, kind)
+    state.spent_ids[bucket] = state.spent_ids.get(bucket, b"") + mark
+
+
+def _is_spent(state: State, id: str, kind: int) -> bool:
+    bucket, mark = _mark(id, kind)
+    return mark in state.spent_ids.get(bucket, b"")
+
+
+def spend_vm_id(state: State, vm: str) -> None:
+    """The store forgets that it made this VM, and history may drop its rows. Its id is never given out again."""
+    _spend(state, vm, 2)
+
+
+def is_spent_vm_id(state: State, vm: str) -> bool:
+    return _is_spent(state, vm, 2)
+
+
+def note_departure(state: State, name: str) -> bool:
+    """Returns whether it was noted before."""
+    if not (is_known := _is_spent(state, name, 3)):
+        _spend(state, name, 3)
+    return is_known
+
+
+def keep(state: State, memory: dict[str, bytes], id: str, terms: bytes, limit: int) -> None:
+    """An id whose terms make room leaves a mark for good, so that a late repeat never counts as new."""
+    for old in remember(memory, id, terms, limit):
+        _spend(state, old, memory is state.decided_terms)
+
+
+def is_forgotten(state: State, request: Provision | Decision) -> bool:
+    """It has had its outcome, which is no longer kept."""
+    if isinstance(request, Decision):
+        id, is_known = request.id, request.id in state.decided_terms
+        if id in state.decided or any(chore.id == id for chore in state.chores):
+            return False
+    else:
+        id = request.request
+        if id in state.open_terms or id in state.refused:
+            return False
+        is_known = id in state.refused_terms or (id in state.created_terms and request.vm not in state.created)
+    return is_known or _is_spent(state, id, isinstance(request, Decision))
+
+
+def check(state: State, request: Provision | Decision) -> None:
+    id = request.id if isinstance(request, Decision) else request.request
+    if is_reused(state, request):
+        message = f"The id {id} was first sent with other terms. Nothing was changed."
+        next_step = "Send the first terms again to learn their outcome, or use a new id."
+        raise BadInput(message, code="request-reused", next_step=next_step)
+    if is_forgotten(state, request):
+        message = f"The id {id} was used so long ago that its outcome is no longer kept. This repeat changed nothing."
+        raise BadInput(message, code="request-forgotten", next_step="Look at what exists now. To act, use a new id.")

@@ -1,0 +1,224 @@
+"""What a saved report does to its source's rows."""
+
+from collections.abc import Collection
+from operator import itemgetter
+
+from msgspec.structs import replace
+
+from rollcall.model import blocks
+from rollcall.model.machine import Why
+from rollcall.model.protocol.agent import Report
+from rollcall.model.tables import COLUMNS, Row, Tables, row_key
+from rollcall.model.travellers import Traveller, travellers
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import SavedReport, Source
+from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.proofs import NO_PROOF
+from rollcall.replica.facts.rows import cards, removals, renumbered
+from rollcall.replica.facts.rows.state import Ending
+
+_ALTERING = ("subnets", "vms", "ports")
+
+
+class _Endings(dict[str, Ending]):
+    """One for each cause."""
+
+    def __init__(self, causeless: Ending) -> None:
+        self[""] = causeless
+
+    def __missing__(self, why: str) -> Ending:
+        ending = self[why] = replace(self[""], why=why)
+        return ending
+
+
+def change_rows(facts: Facts, saved: SavedReport) -> None:
+    source, report = facts.state.sources[saved.origin.source], saved.report
+    known = facts.claims.length("ips")
+    _change_rows(facts, saved)
+    if facts.topology.registrars and not saved.origin.first:
+        ports = blocks.decode([*report.removed, *report.added], ("ports",)).get("ports", ())
+        cards.changed(facts.claims, source, {row[0] for row in ports}, known)
+    if source.tasks or (facts.state.own_exports and report.removed):
+        _note_own_exports(facts, source, saved)
+    facts.claims.recast_guests(source)
+    if facts.claims.may_bind(source):
+        _end_guests_claims(facts, source, saved)
+    renumbered.recast(facts)
+
+
+def _note_own_exports(facts: Facts, source: Source, saved: SavedReport) -> None:
+    """Those that a provision has just made, if another VM once had the volume. See `traces.is_made_later`."""
+    state, claims, report = facts.state, facts.claims, saved.report
+    gone, new = (
+        dict.fromkeys((row[0], row[2]) for row in blocks.decode(packed, ("exports",)).get("exports", ()))
+        for packed in (report.removed, report.added)
+    )
+    for key in gone.keys() - new.keys():
+        state.own_exports.pop(key, None)
+    for task in source.tasks:
+        if task.vm and task.order.action == "export":
+            job = state.jobs[task.vm]
+            for volume, client in (key for key in new if key not in gone and key[0] in job.volume_ids):
+                own = claims.names.own("attachments", (volume,))
+                was_used = claims.find("attachments", own) or facts.backup.find("attachments", own)
+                if was_used and facts.topology.hosts_named(client) == [job.host]:
+                    state.own_exports[volume, client] = job.asked
+
+
+def _end_guests_claims(facts: Facts, source: Source, saved: SavedReport) -> None:
+    """A registrar's row outlasts its own VM's port, as a binding. The claim that it also was ends with that port, and
+    a flight carries it like any other."""
+    claims, report, index = facts.claims, saved.report, saved.origin.log_index
+    left = [*report.removed, *(block for departure in report.departures for block in departure.blocks)]
+    ended: dict[Ending, list[Row]] = {}
+    for port in dict.fromkeys(row[0] for row in blocks.decode(left, ("ports",)).get("ports", ())):
+        own = [claim for claim in claims.find("ports", (port,)) if claim.source is source]
+        endings = [c.ending for c in own if c.row[2] and c.ending and c.ending.log_index == index]
+        if endings and all(claim.ending for claim in own):
+            rows = dict.fromkeys(c.row for c in claims.bindings_to(port, since=index - 1) if c.source is source)
+            ended.setdefault(endings[-1], []).extend(rows)
+    for ending, addresses in ended.items():
+        if addresses:
+            claims.add_history(blocks.encode({"ips": addresses}), saved.origin, ending, as_claims=True)
+
+
+def _change_rows(facts: Facts, saved: SavedReport) -> None:
+    claims, state, report, origin = facts.claims, facts.state, saved.report, saved.origin
+    source, index = state.sources[origin.source], origin.log_index
+    state.changed_index = state.index
+    travelled = stays.take_passages(facts, source, saved) if report.passages else set()
+    if origin.first and not report.departures:  # Nearly every report of a rebuild.
+        return claims.add(report.added, origin)
+    departures = [(departure.why, blocks.decode(departure.blocks)) for departure in report.departures]
+    bulk = removals.is_bulk(report)
+    removed = blocks.decode(report.removed, COLUMNS.keys() - {"ips"} if bulk else COLUMNS)
+    # Only a later report can remove rows, or change what earlier rows mean.
+    wanted = () if origin.first else {*removed, *_ALTERING} if report.removed or _alters(report) else ()
+    arrivals = blocks.decode(report.added, wanted) if wanted else {}
+    subnets = sorted(
+        {row[0] for rows in (removed, arrivals) for row in rows.get("subnets", ()) if row[4] == source.host}
+    )
+    was_registrar = {subnet: facts.topology.binds(source.id, subnet) for subnet in subnets}
+
+    ending = _Endings(Ending(index, "", origin.after, origin.at, state.proofs.get("vms", NO_PROOF).round)).__getitem__
+    causes = {(table, row): why for why, tables in departures for table, rows in tables.items() for row in rows}
+    any_left = removals.end_rows(claims, source, removed, arrivals, causes, ending)
+    thinned = [row[0] for tables in (removed, *(left for _, left in departures)) for row in tables.get("ips", ())]
+    unbound = _subnets_lacking(removed, arrivals, causes) if saved.displaces else set()
+    if bulk:
+        addresses_left, thinned = removals.end_addresses(claims, source, report, ending)
+        unbound = set(thinned if addresses_left else ())
+        any_left |= addresses_left
+    claims.add(report.added, origin)
+    for subnet in dict.fromkeys(thinned):
+        if not facts.topology.binds(source.id, subnet):
+            state.vanished[subnet], any_left = max(state.vanished.get(subnet, 0), index), True
+    if any_left:
+        state.removed_index = max(state.removed_index, index)
+    if saved.displaces:
+        if lacking := _volumes_lacking(removed, arrivals, causes):
+            saved.displaces.volumes = sorted(lacking)
+            saved.displaces.tables += ["volumes", "attachments"]
+        if any(was_registrar.get(name, facts.topology.binds(source.id, name)) for name in unbound):
+            saved.displaces.tables.append("ips")
+
+    gone = {(table, row) for table, rows in removed.items() for row in rows}
+    may_repeat = origin.sequence == 1 and (not origin.first or source.id in state.map.stand_ins)
+    told = _told_before(facts, source, causes) if may_repeat else set()
+    repeated = {(passage.table, passage.id) for passage in report.passages} - travelled
+    left: list[tuple[Why, Tables]] = [("", removed)]
+    anew = _taken_anew(report, travelled, departures, removed) if told else []
+    for place, (departure, (cause, tables)) in enumerate(zip(report.departures, departures, strict=True)):
+        if 0 < departure.version <= (saved.heard or 0):
+            continue  # It was in a saved report, whether or not its rows are still remembered.
+        news = tables
+        if told and not departure.version:
+            fresh = gone | anew[place]
+            news = {
+                table: [row for row in rows if (table, row) in fresh or _departure(table, row, cause) not in told]
+                for table, rows in tables.items()
+            }
+        left.append((cause, news))
+        old = gone | _rows_of(repeated, tables) if repeated else gone
+        passed = (
+            {table: [row for row in rows if (table, row) not in old] for table, rows in news.items()} if old else news
+        )
+        if any(passed.values()):
+            # What only the machine remembers may be older than any call, and than rows that history has dropped.
+            ended = ending(cause) if departure.version else replace(ending(cause), after=0)
+            claims.add_history(departure.blocks, origin, ended, only=passed)
+            state.removed_index = max(state.removed_index, index)
+    repeated.difference_update(travellers(removed), travellers(arrivals))
+    stays.take_untold(facts, source, saved, left, arrivals, travelled | repeated)
+    stays.take_returns(facts, source, saved, removed, travellers(arrivals))
+
+    for subnet in subnets:
+        if facts.topology.binds(source.id, subnet) != was_registrar[subnet]:
+            claims.recast(source, subnet)
+
+
+def _volumes_lacking(removed: Tables, arrivals: Tables, causes: dict[tuple[str, Row], Why]) -> set[str]:
+    """Those that have left with no cause, or of which an export has."""
+    lacking: set[str] = set()
+    for table, key in (("volumes", itemgetter(0)), ("exports", itemgetter(0, 2))):
+        staying = set(map(key, arrivals.get(table, ())))
+        lacking.update(r[0] for r in removed.get(table, ()) if key(r) not in staying and not causes.get((table, r)))
+    return lacking
+
+
+def _subnets_lacking(removed: Tables, arrivals: Tables, causes: dict[tuple[str, Row], Why]) -> set[str]:
+    """Those of which an address has left with no cause."""
+    staying = {row[:2] for row in arrivals.get("ips", ())}
+    return {row[0] for row in removed.get("ips", ()) if row[:2] not in staying and not causes.get(("ips", row))}
+
+
+def _rows_of(things: set[Traveller], tables: Tables) -> set[tuple[str, Row]]:
+    """Their own, and those of what they carry."""
+    vms = {name for table, name in things if table == "vms"}
+    ports = {row[0] for row in tables.get("ports", ()) if row[2] in vms or ("ports", row[0]) in things}
+    owners = {"vms": (0, vms), "attachments": (1, vms), "ports": (0, ports), "ips": (2, ports)}
+    return {(table, row) for table, (at, ids) in owners.items() for row in tables.get(table, ()) if row[at] in ids}
+
+
+def _taken_anew(
+    report: Report, travelled: set[Traveller], departures: list[tuple[Why, Tables]], removed: Tables
+) -> list[set[tuple[str, Row]]]:
+    """For each departure, the rows that went along with a migration which is news. They may have left before too.
+    That is only a traveller's last one, and only what no removed row speaks for."""
+    last = {(passage.table, passage.id): passage for passage in report.passages}
+    flying = {thing for thing in travelled if last[thing].after is None and last[thing].why == "migrated"}
+    ended = {(table, row_key(table, row)) for table, rows in removed.items() for row in rows}
+    found = []
+    for cause, tables in reversed(departures):
+        own = flying.intersection(travellers(tables)) if cause == "migrated" else set()
+        flying -= own
+        rows = _rows_of(own, tables)
+        found.append(
+            {(table, row) for table, row in rows if table != "vms" and (table, row_key(table, row)) not in ended}
+        )
+    return found[::-1]
+
+
+def _alters(report: Report) -> bool:
+    """Whether its new rows may do more than add claims. Passages tell of every arrival that the agent saw."""
+    tables = ("subnets",) if report.passages and report.sequence > 1 else _ALTERING
+    return any(table in blocks.unpack(block).tables for block in report.added for table in tables)
+
+
+def _departure(table: str, row: Row, why: str) -> tuple[str, Row, str]:
+    """A VM's cause is told for every state that it was in, but was recorded only for the last."""
+    return table, row[:1] if table == "vms" else row, why
+
+
+def _told_before(facts: Facts, source: Source, left: Collection[tuple[str, Row]]) -> set[tuple[str, Row, str]]:
+    """Rows that history has already. A restarted agent repeats what its machine remembers.
+
+    Whether the departure itself is a new one is for `stays` to say.
+    """
+    tellers = facts.topology.sources[source.host]  # It may have taken over the rows of a clone.
+    return {
+        _departure(table, claim.row, claim.ending.why)
+        for table in {table for table, _ in left}
+        for claim in facts.claims.own(tellers, table, (row for its, row in left if its == table))
+        if claim.ending
+    }

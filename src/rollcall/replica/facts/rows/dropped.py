@@ -1,0 +1,77 @@
+"""Never backwards, once history has dropped every row of a resource and `latest` has nothing to compare with.
+
+The ledger remembers when each such resource was last seen, until every host has answered a call since. A row that is
+told later, but is not known to be newer, is outdated: reads give its verdict without its fields.
+See journal/closing-limits.md.
+"""
+
+from collections.abc import Sequence
+
+from xxhash import xxh3_64_intdigest
+
+from rollcall.model.tables import COLUMNS, Key, row_key
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.proofs import NO_PROOF
+from rollcall.replica.facts.rows.reported import JUDGED, Claim, Reported, last_mention
+
+
+def _name(table: str, key: Key) -> int:
+    return xxh3_64_intdigest("\0".join((table, *key)).encode(errors="replace"))
+
+
+def _key(claims: Reported, table: str, claim: Claim) -> Key:
+    return claims.names.own(table, row_key(table, claim.row))
+
+
+def _seen(claims: Reported, table: str, claim: Claim) -> int:
+    """It was there after this log position. A session's scans all begin after it was granted."""
+    if claim.ending:
+        return claim.ending.after
+    return max(claim.source.round, claims.provenance(table, claim).session)
+
+
+def remember(claims: Reported, table: str, rows: list[Claim]) -> None:
+    """These were the last claims on one resource."""
+    notes, key = claims.notes, _key(claims, table, rows[0])
+    name, ended = _name(table, key), last_mention(rows)
+    notes.dropped[name] = max(ended, notes.dropped.get(name, 0))
+    notes.dropped_to = max(ended, notes.dropped_to)
+    notes.outdated.get(table, {}).pop(key, None)
+
+
+def thin(facts: Facts, most: int) -> None:
+    """Whatever is no longer remembered by name counts as if it were any resource."""
+    notes = facts.claims.notes
+    floor = facts.state.proofs.get("ips", NO_PROOF).round - 1  # Every host has answered a call since.
+    if len(notes.dropped) > most:
+        floor = max(floor, sorted(notes.dropped.values())[-most - 1])
+    notes.dropped_floor = max(notes.dropped_floor, min(floor, notes.dropped_to))
+    notes.dropped = {name: ended for name, ended in notes.dropped.items() if ended > notes.dropped_floor}
+
+
+def screen(claims: Reported, source: Source, firsts: Sequence[int], has_departures: bool) -> None:
+    """Call when a report is saved. `firsts` are the tables' lengths before it."""
+    notes = claims.notes
+    is_late = max(source.round, source.session) <= notes.dropped_to
+    if not (is_late or has_departures):
+        return
+    for table, first in zip(COLUMNS, firsts, strict=False):
+        rows, endings = range(first, claims.length(table) if table in JUDGED else 0), notes.endings[table]
+        for claim in claims.at(table, rows if is_late else filter(endings.__contains__, rows)):
+            if claim.role == "claim" and (seen := _seen(claims, table, claim)) <= notes.dropped_to:
+                key = _key(claims, table, claim)
+                ended = max(notes.dropped.get(_name(table, key), 0), notes.dropped_floor)
+                if ended and seen <= ended and _is_new(claims, table, key, first):
+                    notes.outdated.setdefault(table, {})[key] = ended
+
+
+def _is_new(claims: Reported, table: str, key: Key, first: int) -> bool:
+    """An earlier claim has been screened already, and `latest` compares the others with it."""
+    return all(claim.number >= first for claim in claims.find(table, key) if claim.role == "claim")
+
+
+def is_outdated(claims: Reported, table: str, claim: Claim) -> bool:
+    """Whether it may be older than a row that reads have shown. Its host's next answer clears a current one."""
+    ended = claims.notes.outdated.get(table, {}).get(_key(claims, table, claim))
+    return ended is not None and claim.role == "claim" and _seen(claims, table, claim) <= ended

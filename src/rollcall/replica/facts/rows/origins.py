@@ -1,0 +1,75 @@
+"""The reports that rows refer to, by number.
+
+Baselines are few. But as rows change, nearly every resource comes to have a report of its own, so these are packed.
+"""
+
+import struct
+from array import array
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+from msgspec.structs import astuple
+from numpy.typing import NDArray
+
+from rollcall.replica.columns.column import Column, view
+from rollcall.replica.facts.rows.state import Provenance
+
+_PACKED = struct.Struct("<I5QdQ?3x")  # The fields of a `Provenance`, in whole 4-byte words.
+_NOTHING_FOUND: tuple[int, int, NDArray[np.uint32]] = 0, -1, np.zeros(0, np.uint32)
+RENUMBER_AT = 1 << 31
+
+
+class Origins:
+    def __init__(self, numbered: Iterable[tuple[int, Provenance]] = ()) -> None:
+        """The numbers must ascend."""
+        self._numbers, self._packed = array("I"), bytearray()
+        self._newest: Provenance | None = None
+        self._found = _NOTHING_FOUND
+        for number, origin in numbered:
+            self._numbers.append(number)
+            self._packed += _PACKED.pack(*astuple(origin))
+
+    def __len__(self) -> int:
+        return len(self._numbers)
+
+    def __getitem__(self, number: int) -> Provenance:
+        place = bisect_left(self._numbers, number)
+        if place == len(self) or self._numbers[place] != number:
+            raise KeyError(number)
+        return Provenance(*_PACKED.unpack_from(self._packed, place * _PACKED.size))
+
+    def items(self) -> Iterator[tuple[int, Provenance]]:
+        origins = (Provenance(*fields) for fields in _PACKED.iter_unpack(bytes(self._packed)))
+        return zip(self._numbers.tolist(), origins, strict=True)
+
+    def of_source(self, source: int) -> NDArray[np.uint32]:
+        """Its callers ask for one table after another, so the last answer is kept."""
+        if self._found[:2] != (source, len(self)):
+            sources = np.frombuffer(self._packed, np.uint32)[:: _PACKED.size // 4]
+            self._found = source, len(self), np.asarray(np.frombuffer(self._numbers, np.uint32)[sources == source])
+        return self._found[2]
+
+    @property
+    def last(self) -> int:
+        return self._numbers[-1] if len(self) else 0
+
+    def add(self, origin: Provenance) -> int:
+        """Returns its number, which the blocks of one report share."""
+        if origin != self._newest:
+            self._newest, numbers = origin, self._numbers
+            numbers.append(numbers[-1] + 1 if numbers else 1)
+            self._packed += _PACKED.pack(*astuple(origin))
+        return self._numbers[-1]
+
+    def keep(self, used: NDArray[np.uint32], references: Sequence[Column]) -> None:
+        """Drop all others. The rest, and the columns that name them, are renumbered before numbers could run out."""
+        kept = np.isin(np.frombuffer(self._numbers, np.uint32), used)
+        numbers = np.frombuffer(self._numbers, np.uint32)[kept]
+        if self.last > RENUMBER_AT:
+            for column in references:
+                view(column)[:] = numbers.searchsorted(view(column), "right")
+            numbers = np.arange(1, len(numbers) + 1, dtype=np.uint32)
+        self._newest, self._found = None, _NOTHING_FOUND
+        self._numbers = array("I", numbers.astype(np.uint32).tobytes())
+        self._packed = bytearray(np.frombuffer(self._packed, np.uint8).reshape(-1, _PACKED.size)[kept].tobytes())

@@ -1,0 +1,226 @@
+"""When keys are put to the rules of `Troubles`. None is judged until something needs it, or the store has time.
+
+So a VM that moves during a rebuild is judged once, after its hosts have answered. A question about one key judges that
+key and those that it belongs to. The rest go in batches, parents first. See journal/judging-lazily.md.
+"""
+
+from itertools import islice
+
+import numpy as np
+
+from rollcall.model.tables import Key
+from rollcall.replica.columns.column import Numbers, view
+from rollcall.replica.columns.hashing import among, hash_keys
+from rollcall.replica.columns.shelves import INDEXED, PARENT_COLUMN
+from rollcall.replica.facts.fleet.names import take_some
+from rollcall.replica.facts.fleet.topology import Topology
+from rollcall.replica.facts.rows.claims import Claims
+from rollcall.replica.facts.rows.reported import BINDING, FORGOTTEN, JUDGED
+from rollcall.replica.facts.state import State
+from rollcall.replica.rules.addresses.spaces import Spaces
+from rollcall.replica.rules.conflicts import batches
+from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, Name, Troubles
+
+WORTH_A_BATCH = 30  # Keys. Fewer are judged sooner one by one.
+_ROWS_PER_KEY = 3  # Work is counted in keys that have so many rows.
+_SORTED_PER_KEY = 12  # So many keys of a batch cost as much as judging one.
+_MOST_AT_ONCE, _UNBOUND_AT_ONCE, _FREED_AT_ONCE = 1000, 40_000, 20_000
+_ORDER = {"vms": "vms", "ports": "ports", "ips": "ips", "volumes": "attachments"}  # With the rows that have parents.
+
+
+class Judging:
+    def __init__(self, state: State, topology: Topology, claims: Claims, spaces: Spaces, troubles: Troubles) -> None:
+        self._state, self._topology, self._claims = state, topology, claims
+        self._spaces, self._troubles = spaces, troubles
+        self._rounds: dict[int, int] = {}  # By source that is awaited: the call it had answered when last looked at.
+        self._due: dict[str, set[Key]] = {table: set() for table in JUDGED}
+        self._due["attachments"] = self._due["volumes"]  # They are judged together.
+        self._fresh: set[Name] = set()  # Caught up since the last entry.
+        # Addresses that have not been compared with their registrar: as they came, and by subnet.
+        self._arrived: set[Key] = set()
+        self._unchecked: dict[str, set[Key]] = {}
+
+    @property
+    def backlog(self) -> int:
+        parents = sum(map(len, self._troubles.changed.values()))
+        return sum(len(self._due[table]) for table in _ORDER) + parents + len(self._claims.newly_registered)
+
+    def backup_changed(self) -> None:
+        """The backup says whether a volume on a silent storage node is multi-attach, and some addresses shared."""
+        self._due["ips"].update(self._troubles.shared_on_record)
+        self._due["volumes"].update((volume,) for volume in self._troubles.shared_volumes)
+
+    def collect(self) -> None:
+        """Take over the keys that have to be judged."""
+        claims, troubles = self._claims, self._troubles
+        claims.spell_touched()
+        self._spaces.refresh()
+        self._fresh.clear()
+        self._find_answered()
+        while claims.deregistered:
+            subnet = claims.deregistered.pop()
+            claims.touched["ips"].update((subnet, ip) for ip in troubles.unbound.get(subnet, ()))
+        if claims.calmed_addresses:
+            self._spell_calmed(np.concatenate(claims.calmed_addresses))
+            claims.calmed_addresses.clear()
+        for table, keys in claims.calmed.items():
+            if keys:
+                travellers = self._state.itineraries.get(table, ())
+                claims.touched[table].update(troubles.noted(table, keys), (key for key in keys if key[0] in travellers))
+                keys.clear()
+        self._let_go()
+        self._arrived |= claims.touched["ips"]
+        for table, keys in claims.touched.items():
+            if keys:
+                self._due[table] |= keys
+                keys.clear()
+
+    def _find_answered(self) -> None:
+        awaited = self._troubles.awaited
+        for number, names in list(awaited.items()):
+            source = self._state.sources[number]
+            if source.round == self._rounds.get(number) and not source.retired:
+                continue
+            self._rounds[number] = source.round
+            for table, key in [name for name, index in names.items() if source.retired or source.round > index]:
+                del names[table, key]
+                self._due[table].add(key[: len(INDEXED[table])])
+            if not names:
+                del awaited[number], self._rounds[number]
+
+    def _spell_calmed(self, rows: Numbers) -> None:
+        """Only addresses that are noted matter, and those are mostly the fewer."""
+        columns, troubles = self._claims.columns, self._troubles
+        noted = [*troubles.found["ips"], *troubles.carried["ips"], *troubles.shared_addresses]
+        if len(noted) + sum(map(len, troubles.unbound.values())) < len(rows):
+            noted += [(subnet, ip) for subnet, addresses in troubles.unbound.items() for ip in addresses]
+            rows = rows[among(view(columns.keys["ips"])[rows], set(hash_keys(noted).tolist()))]
+        self._claims.calmed["ips"].update(columns.rows("ips", rows, 2))
+
+    def catch_up(self, table: str, key: Key) -> None:
+        """Judge this key if it is due, and first those that it belongs to."""
+        table, key = ("volumes", key[:1]) if table == "attachments" else (table, key)
+        if table not in _ORDER or (table, key) in self._fresh:
+            return
+        self._fresh.add((table, key))
+        own, due, inherits = _ORDER[table], self._due[table], False
+        if self._may_inherit(own):
+            rows = self._claims.find(own, key)
+            parents = {claim.row[PARENT_COLUMN[own]] for claim in rows if claim.role != "binding"}
+            for parent in parents:
+                self.catch_up(PARENT_TABLE[own], (parent,))
+            inherits = not self._troubles.changed[own].isdisjoint(parents)
+        for each in zip(self._claims.names.all(key[0])) if table == "volumes" else (key,):
+            if inherits or each in due:
+                due.discard(each)
+                self._troubles.judge(table, [each])
+
+    def _may_inherit(self, table: str) -> bool:
+        """Whether anything above this table is yet to be judged or passed down."""
+        parent = PARENT_TABLE.get(table)
+        return bool(parent and (self._troubles.changed[table] or self._due[parent] or self._may_inherit(parent)))
+
+    def check_registrar(self, subnet: str) -> None:
+        """Enough of its addresses to tell whether any is unbound."""
+        if subnet in self._claims.newly_registered:
+            self._take_unbound({subnet}, None)
+        for key in self._arrived:
+            self._unchecked.setdefault(key[0], set()).add(key)
+        self._arrived.clear()
+        troubles, keys = self._troubles, self._unchecked.get(subnet)
+        if not keys or any((subnet, ip) not in keys for ip in troubles.unbound.get(subnet, ())):
+            return
+        if len(keys) >= WORTH_A_BATCH:
+            unheld = batches.unheld(self._claims, list(keys)) if self._topology.registrars.get(subnet) else ()
+            keys = self._unchecked[subnet] = troubles.noted("ips", keys).union(unheld)
+        while keys:
+            troubles.check_registrar(key := keys.pop())
+            if key[1] in troubles.unbound.get(subnet, ()):
+                return
+
+    def _take_unbound(self, subnets: set[str], most: int | None) -> None:
+        self._arrived.update(keys := self._claims.take_unbound(subnets, most))
+        self._due["ips"].update(keys)
+        self._troubles.rows_read += len(keys)
+        if len(keys) != most:
+            self._claims.newly_registered -= subnets
+
+    def look_ahead(self, most: int) -> None:
+        """While a roll call is under way: only the work that its answers will seldom undo."""
+        if self._claims.newly_registered:
+            return self._take_unbound(set(self._claims.newly_registered), _UNBOUND_AT_ONCE)
+        for key in list(islice(self._due["volumes"], most // _ROWS_PER_KEY)):
+            self._fresh.discard(("volumes", key))
+            self.catch_up("volumes", key)
+        return None
+
+    @property
+    def can_look_ahead(self) -> bool:
+        return bool(self._claims.newly_registered or self._due["volumes"])
+
+    def advance(self, most: float) -> None:
+        """The work of so many keys, and no child before every parent."""
+        troubles = self._troubles
+        until = troubles.rows_read + _ROWS_PER_KEY * most
+        self._let_go()
+        while self._claims.newly_registered:
+            self._take_unbound(set(self._claims.newly_registered), _UNBOUND_AT_ONCE)
+            if troubles.rows_read > until:
+                return
+        for table, own in _ORDER.items():
+            due, parents = self._due[table], troubles.changed.get(own, set())
+            while parents or due:
+                if (left := (until - troubles.rows_read) / _ROWS_PER_KEY) <= 0:
+                    return
+                count = int(min(left, _MOST_AT_ONCE)) + 1
+                if parents:
+                    self._hand_down(table, own, [parents.pop() for _ in range(min(count, len(parents)))], until)
+                elif table in PARENT_TABLE and len(due) >= WORTH_A_BATCH:
+                    keys = {due.pop() for _ in range(min(max(_SORTED_PER_KEY * count, WORTH_A_BATCH), len(due)))}
+                    kinds, alone = self._sort(table, keys)
+                    self._judge(table, kinds + [[key] for key in alone], until + 1)
+                else:
+                    troubles.judge(table, [due.pop()])
+            due.clear()  # Or its table stays large, and each `pop` searches that.
+            parents.clear()
+
+    def _let_go(self) -> None:
+        """Of addresses that have been judged, and so checked. Freeing a million at once would be a long step."""
+        if self._arrived and not self._due["ips"]:
+            take_some(self._arrived, _FREED_AT_ONCE)
+        if self._unchecked and not self._due["ips"]:
+            self._unchecked.clear()
+
+    def _hand_down(self, table: str, own: str, parents: list[str], until: float) -> None:
+        """One parent's children are mostly alike, so they are judged together. The others wait for all parents."""
+        claims, due = self._claims, self._due[table]
+        rows = claims.children[own].find_all(hash_keys(list(zip(parents))))
+        rows = rows[view(claims.status[own])[rows] != FORGOTTEN]
+        rows = rows[view(claims.role)[rows] != BINDING] if own == "ips" else rows
+        keys = set(claims.columns.rows(own, rows, len(INDEXED[own])))
+        self._troubles.rows_read += 1 + (len(parents) + len(rows)) // _SORTED_PER_KEY
+        if table == own and WORTH_A_BATCH <= len(keys) <= _SORTED_PER_KEY * _MOST_AT_ONCE:
+            for key in keys:
+                due.discard(key)
+            kinds, keys = self._sort(table, keys)
+            self._judge(table, kinds, until)
+        due |= keys
+
+    def _sort(self, table: str, keys: set[Key]) -> tuple[list[list[Key]], set[Key]]:
+        """Those that need judging: in kinds, and those that are like no other."""
+        travellers = self._state.itineraries["ports"]
+        alone = self._spaces.may_have_rivals(keys) if table == "ips" else {key for key in keys if key[0] in travellers}
+        batch = batches.Batch(self._state, self._claims, table, list(keys - alone if alone else keys))
+        kinds, others = batch.sort(self._troubles.noted(table, keys), self._topology.registrars)
+        self._troubles.rows_read += _ROWS_PER_KEY * len(keys) // _SORTED_PER_KEY
+        return kinds, alone.union(others)
+
+    def _judge(self, table: str, kinds: list[list[Key]], until: float) -> None:
+        """It may overrun by as much again as a slice's sorting takes, so that the sorting is not wasted."""
+        troubles = self._troubles
+        until = max(until, troubles.rows_read + _ROWS_PER_KEY * min(len(kinds), _MOST_AT_ONCE // 3))
+        for keys in kinds:
+            if troubles.rows_read > until:
+                self._due[table].update(keys)
+            else:
+                troubles.judge(table, keys)

@@ -1,0 +1,383 @@
+"""Which resources are in conflict or on the move, going by the claims alone. Who is reachable plays no part here.
+
+Trouble runs downwards: from a VM to its ports and attachments, from a port to its addresses, and from a volume with
+a second attachment to those attachments. These are the rules. `judging` says when each key is put to them.
+"""
+
+from collections import Counter
+from itertools import groupby
+from operator import itemgetter
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from rollcall.model.tables import COLUMNS, Key, Row, unpack_attributes
+from rollcall.replica.columns.column import Numbers
+from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup.rows import Backup
+from rollcall.replica.facts.fleet.topology import Topology
+from rollcall.replica.facts.moves.state import Stay
+from rollcall.replica.facts.rows import cards
+from rollcall.replica.facts.rows.chains import Flags
+from rollcall.replica.facts.rows.claims import Claims
+from rollcall.replica.facts.rows.reported import JUDGED, Claim
+from rollcall.replica.facts.state import State
+from rollcall.replica.rules.addresses.spaces import Spaces
+from rollcall.replica.rules.conflicts import latest
+from rollcall.replica.rules.moves import flights
+
+# half-moving: one side of a migration with no other side in sight. It counts as moving while that side could be hidden.
+# overtaken: another host has had it since, unless its own host still has it at a later roll call.
+Reason = Literal["", "conflict", "moving", "half-moving", "overtaken"]
+Name = tuple[str, Key]  # Table and key.
+Place = tuple[str, int | str]  # A kind of scope, with a source in it or with the subnet.
+PARENT_TABLE = {"ports": "vms", "attachments": "vms", "ips": "ports"}
+_FAINT = ("", "half-moving", "overtaken")  # With these a thing may read live, so any other reason goes first.
+
+
+class Trouble(NamedTuple):
+    reason: Reason
+    root: Name  # The resource that it stems from.
+    sources: frozenset[int]  # Who reports it now.
+
+
+def places(table: str, key: Key, trouble: Trouble) -> list[Place]:
+    """The scopes that hold this resource."""
+    found: list[Place] = [("rack", source) for source in trouble.sources]
+    if table == "volumes":
+        found += [("storage", source) for source in trouble.sources]
+    return [*found, ("subnet", key[0])] if table == "ips" else found
+
+
+def unseen_columns(row: Row) -> list[str]:
+    """The columns that the row's source says it cannot see. The backup fills those in."""
+    return unpack_attributes(row[-1]).get("unseen", "").split()
+
+
+def is_multiattach(volume: Row, backup: list[Row]) -> bool:
+    return all(row[4] == "true" for row in (backup if backup and "multiattach" in unseen_columns(volume) else [volume]))
+
+
+def hides_sharing(address: Row) -> bool:
+    return "unseen" in address[-1] and "shared" in unseen_columns(address)
+
+
+def hiding_sharing(columns: Columns, addresses: Numbers) -> Flags:
+    """The same for many rows."""
+    texts, places = columns.values("ips", len(COLUMNS["ips"]), addresses)
+    return np.array([hides_sharing((text,)) for text in texts], np.bool_)[places]
+
+
+def rows_for_holder(address: Row, backup: list[Row]) -> list[Row]:
+    """Those of its own port. Or else one that calls the address shared and names no port, and so speaks for any.
+
+    Earlier agents do not ask for that with `sharers`, so their reports in a log mean what they did.
+    """
+    own = [row for row in backup if row[2] == address[2]]
+    if own or "sharers" not in unseen_columns(address):
+        return own
+    return [row for row in backup if not row[2] and row[4] == "true"]
+
+
+def is_shared(address: Row, backup: list[Row]) -> bool:
+    """If its source cannot see that, the backup must say so."""
+    listed = rows_for_holder(address, backup) if hides_sharing(address) else []
+    return all(row[4] == "true" for row in listed or [address])
+
+
+def _migration_pair(claims: list[Claim]) -> bool:
+    """A definition that a finished migration left behind is a stopped copy like any other."""
+    powers = {"stopped" if unpack_attributes(claim.row[-1]).get("leftover") else claim.row[6] for claim in claims}
+    moving = any(power.startswith("migrating") for power in powers)
+    return len(claims) == len(powers) == len({c.source.id for c in claims}) == 2 and moving and "stopped" not in powers
+
+
+class Troubles:
+    def __init__(self, state: State, topology: Topology, claims: Claims, backup: Backup, spaces: Spaces) -> None:
+        self._spaces = spaces
+        self._state, self._topology, self._claims, self._backup = state, topology, claims, backup
+        self.found: dict[str, dict[Key, Trouble]] = {table: {} for table in JUDGED}
+        self.roots: Counter[Reason] = Counter()
+        # How many lie in each place: those that always count, and the lone sides of migrations.
+        self.spread: tuple[dict[Place, int], dict[Place, int]] = {}, {}
+        self.unbound: dict[str, dict[str, int]] = {}  # subnet -> address that its registrar never held -> claimant
+        self.shared_volumes: set[str] = set()  # With two attachments or more, so their kind matters.
+        self.shared_addresses: dict[Key, frozenset[int]] = {}  # With the sources that claim each, if several do.
+        self.shared_on_record: set[Key] = set()  # Addresses of several ports, which only the backup can call shared.
+        # Travellers with a flight open, and the ports that left with one, each with that traveller. They may be live.
+        self.flying: dict[str, dict[Key, Name]] = {"vms": {}, "ports": {}}
+        # What has a row under one of those. A copy's claim hides that it is moving, until that ends.
+        self.carried: dict[str, set[Key]] = {table: set() for table in PARENT_TABLE}
+        self.awaited: dict[int, dict[Name, int]] = {}  # By source: its overtaken rows, and the call that each needs.
+        self.changed: dict[str, set[str]] = {table: set() for table in PARENT_TABLE}  # Parents whose rows are due.
+        self.rows_read = 0  # It measures the work.
+
+    def calls(self) -> dict[str, int]:
+        """The hosts that have to answer a call after these indexes."""
+        return {self._state.sources[n].host: max(self.awaited[n].values()) for n in sorted(self.awaited)}
+
+    def keys(self) -> dict[str, list[Key]]:
+        """Judging these again, after a restore, rebuilds all that is kept here."""
+        keys = {table: [key[:1] if table == "attachments" else key for key in self.found[table]] for table in JUDGED}
+        keys["ips"] += [(subnet, ip) for subnet, addresses in self.unbound.items() for ip in addresses]
+        keys["ips"] += [*self.shared_addresses, *sorted(self.shared_on_record)]
+        keys["volumes"] += [(volume,) for volume in self.shared_volumes]
+        for table, more in (*self.flying.items(), *self.carried.items()):
+            keys[table] += [key[:1] if table == "attachments" else key for key in sorted(more)]
+        return keys
+
+    def judge(self, table: str, keys: list[Key]) -> None:
+        """One key, or several ports or addresses whose rows differ in nothing else that matters. Their parents must
+        have been judged. Attachments are judged with their volume."""
+        if table == "ips":
+            self._judge_addresses(keys)
+        elif table == "ports":
+            self._judge_ports(keys)
+        else:
+            (self._judge_vm if table == "vms" else self._judge_volume)(*keys)
+
+    def noted(self, table: str, keys: set[Key]) -> set[Key]:
+        """Those of these VMs, ports or addresses of which anything is kept here."""
+        noted = self.found[table].keys() & keys | self.flying.get(table, {}).keys() & keys
+        if table == "ips" and (unbound := self.unbound):
+            noted.update(key for key in keys if key[0] in unbound and key[1] in unbound[key[0]])
+        if table == "ips":
+            noted |= self.shared_addresses.keys() & keys | self.shared_on_record & keys
+        return noted | keys & self.carried.get(table, set())
+
+    def _find(self, table: str, key: Key) -> list[Claim]:
+        rows = self._claims.find(table, key)
+        self.rows_read += len(rows) + 1
+        return rows
+
+    def _judge_vm(self, key: Key) -> None:
+        rows = self._find("vms", key)
+        claims = [claim for claim in rows if not claim.ending]
+        flying = flights.is_open(self._state, "vms", key[0], rows)
+        reason: Reason = ""
+        if len(claims) > 1:
+            reason = "moving" if _migration_pair(claims) else "conflict"
+        elif not claims:
+            reason = "moving" if flying else ""
+        elif self._is_overtaken("vms", [key], rows):
+            reason = "overtaken"
+        elif claims[0].row[6].startswith("migrating"):
+            reason = "half-moving"
+        changed = self._note_flight("vms", key, ("vms", key) if flying else None)
+        if self._record("vms", [key], claims, (reason, ("vms", key))) or changed:
+            self._pass_down("ports", key[0], bool(reason or flying))
+            self._pass_down("attachments", key[0], bool(reason or flying))
+
+    def _judge_ports(self, keys: list[Key]) -> None:
+        rows = self._find("ports", key := keys[0])
+        claims = [claim for claim in rows if not claim.ending]
+        alone = flights.is_open(self._state, "ports", key[0], rows)
+        flight = ("ports", key) if alone else self._flight("ports", rows)
+        changed = sum(self._note_flight("ports", each, flight) for each in keys)
+        verdict = self._inherit("ports", keys, rows, claims, clash=len({claim.row[2] for claim in claims}) > 1)
+        if alone and not claims:
+            verdict = "moving", ("ports", key)
+        if self._record("ports", keys, claims, verdict) or changed:
+            for (port,) in keys:
+                self._pass_down("ips", port, bool(verdict[0] or flight))
+
+    def _note_flight(self, table: str, key: Key, traveller: Name | None) -> bool:
+        """Returns whether what belongs to it must be judged again."""
+        before = self.flying[table].pop(key, None)
+        if traveller:
+            self.flying[table][key] = traveller
+        return bool(before or traveller)
+
+    def _flight(self, table: str, rows: list[Claim]) -> Name | None:
+        """The traveller with a flight open that this port, address or attachment left with."""
+        flying, column = self.flying[PARENT_TABLE[table]], PARENT_COLUMN[table]
+
+        def departures(claim: Claim) -> list[Stay]:
+            kind, key = flying.get((claim.row[column],), ("", ()))
+            return flights.unended(self._state, kind, key[0], self._find(kind, key)) if kind else []
+
+        parents = {(claim.row[column],) for claim in flights.went_along(rows, departures)} if flying else ()
+        return min((flying[parent] for parent in parents if parent in flying), default=None)
+
+    def _between_hosts(self, table: str, rows: list[Claim]) -> Name | None:
+        """A traveller that had one of these ended rows until it left, and has settled on no host since."""
+        flying, column = self.flying[PARENT_TABLE[table]], PARENT_COLUMN[table]
+        for claim in flights.went_along([claim for claim in rows if (claim.row[column],) in flying]):
+            kind, key = traveller = flying[claim.row[column],]
+            if claim.ending and (trouble := self.found[kind].get(key)) and trouble.reason.endswith("moving"):
+                stays = flights.unended(self._state, kind, key[0], self._find(kind, key))
+                if any(stay.host == claim.source.host and stay.after <= claim.ending.log_index for stay in stays):
+                    return traveller
+        return None
+
+    def _is_overtaken(self, table: str, keys: list[Key], rows: list[Claim]) -> bool:
+        stale = latest.overtaken(self._claims, table, rows) if len(rows) > 1 else []
+        for claim, index in stale:
+            self.awaited.setdefault(claim.source.id, {}).update(((table, key), index) for key in keys)
+        return bool(stale)
+
+    def _judge_addresses(self, keys: list[Key]) -> None:
+        everything = self._find("ips", key := keys[0])
+        rows = [claim for claim in everything if claim.role == "claim"]
+        claims = [claim for claim in rows if not claim.ending]
+        bindings = [claim for claim in everything if claim.role == "binding"]
+        ports = {claim.row[2] for claim in claims}
+        named = ports | {binding.row[2] for binding in bindings if binding.row[2] and not binding.ending}
+        several = len(named) > 1 or bool(cards.strange(self._claims, everything))
+        listed = self._listed_holders(key, everything)
+        shared = all(is_shared(claim.row, listed) for claim in claims)
+        clash = several and not shared
+        held = [claim for claim in everything if claim.role == "witness" and claim.ending]
+        verdict = self._inherit("ips", keys, rows if claims else rows + held, claims, clash=clash)
+        if any(claim.role == "witness" and (claim.row[2],) in self.flying["ports"] for claim in everything):
+            self.carried["ips"].update(keys)  # Or the end of that row would not be judged.
+        if claims and verdict[0] in _FAINT:
+            others = [c for c in rows if c.row[2] not in ports and not (shared and is_shared(c.row, listed))]
+            verdict = ("moving", traveller) if (traveller := self._between_hosts("ips", others)) else verdict
+        if root := self._spaces.clash(key, claims):
+            verdict = "conflict", ("ips", root)
+        self._record("ips", keys, [claim for claim in everything if not claim.ending], verdict)
+        self._note_unbound(keys, claims, everything)
+        if len(sources := frozenset(claim.source.id for claim in claims)) > 1 and len(ports) > 1:
+            self.shared_addresses.update(dict.fromkeys(keys, sources))
+        elif self.shared_addresses:
+            for each in keys:
+                self.shared_addresses.pop(each, None)
+
+    def _listed_holders(self, key: Key, rows: list[Claim]) -> list[Row]:
+        """The backup's rows for an address, if they matter."""
+        if len({claim.row[2] for claim in rows}) > 1 and any(hides_sharing(claim.row) for claim in rows):
+            self.shared_on_record.add(key)
+            return [] if self._state.backup_missing else self._backup.find("ips", key)
+        self.shared_on_record.discard(key)
+        return []
+
+    def check_registrar(self, key: Key) -> None:
+        """The one part of judging an address that does not depend on its port."""
+        rows = self._find("ips", key)
+        claims = [claim for claim in rows if claim.role == "claim" and not claim.ending]
+        self._note_unbound([key], claims, rows)
+
+    def _note_unbound(self, keys: list[Key], claims: list[Claim], rows: list[Claim]) -> None:
+        subnet, addresses = keys[0][0], map(itemgetter(1), keys)
+        reported = self._topology.registrars.get(subnet, ())
+        held = any(row.role == "binding" or (row.role == "claim" and row.source.id in reported) for row in rows)
+        self._claims.await_registrar(claims, waiting=not held and not reported)
+        if claims and reported and not held:
+            self.unbound.setdefault(subnet, {}).update(dict.fromkeys(addresses, claims[0].source.id))
+        elif unbound := self.unbound.get(subnet):
+            for address in addresses:
+                unbound.pop(address, None)
+            if not unbound:
+                del self.unbound[subnet]
+
+    def _judge_volume(self, key: Key) -> None:
+        if (volume := self._claims.names.own("volumes", key)) != key:  # It is only a backend's id for that one.
+            self.shared_volumes.discard(key[0])
+            self._record("volumes", [key], [], ("", ("volumes", key)))
+            for vm in {claim.row[1] for claim in self._claims.find("attachments", key)}:
+                self._record("attachments", [(*key, vm)], [], ("", ("volumes", key)))
+            key = volume
+        claims = self._claims.current("volumes", key)
+        rows = self._find("attachments", key)
+        attached = [claim for claim in rows if not claim.ending]
+        users = {claim.row[1] for claim in attached}
+        away = self._between_hosts("attachments", [row for row in rows if row.row[1] not in users]) if users else None
+        doubled: tuple[Reason, Name] | None = None
+        if len(attached) > 1 or away:
+            self.shared_volumes.add(key[0])
+            self._claims.watched_keys.switch("volumes", key[0], True)
+            listed = [] if self._state.backup_missing else self._backup.find("volumes", key)
+            known = [claim.row for claim in claims] or listed
+            shareable = all(unpack_attributes(claim.row[-1]).get("shareable") == "true" for claim in attached)
+            if not shareable and not (known and all(is_multiattach(row, listed) for row in known)):
+                root = self._second_attachment(key, attached) if len(attached) > 1 else None
+                doubled = ("conflict", root) if root else ("moving", away) if away else None
+        else:
+            self.shared_volumes.discard(key[0])
+            self._claims.watched_keys.switch("volumes", key[0], False)
+        reason, root = doubled or ("", ("volumes", key))
+        if len(claims) > 1 and reason != "conflict":
+            reason, root = "conflict", ("volumes", key)
+        elif not reason and claims and self._is_overtaken("volumes", [key], self._find("volumes", key)):
+            reason = "overtaken"
+        self._record("volumes", [key], claims, (reason, root))
+        by_vm: dict[str, list[Claim]] = {}
+        for claim in rows:
+            by_vm.setdefault(claim.row[1], []).append(claim)
+        for vm, own in by_vm.items():
+            current = [claim for claim in own if not claim.ending]
+            verdict = self._inherit("attachments", [(key[0], vm)], own, current, clash=False)
+            if doubled and current and (doubled[0] == "conflict" or verdict[0] in _FAINT):
+                verdict = doubled
+            self._record("attachments", [(key[0], vm)], current, verdict)
+
+    def _second_attachment(self, key: Key, attached: list[Claim]) -> Name | None:
+        """The root of the conflict, unless these are the two sides of one VM's migration."""
+        vms = {claim.row[1] for claim in attached}
+        if len(vms) == 1 and (trouble := self.found["vms"].get((*vms,))) and trouble.reason != "half-moving":
+            return trouble.root if trouble.reason == "conflict" else None
+        return "volumes", key
+
+    def _inherit(
+        self, table: str, keys: list[Key], rows: list[Claim], claims: list[Claim], clash: bool
+    ) -> tuple[Reason, Name]:
+        """Judge a port, address or attachment by its own claims and by its parent."""
+        column, own = PARENT_COLUMN[table], (table, keys[0])
+        flying = self.flying[PARENT_TABLE[table]]
+        carried = bool(flying) and any((claim.row[column],) in flying for claim in rows)
+        if carried:
+            self.carried[table].update(keys)
+        elif self.carried[table]:
+            for key in keys:  # `difference_update` would go through the whole set now and then.
+                self.carried[table].discard(key)
+        if clash:
+            return "conflict", own
+        if claims:
+            twice = len(claims) > len({claim.row[column] for claim in claims})
+            inherited = [each for each in self._of_parents(table, claims) if not twice or each[0] != "half-moving"]
+            if inherited or twice:  # One side of a migration does not explain two.
+                return inherited[0] if inherited else ("conflict", own)
+            return "overtaken" if self._is_overtaken(table, keys, rows) else "", own
+        if traveller := self._flight(table, rows):
+            # If a copy of the traveller is live, this is the only thing that shows its flight.
+            return "moving", traveller if traveller[1] in self.found[traveller[0]] else own
+        migrated = [claim for claim in flights.went_along(rows) if claim.ending and claim.ending.why == "migrated"]
+        return next((each for each in self._of_parents(table, migrated) if each[0] != "conflict"), ("", own))
+
+    def _of_parents(self, table: str, claims: list[Claim]) -> list[tuple[Reason, Name]]:
+        found, column = self.found[PARENT_TABLE[table]], PARENT_COLUMN[table]
+        return sorted(trouble[:2] for claim in claims if (trouble := found.get((claim.row[column],))))
+
+    def _record(self, table: str, keys: list[Key], claims: list[Claim], verdict: tuple[Reason, Name]) -> bool:
+        """If the first key is the root, each is its own. Returns whether a verdict may have changed."""
+        found, (reason, root) = self.found[table], verdict
+        if not reason and found.keys().isdisjoint(keys):
+            return False
+        changed = False
+        for old, alike in groupby([(found.pop(key, None), key) for key in keys], itemgetter(0)):
+            changed = changed or (old[:2] != verdict if old else bool(reason))
+            if old:
+                self._count(table, [key for _, key in alike], old, -1)
+        if reason:
+            new = Trouble(reason, root, frozenset([claim.source.id for claim in claims]))
+            self._count(table, keys, new, 1)
+            if root == (table, keys[0]):
+                found.update((key, Trouble(reason, (table, key), new.sources)) for key in keys)
+                self.roots[reason] += len(keys) - 1
+            else:
+                found.update(dict.fromkeys(keys, new))
+        return changed
+
+    def _count(self, table: str, keys: list[Key], trouble: Trouble, change: int) -> None:
+        counts = self.spread[trouble.reason == "half-moving"]
+        for place in places(table, keys[0], trouble):
+            if count := counts.pop(place, 0) + change * len(keys):
+                counts[place] = count
+        if trouble.root[0] == table and trouble.root[1] in keys:
+            self.roots[trouble.reason] += change
+
+    def _pass_down(self, table: str, parent: str, watch: bool) -> None:
+        self._claims.watched_parents.switch(table, parent, watch)
+        self.changed[table].add(parent)

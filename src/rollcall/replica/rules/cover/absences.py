@@ -1,0 +1,312 @@
+"""Proofs of absence: when everyone who could hold a thing had answered, and what such a moment accounts for.
+
+Only a host's own answer counts here. One that is attested as off may still hold anything: off is not empty.
+"""
+
+from itertools import chain
+from typing import NamedTuple
+
+import numpy as np
+
+from rollcall.model.protocol.agent import Report
+from rollcall.model.protocol.gateway import Answered, Batch, Said
+from rollcall.model.tables import KINDS, Key, Row
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.operator import Release
+from rollcall.replica.facts.proofs import NO_PROOF, Proof
+from rollcall.replica.facts.rows.chains import under
+from rollcall.replica.facts.rows.reported import CURRENT, JUDGED, Claim, last_mention
+from rollcall.replica.rules.cover.cover import Windows
+from rollcall.replica.rules.moves import flights
+from rollcall.replica.rules.verdicts import whereabouts
+from rollcall.replica.rules.world import World
+
+HOLDERS = {
+    "vms": ("hypervisor",),
+    "ports": ("hypervisor", "switch"),
+    "ips": KINDS,
+    "volumes": ("storage",),
+    "attachments": ("hypervisor",),
+}
+SUBNETS_PER_ENTRY = 200  # About 2 ms, which a provision pays at each of its steps.
+_NO_RELEASE = Release(0, NO_PROOF, 0)
+
+
+class Mention(NamedTuple):
+    """The log positions at which a thing was last heard of, or 0."""
+
+    claim: int = 0  # A host had it. It may have moved, so only a later roll call shows where it is not.
+    record: int = 0  # The backup or a registrar named it.
+
+    def settled_by(self, proof: Proof) -> bool:
+        return (not self.claim or self.claim < proof.round) and self.record <= proof.index
+
+
+def _end(claim: Claim) -> int:
+    return claim.ending.log_index if claim.ending else 0
+
+
+def _why(claim: Claim) -> str:
+    return claim.ending.why if claim.ending else ""
+
+
+def _last_claim(rows: list[Claim]) -> int:
+    return last_mention([claim for claim in rows if claim.role == "claim"])
+
+
+def _mention(rows: list[Claim], listed_at: int = 0) -> Mention:
+    records = [row for row in rows if row.role != "claim"]
+    return Mention(_last_claim(rows), max(last_mention(records), listed_at))
+
+
+def _listed_at(world: World, backup: list[Row]) -> int:
+    """When the last of these rows of ips came. One that a replacement only repeats is no news."""
+    state = world.state
+    return max((state.listed_since.get(row[:3], state.backup_index) for row in backup), default=0)
+
+
+def anywhere(world: World, table: str) -> Windows:
+    """Whoever could hold a row of this table."""
+    return world.cover.anywhere(*HOLDERS[table], table=table)
+
+
+def proof_now(world: World, windows: Windows) -> Proof:
+    state = world.state
+    return Proof(min(windows.round, state.index), state.index, state.at) if windows.whole() else NO_PROOF
+
+
+def remember(world: World, entry: entries.Entry | None) -> None:
+    """Call after each entry. It looks for the fleet's proofs whenever a read could first show one, and for those of
+    subnets once all who can have answered a new call, and after a decision.
+
+    What it waits for does not depend on how far keys are judged, so every replica looks at the same entries.
+    """
+    state = world.state
+    decided = state.decisions[-1].index if state.decisions else 0
+    news = _has_answers(entry) or (decided == state.index and (state.has_settled or not state.granting))
+    if state.reports_count and state.round and news:
+        _prove_tables(world)
+    if not _may_prove(world):
+        return
+    everyone = world.cover.progress()
+    occasion = (everyone.round, everyone.unfenced, decided)
+    if occasion != state.proofs_sought:
+        # Subnets are many, and a roll call that follows no departure or return proves nothing new of them.
+        moved = max(state.removed_index, state.round_wanted, decided) >= state.proofs_sought[0]
+        state.proofs_sought = occasion
+        _prove_tables(world)
+        if state.proofs.get("ips", NO_PROOF).index == state.index:  # That is newer than any subnet's own.
+            state.subnet_proofs, state.subnets_due = {}, (0, 0)
+        elif moved:
+            state.subnets_due = state.subnets_due[0], len(world.topology.subnet_names())
+    if state.subnets_due[1]:
+        _prove_some_subnets(world)
+
+
+def _has_answers(entry: entries.Entry | None) -> bool:
+    """To a roll call."""
+    if not isinstance(entry, Batch):
+        return False
+    said = (item.message if isinstance(item, Said) else item for item in entry.items)
+    return any(isinstance(each, Answered | Report) and each.round for each in said)
+
+
+def is_due(world: World) -> bool:
+    """Whether `remember` has work left that waits only for another entry."""
+    return bool(world.state.subnets_due[1]) and _may_prove(world)
+
+
+def _may_prove(world: World) -> bool:
+    state = world.state
+    return state.has_settled and state.reports_count and world.cover.progress().answered()
+
+
+def _prove_tables(world: World) -> None:
+    roll = world.cover.roll()
+    for table in JUDGED:
+        if not world.state.has_settled and not all(map(roll.has_answered, HOLDERS[table])):  # A quick no.
+            continue
+        windows = anywhere(world, table)
+        if windows.whole() and (not windows.unfenced or table in ("ips", "volumes")):
+            world.state.proofs[table] = proof_now(world, windows)
+
+
+def _prove_some_subnets(world: World) -> None:
+    state, names = world.state, world.topology.subnet_names()
+    first, left = state.subnets_due
+    some = names[first : first + min(left, SUBNETS_PER_ENTRY)]
+    for subnet in filter(None, map(world.topology.subnet, some)):
+        if (windows := world.cover.reach(subnet)).whole():
+            state.subnet_proofs[subnet.name] = proof_now(world, windows)
+    state.subnets_due = ((first + len(some)) % len(names) if some else 0), (left - len(some) if names else 0)
+
+
+def has_answered(world: World, host: str) -> bool:
+    """At any time. Its own last report has then taken the place of what the backup says of it."""
+    return host not in world.topology.hosts or any(source.round for source in world.topology.sources.get(host, ()))
+
+
+def unheard_holders(world: World, table: str, backup: list[Row]) -> tuple[str, ...]:
+    """The hosts on which the backup puts a thing, and which have never answered. They may lie outside its reach."""
+    return tuple(host for host in whereabouts.hosts(world, table, backup) if not has_answered(world, host))
+
+
+def _remembered(world: World, table: str, subnet: str = "") -> Proof:
+    return max(world.state.proofs.get(table, NO_PROOF), world.state.subnet_proofs.get(subnet, NO_PROOF))
+
+
+def last_proof(world: World, windows: Windows, table: str, subnet: str = "") -> Proof:
+    """The present one, or else the one remembered. That lapses if it turns out to have left a host out."""
+    if windows.whole():
+        return proof_now(world, windows)
+    return _remembered(world, table, subnet) if all_once_answered(world, windows) else NO_PROOF
+
+
+def all_once_answered(world: World, windows: Windows) -> bool:
+    return all(has_answered(world, host) for host in chain(windows.unheard, windows.attested))
+
+
+def joint_proof(world: World, hosts: list[str], after: int) -> Proof:
+    """The last moment, later than `after`, that lies in a window of each of these few hosts. So a proof that only a
+    volume's node and clients gave needs no record of its own."""
+    sources = [world.topology.sources.get(host, []) for host in hosts]
+    if any(len(each) != 1 for each in sources) or not world.topology.unsure.keys().isdisjoint(hosts):
+        return NO_PROOF
+    windows = [each[0].windows for each in sources]
+    for last in sorted(chain(*windows), key=lambda window: (window.round, -window.index), reverse=True):
+        if last.round > after and all(any(w.baseline < last.round <= w.round for w in each) for each in windows):
+            return Proof(last.round, last.index, last.at)
+    return NO_PROOF
+
+
+def forget_proofs(world: World) -> None:
+    """After a rollback: the entries that were lost may have shown anything again."""
+    world.state.proofs, world.state.subnet_proofs = {}, {}
+    for source in world.state.sources.values():
+        source.windows = []
+
+
+def proven(world: World, proof: Proof, rows: list[Claim], backup: list[Row]) -> Proof | None:
+    """This proof, if it showed something that is in doubt now to be nowhere, and that has not been heard of since."""
+    known = (rows or backup) and not any(not claim.ending and claim.row[2] for claim in rows)
+    mention = _mention(rows, world.state.backup_index if backup else 0)
+    return proof if known and proof.index and mention.settled_by(proof) else None
+
+
+def _loose_rows(world: World, rows: list[Claim], backup: list[Row]) -> tuple[list[Claim], list[Row]]:
+    """The ended rows that gave an address to a port which was not then seen deleted; and the backup's that do.
+    What was deleted after a migration may have been a copy, while the port itself went to a host that is silent."""
+    deleted = {claim.row[2]: _end(claim) for claim in rows if claim.role == "claim" and _why(claim) == "deleted"}
+
+    def is_loose(claim: Claim) -> bool:
+        port = claim.row[2]
+        if claim.role != "claim":
+            return bool(port) and world.claims.provenance("ips", claim).log_index > deleted.get(port, 0)
+        return port not in deleted or _why(claim) not in ("deleted", "changed")
+
+    listed = [row for row in backup if row[2] and row[2] not in deleted]
+    return [claim for claim in rows if claim.ending and is_loose(claim)], listed
+
+
+def loose_ends(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> Mention:
+    """When a port that may still exist last had this address. Such a port may be on any host in the reach, whatever
+    the registrar says by now."""
+    if not (rows or backup):
+        return Mention()
+    freed, (loose, listed) = world.state.released.get((key[0], key[1]), 0), _loose_rows(world, rows, backup)
+    listed_at = _listed_at(world, listed)
+    return _mention([row for row in loose if _end(row) > freed], listed_at if listed_at > freed else 0)
+
+
+def last_left(world: World, key: Key, rows: list[Claim]) -> int:
+    """When the address last left a host, or 0 if it was released after a roll call since. Even a deleted port may have
+    a copy that another host has yet to report."""
+    state, left = world.state, _last_claim(rows)
+    release = state.releases.get(key[0], _NO_RELEASE)
+    unconfirmed = left >= min(release.round, release.index)  # One entry can both end a row and call the roll.
+    return left if unconfirmed and left > state.released.get((key[0], key[1]), 0) else 0
+
+
+def accounted_after(world: World, host: str) -> int:
+    """No release up to this log position frees what the backup puts on the host, which was then still to answer."""
+    return max(world.state.map.retired.get(host, 0), world.state.unheard_at_release.get(host, 0))
+
+
+def is_unreleased(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> bool:
+    """A subnet's release frees just what could be released at that moment."""
+    state = world.state
+    if key[1] in state.spared.get(key[0], ()):
+        return True
+    release = state.releases.get(key[0], _NO_RELEASE)
+    freed = _freed(world, key)
+    if any(not claim.ending or _end(claim) > freed for claim in rows) or not _frees(world, freed, backup):
+        return True
+    return bool(last_left(world, key, rows)) or not loose_ends(world, key, rows, backup).settled_by(release.proof)
+
+
+def _freed(world: World, key: Key) -> int:
+    """The last release of the address, or of its subnet."""
+    state = world.state
+    return max(state.releases.get(key[0], _NO_RELEASE).index, state.released.get((key[0], key[1]), 0))
+
+
+def _frees(world: World, release: int, backup: list[Row]) -> bool:
+    """Whether the release at this index came after these rows, and after their hosts were accounted for."""
+    if _listed_at(world, backup) > release:
+        return False
+    hosts = whereabouts.hosts(world, "ips", backup)
+    return all(has_answered(world, host) and accounted_after(world, host) < release for host in hosts)
+
+
+def keep_releases(world: World) -> None:
+    """Call before the backup is dropped, so that the same rows in another one do not undo them."""
+    state, listed, claims = world.state, world.backup.columns, world.claims
+    if not (state.releases or state.released):
+        return
+    unused = np.ones(len(listed.keys["ips"]), np.bool_)
+    at, rows = under(claims.columns.index["ips"], view(listed.keys["ips"]))
+    unused[at[view(claims.status["ips"])[rows] == CURRENT]] = False
+    for row in sorted(listed.rows("ips", np.flatnonzero(unused), 4)):
+        if _frees(world, _freed(world, row), [row]):
+            state.listed_since.setdefault(row[:3], state.backup_index)
+
+
+def _displaces_the_backup(world: World, table: str, device: Claim) -> bool:
+    """It is its VM's newest. With none left, the VM would seem to have those that the backup gives it."""
+    vm = device.row[PARENT_COLUMN[table]]
+    return bool(vm and world.backup.find("vms", (vm,))) and world.claims.children_of(table, vm)[-1] == device
+
+
+def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]:
+    """The ended rows that these rules cannot do without, however old. They are a few for each resource at most."""
+    ended = sorted((claim for claim in rows if claim.ending), key=_end)
+    backup, unclaimed = world.backup.find(table, key), all(claim.ending or claim.role != "claim" for claim in rows)
+    proof = _remembered(world, table, key[0] if table == "ips" else "")
+    # Without these, what was lost would pass for deleted, and what outlived a proof for proven.
+    kept = [claim for claim in ended if unclaimed and _why(claim) == "retired"][-1:]
+    if unclaimed and proof.round and (backup or len(ended) < len(rows)):
+        kept += {claim.role: claim for claim in ended if _end(claim) >= proof.round}.values()
+    if unclaimed and backup:  # Or a reading would go back to the backup's row.
+        kept += [claim for claim in ended if claim.role == "claim"][-1:]
+    if table in ("ports", "attachments"):
+        kept += [claim for claim in ended if _displaces_the_backup(world, table, claim)]
+    if table == "vms" and not unclaimed:  # It left with no cause, and what a host has may be a copy.
+        vanished = [claim for claim in ended if _why(claim) in flights.NO_CAUSE][-1:]
+        holders = [claim.source.host for claim in rows if not claim.ending]
+        kept += vanished if vanished and flights.unexplained(world.state, key[0], holders) else []
+    if table != "ips":
+        return kept
+    release = world.state.releases.get(key[0], _NO_RELEASE).proof
+    freed = world.state.released.get((key[0], key[1]), 0)
+    loose = [row for row in _loose_rows(world, rows, [])[0] if _end(row) > freed]
+    loose = [row for row in loose if not _mention([row]).settled_by(release)]
+    kept += {row.role: row for row in sorted(loose, key=_end) if unclaimed or _end(row) >= proof.round}.values()
+    if len(ended) == len(rows) and is_unreleased(world, key, rows, []):
+        kept += {claim.role: claim for claim in ended}.values()  # It stays reserved.
+    # A deletion accounts for its port in whatever else remains.
+    named = {claim.row[2] for claim in rows if claim in kept or not claim.ending}
+    named.update(row[2] for row in backup if world.state.backup_index > max(release.index, freed))
+    deletions = {claim.row[2]: claim for claim in ended if claim.role == "claim" and _why(claim) == "deleted"}
+    return kept + [claim for port, claim in deletions.items() if port in named]

@@ -1,0 +1,293 @@
+"""What must still be true when a step of a plan is sent, and which hosts must say so.
+
+The operator approved the removal of a duplicate or of a leftover. The agent that removes it sees only its own machine,
+so it cannot tell that the duplicate has become the last copy, or that the leftover has found a user.
+"""
+
+from collections.abc import Iterable
+from functools import cached_property
+from typing import NamedTuple
+
+from rollcall.model.signed import Approval, contents
+from rollcall.model.tables import COLUMNS, Key, Row, row_key, unpack_attributes
+from rollcall.replica.facts.requests.state import Job
+from rollcall.replica.facts.rows.reported import JUDGED, Claim
+from rollcall.replica.rules.addresses import unbinding
+from rollcall.replica.rules.conflicts.troubles import is_multiattach, unseen_columns
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.cover.cover import Windows, join
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.moves import traces
+from rollcall.replica.rules.verdicts import unsure
+from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
+from rollcall.replica.rules.world import World
+
+_GONE = "the side that was to stay has gone or changed"
+
+
+class Witnesses(NamedTuple):
+    windows: Windows
+    hosts: list[str] | None  # Whom to call. None: everyone.
+
+
+class Promised:
+    """What provisions under way may use. One that waits to try again has no reservation, but keeps what it has made."""
+
+    def __init__(self, world: World, *, granted_only: bool = False) -> None:
+        self._world, self._granted_only = world, granted_only
+
+    @cached_property
+    def _jobs(self) -> list[Job]:
+        """In a log of 0.4.0 every job counts, and so does one that a lost history may have granted."""
+        jobs = self._world.state.jobs.values()
+        return [job for job in jobs if not self._granted_only or job.host or job.revived or not job.wary]
+
+    @cached_property
+    def _ports(self) -> set[str]:
+        return {proofs.port_id(job.request.vm) for job in self._jobs}
+
+    @cached_property
+    def _volumes(self) -> set[str]:
+        names = self._world.claims.names
+        return {name for job in self._jobs for name in names.all(job.request.volume)}
+
+    def binding(self, row: Row) -> bool:
+        return row[2] in self._ports or row[:2] in self._world.reserved.addresses
+
+    def volume(self, volume: str) -> bool:
+        return volume in self._volumes
+
+
+def is_leftover(step: Approval) -> bool:
+    return step.action in ("unbind", "unexport") and not step.kept
+
+
+def needs_proof(step: Approval) -> bool:
+    return bool(step.kept) or is_leftover(step)
+
+
+def is_open_to_all(world: World, export: Row) -> bool:
+    """An iSCSI target that anyone may use, and nobody is logged in to, has its own node for a client."""
+    volumes = world.claims.current("volumes", export[:1]) if export[1] == export[2] else []
+    return any(unpack_attributes(claim.row[-1]).get("exports") == "volatile" for claim in volumes)
+
+
+def blind_to_guests(world: World) -> list[str]:
+    """The hosts that have a VM whose attachments they cannot all see."""
+    return sorted(host for host, tables in world.topology.unsure_guests.by_owner.items() if "attachments" in tables)
+
+
+def on_multiattach(world: World, volume: str) -> Witnesses:
+    """Who can tell whether two VMs may share it: its node, or any that could have it. A backup may predate a retype."""
+    key = world.claims.names.own("volumes", (volume,))
+    if nodes := sorted({claim.source.host for claim in world.claims.current("volumes", key)}):
+        return Witnesses(world.cover.hosts(nodes, table="hosts"), nodes)
+    listed = absences.unheard_holders(world, "volumes", world.backup.find("volumes", key))
+    return Witnesses(join([world.cover.hosts(listed, table="hosts"), absences.anywhere(world, "volumes")]), None)
+
+
+def is_shown_single(world: World, volume: str, former: Iterable[Row] = ()) -> bool:
+    """Whether a machine reports it as single-attach: its node, or else a host that has it. The backup may be stale.
+
+    `former` are attachments that count although they may have been removed.
+    """
+    key = world.claims.names.own("volumes", (volume,))
+    served = [claim.row for claim in world.claims.current("volumes", key)]
+    if told := [row for row in served if "multiattach" not in unseen_columns(row)]:
+        if all(row[4] == "true" for row in told):
+            return False
+        # A script that leaves the kind out gives the same row, so it does not outweigh a backup that says otherwise.
+        if not any(row[4] == "true" for row in world.backup.find("volumes", key)):
+            return True
+    attached = [*former, *(claim.row for claim in world.claims.current("attachments", key))]
+    return {_is_shareable(row) for row in attached} - {None} == {False}
+
+
+def _is_shareable(attachment: Row) -> bool | None:
+    """None if the row does not tell. libvirt leaves `shareable` out where it is false, but so may a script that knows
+    nothing of it, so that counts only in a disk's full description. Any kind of volume can have several readers."""
+    about = unpack_attributes(attachment[-1])
+    if "backing-store" in about.get("features", "").split():
+        return None
+    if said := about.get("shareable"):
+        return {"true": True, "false": False}.get(said)
+    return False if about.keys() >= {"device", "bus", "protocol"} and about.get("readonly") != "true" else None
+
+
+def _rows(tables: dict[str, list[Row]], table: str) -> list[Row]:
+    return [row for row in tables.get(table, ()) if len(row) > len(COLUMNS[table])]
+
+
+def _kept(step: Approval) -> list[tuple[str, Row]]:
+    return [(table, row) for table in JUDGED for row in _rows(step.kept, table)]
+
+
+def _host(table: str, row: Row) -> str:
+    return row[HOST_COLUMN[table]]
+
+
+class Grounds:
+    """For the steps of one plan, until the next entry is applied."""
+
+    def __init__(self, world: World, first: Approval, *, is_sent: bool = False) -> None:
+        """To take back a step that `is_sent` costs its host's session, so no request that may be refused does that."""
+        self._world, self._promised = world, Promised(world, granted_only=is_sent)
+        self._tidies = is_leftover(first)  # Other plans remove the exports that their own earlier steps have freed.
+
+    def witnesses(self, step: Approval) -> Witnesses:
+        world, cover = self._world, self._world.cover
+        hosts, anywhere = {_host(table, row) for table, row in _kept(step)}, []
+        for _, _, port, *_ in _rows(step.rows, "ips") if step.action == "unbind" else ():
+            if holders := world.claims.current("ports", (port,)):
+                hosts.update(claim.source.host for claim in holders)
+            else:
+                kinds = absences.HOLDERS["vms" if traces.owners(world, port) else "ports"]
+                anywhere.append(cover.anywhere(*kinds, table="ports"))
+        for row in _rows(step.rows, "exports"):
+            hosts.update(world.topology.hosts_named(row[2]))
+            if self._tidies:  # A VM that has the volume may have set out for the client.
+                hosts.update(claim.source.host for claim in self._attachments(row) if not claim.ending)
+            if is_open_to_all(world, row):
+                anywhere.append(absences.anywhere(world, "attachments"))
+        for volume in self._contested(step):
+            nodes = on_multiattach(world, volume)
+            if nodes.hosts is None:
+                anywhere.append(nodes.windows)
+            hosts.update(nodes.hosts or ())
+        named = cover.hosts(sorted(hosts), table="hosts")  # `objection` knows what they may be unsure of.
+        return Witnesses(join([named, *anywhere]), None if anywhere else sorted(hosts))
+
+    def _contested(self, step: Approval) -> list[str]:
+        """The volumes that it takes from one VM because another has them. A log from before `across` knows of none."""
+        if step.action != "detach" or not self._world.claims.notes.across:
+            return []
+        kept = [row for row in _rows(step.kept, "attachments") if self._stands("attachments", row)]
+        return [row[0] for row in _rows(step.rows, "attachments") if any(row[1] != other[1] for other in kept)]
+
+    def _stands(self, table: str, row: Row) -> bool:
+        claims = self._world.claims
+        return _among(row, [claim.row for claim in claims.current(table, claims.names.own(table, row_key(table, row)))])
+
+    def busy_host(self, step: Approval) -> str:
+        """One on which another step may be removing the side that stays. Its outcome will show."""
+        for table, row in _kept(step):
+            for source in self._world.topology.sources.get(_host(table, row), ()):
+                if any(task.plan and _among(row, task.order.rows.get(table, [])) for task in source.tasks):
+                    return source.host
+        return ""
+
+    def objection(self, step: Approval, witnesses: Witnesses, *, repeated: bool) -> str:
+        """Once the witnesses have answered. A step that is `repeated` may have ended its conflict already."""
+        if step.kept:
+            return self._to_duplicate(step, repeated)
+        if self._tidies and (hosts := witnesses.windows.unfenced):
+            return f"an old management daemon on {hosts[0]} may be about to use what it would {step.action}"
+        table, check = ("ips", self._to_unbind) if step.action == "unbind" else ("exports", self._to_unexport)
+        for row in _rows(step.rows, table):
+            if user := check(step, row):
+                return f"{user} what it would {step.action}"
+            if (self._tidies or table == "exports") and (blind := unsure.unseen_users(self._world, table, row)):
+                return f"{blind[0]} cannot see whether it uses what it would {step.action}"
+            if table == "ips" and (reason := self._to_any_unbind(step, row)):
+                return reason
+        return ""
+
+    def _to_duplicate(self, step: Approval, repeated: bool) -> str:
+        world, is_over = self._world, not repeated
+        for table, row in _kept(step):
+            key = world.claims.names.own(table, row_key(table, row))
+            if not self._stands(table, row):
+                return _GONE
+            if self._may_yet_go(table, row):
+                return "another plan's step may yet remove the side that was to stay, so only that side can be removed"
+            is_over = is_over and self._trouble(table, key) != "conflict"  # Its binding may be in another subnet.
+        if is_over:
+            return "the conflict is over"
+        for volume in self._contested(step):
+            key = world.claims.names.own("volumes", (volume,))
+            served, listed = world.claims.current("volumes", key), world.backup.find("volumes", key)
+            if served and all(is_multiattach(claim.row, listed) for claim in served):
+                return f"volume {volume} is multi-attach"
+            if not is_shown_single(world, volume, _rows(step.rows, "attachments")):
+                return f"no machine shows any longer that volume {volume} is single-attach"
+        for row in _rows(step.rows, "ips") if step.action == "unbind" else ():
+            claims, port = world.claims.current("ips", row[:2]), row[2]
+            if any(c.role == "claim" and c.row[2] == port for c in claims) or self._trouble("ports", (port,)):
+                return f"port {port} has the address, or may be on its way to a host with it"
+            if reason := self._to_any_unbind(step, row):
+                return reason
+        return ""
+
+    def _to_any_unbind(self, step: Approval, row: Row) -> str:
+        """A log from before `across` knows only the other checks."""
+        world = self._world
+        if not world.claims.notes.across:
+            return ""
+        if step.kept:
+            reason, port = unbinding.against_duplicate(world, row, _rows(step.kept, "ips")), row[2:3]
+            former = [] if world.claims.current("ports", port) else world.claims.find("ports", port)
+        else:
+            reason, former = unbinding.against_leftover(world, row), unbinding.mentions(world, row)
+        hosts = [claim.source.host for claim in former if _is_lost_since(step, claim)]
+        return reason or (f"a port that may need {row[1]} has left {hosts[0]} since the draft" if hosts else "")
+
+    def _may_yet_go(self, table: str, row: Row) -> bool:
+        """A step that has begun outlasts its approval. It is over only once the row has left its host."""
+        world, key = self._world, row_key(table, row)
+        own = (claim for claim in world.claims.find(table, key) if _among(row, [claim.row]))
+        left = max((end.log_index for claim in own if (end := claim.ending) and end.why != "changed"), default=-1)
+        runs = (run for run in world.state.runs.values() if run.uncertain_since > left)
+        steps = (contents(signed, Approval) for run in runs for signed in run.uncertain)
+        return any(_among(row, step.rows.get(table, [])) for step in steps)
+
+    def _to_unbind(self, step: Approval, row: Row) -> str:
+        claims, port = self._world.claims, row[2]
+        addresses, ports = claims.find("ips", row[:2]), claims.find("ports", (port,))
+        addresses = addresses + self._world.spaces.elsewhere(row[:2])
+        for claim in [claim for claim in addresses if claim.role != "binding"] + ports:
+            if not claim.ending:
+                return f"{f'port {port} on ' * (claim in ports)}{claim.source.host} uses"
+            if self._has_left_since(step, claim):
+                return f"port {port} has left {claim.source.host} since the draft, and may still need"
+        if self._trouble("ports", (port,)):
+            return f"port {port} is on its way to a host, and needs"
+        return "a provision under way needs" * self._promised.binding(row)
+
+    def _to_unexport(self, step: Approval, row: Row) -> str:
+        world = self._world
+        clients, (volume,) = world.topology.hosts_named(row[2]), world.claims.names.own("volumes", row[:1])
+        if (is_open := is_open_to_all(world, row)) and (blind := blind_to_guests(world)):
+            return f"{blind[0]} cannot see whether it uses"
+        for claim in self._attachments(row):
+            vm, host = claim.row[1], claim.source.host
+            if not claim.ending and (host in clients or is_open):
+                return f"VM {vm} on {host} uses"
+            if self._trouble("attachments", (volume, vm)) in ("moving", "half-moving"):
+                return f"VM {vm} is on its way to a host, and may need"
+            if self._has_left_since(step, claim):
+                return f"VM {vm} has left {host} since the draft, and may still need"
+        if self._tidies:
+            return "a provision under way needs" * self._promised.volume(row[0])
+        jobs = (world.state.jobs[vm] for vm in world.reserved.volumes.get(row[0], ()))
+        return "a provision under way needs" * any(job.host in clients for job in jobs)
+
+    def _has_left_since(self, step: Approval, claim: Claim) -> bool:
+        return self._tidies and _is_lost_since(step, claim)
+
+    def _attachments(self, export: Row) -> list[Claim]:
+        return self._world.claims.find("attachments", export[:1])
+
+    def _trouble(self, table: str, key: Key) -> str:
+        found = self._world.troubles_of(table, key).found[table].get(key)
+        return found.reason if found else ""
+
+
+def _is_lost_since(step: Approval, claim: Claim) -> bool:
+    """With no proof that it is gone. The operator has given up only on what had left by the draft."""
+    end = claim.ending
+    return bool(end and end.log_index > step.drafted and traces.is_in_doubt(end))
+
+
+def _among(row: Row, rows: list[Row]) -> bool:
+    """Attributes may differ."""
+    return any(other[:-1] == row[:-1] for other in rows)

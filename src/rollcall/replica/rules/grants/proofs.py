@@ -1,0 +1,511 @@
+"""What may be handed out: an address, a volume, room on a host, a VM id. Each check passes or names its obstacle."""
+
+import re
+from typing import NamedTuple
+
+from xxhash import xxh3_128_hexdigest
+
+from rollcall.model.commands import command
+from rollcall.model.requests import Provision
+from rollcall.model.tables import ANY_SUBNET, Key, Row, unpack_attributes
+from rollcall.model.views import Problem
+from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.fleet.catalogue import Subnet
+from rollcall.replica.facts.fleet.rows import SubnetRow
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.requests import terms
+from rollcall.replica.facts.requests.state import Job
+from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.rules.addresses.spaces import Sample
+from rollcall.replica.rules.conflicts.troubles import is_multiattach, unseen_columns
+from rollcall.replica.rules.moves import former_holders
+from rollcall.replica.rules.verdicts import foreign, left_out, verdicts
+from rollcall.replica.rules.verdicts.unsure import hosts_resting_on
+from rollcall.replica.rules.world import World
+
+_RANDOM_UUID = re.compile("[0-9a-f]{8}-?[0-9a-f]{4}-?4[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}", re.IGNORECASE)
+
+
+class Obstacle(NamedTuple):
+    code: str
+    message: str
+    next_step: str = ""
+    hosts: tuple[str, ...] = ()  # Silent ones. It passes if they come back.
+    passing: bool = False  # It is likely to clear within seconds.
+    call: tuple[str, ...] | None = ()  # A roll call of these would clear it; None: of everyone.
+    after: int = 0  # That call must be later than this.
+
+    def problem(self) -> Problem:
+        evidence = [f"no answer from {host}" for host in sorted(self.hosts)[:10]]
+        if len(self.hosts) > 10:
+            evidence.append(f"and {len(self.hosts) - 10} more")
+        message = f"{self.message}. Nothing was created."
+        return Problem(code=self.code, message=message, evidence=evidence, next_step=self.next_step)
+
+
+def port_id(vm: str) -> str:
+    """The same on every try, so a later one can use the binding that an earlier one left."""
+    digits = xxh3_128_hexdigest(f"port of {vm}".encode())
+    return f"{digits[:8]}-{digits[8:12]}-8{digits[13:16]}-8{digits[17:20]}-{digits[20:]}"
+
+
+def open_for_business(world: World) -> Obstacle | None:
+    state = world.state
+    if state.reports_count:
+        return None
+    passing = not state.rolled_back and (state.signed is not None or not state.ordered)
+    next_step = "Run `rollcall epoch advance`." if state.rolled_back else "Run `rollcall rebuild`."
+    code = "rolled-back" if state.rolled_back else "not-rebuilt"
+    return Obstacle(code, f"Provisioning is closed: {verdicts.why_not_counting(world)}", next_step, passing=passing)
+
+
+def foreign_backup(world: World) -> Obstacle | None:
+    """Not for `apply`: the VMs that it samples depend on when a replica compacted."""
+    if not foreign.once_reported(world):
+        return None
+    message = "Provisioning is closed: the backup seems to be of another cloud"
+    return Obstacle("foreign-backup", message, "See `rollcall queue`.")
+
+
+def commandable(world: World, host: str, role: str) -> Source | Obstacle:
+    source, state = world.topology.agent(host), world.state
+    if len(world.topology.sources.get(host, ())) > 1:
+        return Obstacle("host-cloned", f"Two machines report as {role} {host}", "See `rollcall queue`.")
+    if not source or not source.reachable:
+        next_step = f"Restore it; `{command('explain', 'host', host)}` says more."
+        return Obstacle("host-unreachable", f"The {role} {host} does not answer", next_step, (host,))
+    if host in state.attested:
+        next_step = f"Run `{command('readmit', '--host', host)}`."
+        return Obstacle("host-attested", f"{host} was attested as off", next_step)
+    if source.legacy:
+        message = f"{host} is not fenced: {', '.join(source.legacy)} could still act there"
+        return Obstacle("host-unfenced", message, "Run `rollcall plan hold`.")
+    if source.unfit:
+        message = f"The {role} {host} takes no commands: {source.unfit}"
+        return Obstacle("host-unfit", message, "See `rollcall queue`.")
+    if not source.obeys:
+        message = f"{host} has no memory, and the generation was signed over a day ago"
+        return Obstacle("host-unfenced", message, "Run `rollcall epoch renew`.")
+    return source
+
+
+def answering(world: World, host: str, role: str, after: int) -> Obstacle | None:
+    """The host takes commands, and has answered a call later than `after`."""
+    source = commandable(world, host, role)
+    if isinstance(source, Obstacle):
+        return source
+    after = max(after, source.baseline)
+    if source.round > after:
+        return None
+    message = f"The {role} {host} has not answered a roll call"
+    return Obstacle("host-slow", message, "Try again.", (host,), passing=True, call=(host,), after=after)
+
+
+class Supply(NamedTuple):
+    """Where an address that nothing names is free."""
+
+    proof: str
+    spans: list[range]
+    registrars: list[tuple[Subnet, list[range]]]  # Overlapping subnets that must bind it too, if it is in their range.
+
+
+def address_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
+    """Why some of this subnet's addresses are free if nothing names them."""
+    if not world.spaces.may_have_neighbours(subnet):
+        return _own_proof(world, subnet, after)
+    found = supply(world, subnet, after)
+    return found if isinstance(found, Obstacle) else found.proof
+
+
+def supply(world: World, subnet: Subnet, after: int, ip: str = "", *, wary: bool = True) -> Supply | Obstacle:
+    """An address needs the proof of every subnet that has it. Where one is lacking, the rest of the range may do.
+
+    If `wary`, that goes for those that may be on its network too. They may be other tenants', so none binds it."""
+    if isinstance(proof := _own_proof(world, subnet, after), Obstacle) and proof.call == ():
+        return proof
+    spans, registrars = world.spaces.allocatable(subnet), []
+    waits = [proof] if isinstance(proof, Obstacle) else []
+    sample = Sample(("proof", after), lambda name: _is_blocked(world, name, after))
+    near = world.spaces.possible_neighbours(subnet, sample) if wary else world.spaces.neighbours(subnet)
+    for name, theirs, is_sure in near:
+        if not (ranges.holds(theirs, ip) if ip else ranges.common(spans, theirs)):
+            continue
+        obstacle, binder = _neighbour_proof(world, name, after)
+        if obstacle and obstacle.call == ():
+            spans = ranges.without(spans, theirs)
+            if ip or not spans:
+                return obstacle._replace(message=f"Subnet {name} may overlap it on its network. {obstacle.message}")
+        else:
+            waits += filter(None, [obstacle])
+            registrars += [(binder, theirs)] if binder and is_sure else []
+    return waits[0] if waits else Supply(str(proof), spans, registrars)
+
+
+def _is_blocked(world: World, name: str, after: int) -> bool | None:
+    """False if it only waits for a call, and None if it lacks nothing."""
+    obstacle = _neighbour_proof(world, name, after)[0]
+    return obstacle.call == () if obstacle else None
+
+
+def _neighbour_proof(world: World, name: str, after: int) -> tuple[Obstacle | None, Subnet | None]:
+    """What is lacking, and the subnet if it has a registrar to bind at."""
+    topology = world.topology
+    subnet = topology.subnet(name) or Subnet(SubnetRow(name, "", "", "", "", ""), "", (), "", False)
+    if not subnet.source or subnet.registrar in topology.map.retired:
+        proof, binds = cover_proof(world, subnet, after), False
+    else:
+        proof, binds = _own_proof(world, subnet, after), bool(subnet.registrar)
+    if isinstance(proof, Obstacle) and proof.code == "subnet-gone" and not proof.passing:
+        return None, None  # Its registrar binds nothing there, as when it was made again under another id.
+    if isinstance(proof, Obstacle):
+        return proof, None
+    return (answering(world, subnet.registrar, "registrar", after), subnet) if binds else (None, None)
+
+
+def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
+    state, name = world.state, subnet.name
+    if subnet.contradicted:
+        return Obstacle("subnet-conflict", f"Agents describe subnet {name} differently", "See `rollcall queue`.")
+    if subnet.registrar in world.topology.map.retired:
+        if name not in state.sealed:
+            message = f"Subnet {name} has lost its registrar {subnet.registrar}, which is retired"
+            return Obstacle("subnet-blocked", message, f"Start another, or run `{command('seal', name)}`.")
+    elif subnet.registrar:
+        if obstacle := answering(world, subnet.registrar, "registrar", 0):
+            return obstacle
+        if not world.topology.registrars.get(name):
+            message = f"{subnet.registrar} no longer serves subnet {name}"
+            return Obstacle("subnet-gone", message, "Choose another subnet.", passing=not state.has_settled)
+    if fresh := verdicts.yet_to_answer(world, subnet):
+        return Obstacle("subnet-blocked", "The first roll call is still under way", "Try again.", fresh, passing=True)
+    if name in state.sealed:
+        return _sealed_proof(world, subnet)
+    if verdicts.trusted_registrar(world, subnet):
+        return "registrar"
+    return cover_proof(world, subnet, after)
+
+
+def _has_not_vouched(world: World, host: str) -> bool:
+    reports = (source.last_report for source in world.topology.sources.get(host, ()))
+    return host in world.topology.hosts and not any(each and each.log_index > world.state.cold for each in reports)
+
+
+def _answered_since(world: World, host: str, index: int) -> bool:
+    return any(source.round > index for source in world.topology.sources.get(host, ()))
+
+
+def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
+    """A seal may rest on the word that a host is off or gone. Once it is on again, its first report must come first."""
+    state = world.state
+    if state.sealed[subnet.name] < state.cold and not verdicts.trusted_registrar(world, subnet):
+        silent = world.cover.reach(subnet).missing
+        if any(_has_not_vouched(world, host) for host in silent):
+            message = (
+                f"Subnet {subnet.name} reaches a host that has not answered since every replica was restarted. If they "
+                "were restored from a copy, it may have been given addresses that they have forgotten"
+            )
+            next_step = "Restore it, attest that it is off (`rollcall attest`), or add a range (`rollcall subnet add`)."
+            return Obstacle("subnet-blocked", message, next_step, silent)
+    if (state.once_attested or state.map.excused) and subnet.name not in state.map.added_subnets:
+        reach, excused = world.cover.reach(subnet), state.map.excused
+        owing = (host for host in reach.missing if host in excused and not _answered_since(world, host, excused[host]))
+        if back := tuple(dict.fromkeys([*(host for host in reach.unheard if host in state.once_attested), *owing])):
+            message = f"Subnet {subnet.name} was sealed while a host was off that is back, but has yet to report"
+            passing = bool(world.cover.host(back[0]).fresh)
+            return Obstacle("subnet-blocked", message, "See `rollcall queue`.", back, passing=passing)
+    return "sealed"
+
+
+def cover_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
+    state, name, reach = world.state, subnet.name, world.cover.reach(subnet)
+    if reach.missing:
+        suspended = (world.has_unbound(name) and name not in state.untrusted_registrars) or (
+            world.claimants.stray(subnet) is not None and name not in state.untrusted_reaches
+        )
+        message = f"No address of subnet {name} is known to be free: silent hosts could hold any"
+        next_step = (
+            "Restore them, attest that they are off (`rollcall attest`), or add a range (`rollcall subnet add`)."
+        )
+        why, remedy = world.cover.remedy(subnet)
+        return Obstacle("subnet-blocked", message + why, remedy or next_step, reach.missing, passing=suspended)
+    if reach.unfenced:
+        message = f"Old daemons on {', '.join(reach.unfenced[:5])} could still hand out addresses of subnet {name}"
+        return Obstacle("subnet-blocked", message, "Run `rollcall plan hold`.")
+    if not reach.answered(after):
+        call = world.cover.members(subnet)
+        message = f"Not every host in the reach of subnet {name} has answered a roll call"
+        return Obstacle("subnet-blocked", message, "Try again.", (), True, call, max(after, reach.baseline))
+    return "attested" if reach.attested else "roll-call"
+
+
+def _kin(world: World, subnet: Subnet) -> set[str]:
+    """Every subnet on its network, and every one in which a job of its own would reserve the address as well."""
+    return {subnet.name, *world.spaces.mates(subnet), *(each.name for each in world.spaces.neighbours(subnet))}
+
+
+def _is_held(world: World, key: Key, rows: list[Claim], listed: list[Row], job: Job) -> bool:
+    """The job's own export looks like a trace of a VM that the grant found gone, so from then on only news counts."""
+    if not (job.exported and job.orders and key[1] == job.ip):
+        return verdicts.is_held(world, key, rows, listed)
+    is_relisted = bool(listed) and world.state.backup_index >= job.asked
+    news = is_relisted or any(not row.ending or row.ending.log_index >= job.asked for row in rows)
+    return news and verdicts.is_held(world, key, rows, listed)
+
+
+def _namer(world: World, subnet: Subnet, ip: str, job: Job) -> str:
+    """The subnet under whose id a claim, reservation or backup row names the address on this network, if any does."""
+    spaces, vm, port = world.spaces, job.request.vm, port_id(job.request.vm)
+    for name in sorted(world.reserved.subnets.get(ip, ())):
+        if world.reserved.addresses[name, ip] != vm and name in _kin(world, subnet):
+            return name
+    astray = [claim.row[0] for claim in world.held_astray.find(spaces.networks(subnet), ip)]
+    for name in (subnet.name, *spaces.namers(subnet, ip), *astray):
+        key = name, ip
+        rows = [row for row in world.claims.find("ips", key) if row.role != "binding" or row.row[2] != port]
+        listed = world.backup.find("ips", key)
+        here = name == subnet.name or name in astray or spaces.may_share(subnet, name, rows, listed)
+        if here and (key in world.troubles_of("ips", key).found["ips"] or _is_held(world, key, rows, listed, job)):
+            return name
+    return ""
+
+
+def is_unnamed(world: World, subnet: Subnet, ip: str, job: Job) -> bool:
+    """Nothing names the address. That it is free takes a `supply` as well."""
+    return not (ip in job.taken or world.spaces.may_be_gateway(subnet, ip) or _namer(world, subnet, ip, job))
+
+
+def check_address(world: World, subnet: Subnet, ip: str, job: Job) -> Obstacle | None:
+    another = "Choose another address"
+    if not ranges.holds([ranges.usable(subnet.row.cidr)], ip):
+        return Obstacle("ip-invalid", f"{ip} is not a usable address of {subnet.row.cidr}", f"{another}.")
+    if world.spaces.may_be_gateway(subnet, ip):
+        return Obstacle("ip-taken", f"{ip} is a gateway", f"{another}.")
+    if not ranges.holds(spans := world.spaces.allocatable(subnet), ip):
+        pools = ", ".join(f"{ranges.spell(each.start)}-{ranges.spell(each.stop - 1)}" for each in spans[:10])
+        message = f"{ip} is outside the allocation pools of subnet {subnet.name} ({pools or 'none is in its range'})"
+        return Obstacle("ip-invalid", message, f"{another}.")
+    if ip in job.taken:
+        return Obstacle("ip-taken", f"The registrar would not bind {ip}", f"{another}.")
+    if not (name := _namer(world, subnet, ip, job)):
+        return None
+    if (name, ip) in world.reserved.addresses:
+        return Obstacle("ip-taken", f"{ip} is being given to another VM", f"{another}.", passing=True)
+    kin = (name, *(each.name for each in world.spaces.neighbours(subnet) if ranges.holds(each.spans, ip)))
+    name = next((k for k in kin if any(claim.role == "claim" for claim in world.claims.current("ips", (k, ip)))), name)
+    verdict = verdicts.judge(world, "ips", (name, ip))
+    state = f"{verdict.state} ({verdict.reason})" if verdict.reason else verdict.state
+    where = f" in subnet {name}, which shares its network" if name != subnet.name else ""
+    why = "in use on a network that is not known" if name == ANY_SUBNET else f"{state}{where}: {verdict.because}"
+    next_step = f"{another}, or see `{command('explain', 'ip', ip, '--subnet', name)}`."
+    return Obstacle("ip-taken", f"{ip} is {why}", next_step)
+
+
+def check_vm_id(world: World, vm: str) -> Obstacle | None:
+    named = world.claims.find("vms", (vm,)) or world.backup.find("vms", (vm,)) or terms.is_spent_vm_id(world.state, vm)
+    if named or world.claims.find("ports", (port_id(vm),)):
+        verdict = verdicts.judge(world, "vms", (vm,))
+        message = f"VM id {vm} is or was in use, and reads {verdict.state}: {verdict.because}"
+        return Obstacle("vm-exists", message, "Choose another id.")
+    return None
+
+
+def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
+    """Nothing names the id, but one that a caller thought of may be that of a VM which nobody has reported."""
+    if _RANDOM_UUID.fullmatch(vm := job.request.vm):
+        return None
+    verdict, windows = verdicts.judge(world, "vms", (vm,)), world.cover.anywhere("hypervisor", table="vms")
+    next_step = "Use a random UUID (version 4) as its id, and this as its name; or see `rollcall queue`."
+    if silent := _silent_hypervisors(world, "vms") or verdict.waiting_for:
+        message = f"A VM with id {vm} may be on a host that has not answered"
+        return Obstacle("vm-id-unproven", message, next_step, silent, passing=not world.state.has_settled)
+    if not windows.answered(job.asked) or verdict.state != "absent":
+        message = f"Not every hypervisor has said whether it has a VM with id {vm}"
+        return Obstacle("vm-id-unproven", message, next_step, (), True, None, max(job.asked, windows.baseline))
+    return None
+
+
+def storage_node(world: World, job: Job) -> str | Obstacle:
+    """The node that serves the job's volume, if that is free."""
+    (volume,) = world.claims.names.own("volumes", (job.request.volume,))
+    next_step = _another_volume(volume)
+    verdict = verdicts.judge(world, "volumes", (volume,))
+    if verdict.state != "live":
+        message = f"Volume {volume} is {verdict.state}: {verdict.because}"
+        return Obstacle("volume-unknown", message, next_step, verdict.waiting_for, passing=not world.state.has_settled)
+    row = verdict.shown[0].row
+    if hosts := hosts_resting_on(world, volume):
+        return Obstacle("volume-taken", f"A disk of a VM on {min(hosts)} rests on volume {volume}", next_step)
+    return (not is_multiattach(row, verdict.backup) and _other_holder(world, job, volume, verdict)) or row[1]
+
+
+def _another_volume(volume: str) -> str:
+    return f"Choose another volume, or see `{command('explain', 'volume', volume)}`."
+
+
+def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict) -> Obstacle | None:
+    """Why another VM may have this live volume."""
+    vm, row, next_step = job.request.vm, verdict.shown[0].row, _another_volume(volume)
+    if unseen := left_out.holder(world, verdict.backup):
+        message = f"The backup holds volume {volume} for {unseen}, which is shelved or has no agent"
+        mend = "Choose another volume, or empty its `held_for` and load the backup with `--replace-backup`."
+        return Obstacle("volume-taken", message, mend)
+    if world.reserved.volumes.get(volume, {vm}) != {vm}:
+        return Obstacle("volume-taken", f"Volume {volume} is being given to another VM", next_step, passing=True)
+    granted = 0
+    for export in world.claims.current("exports", (volume,)):
+        if not (job.exported and export.row[2] == job.host):
+            return Obstacle("volume-taken", f"Volume {volume} is exported to {export.row[2]}", next_step)
+        granted = world.claims.provenance("exports", export).after
+    for holder in former_holders.to_judge(world, volume, granted):
+        attachment = verdicts.judge(world, "attachments", (volume, holder))
+        if attachment.state != "absent":
+            message = f"The attachment of volume {volume} to VM {holder} is {attachment.state}: {attachment.because}"
+            passing = attachment.reason == "unconfirmed" and not attachment.waiting_for
+            return Obstacle("volume-taken", message, next_step, attachment.waiting_for, passing)
+    if verdicts.may_hide_clients(row) or "attachments" in world.topology.unsure.get(row[1], ()):
+        message = f"{row[1]} does not see every client, so a VM on a silent host could have volume {volume}"
+        if silent := _silent_hypervisors(world, "attachments"):
+            return Obstacle("volume-unknown", message, next_step, silent)
+        if not (windows := world.cover.anywhere("hypervisor", table="attachments")).answered(job.asked):
+            return Obstacle("volume-unknown", message, "Try again.", (), True, None, max(job.asked, windows.baseline))
+    return None
+
+
+def may_no_longer_be_shared(world: World, request: Provision) -> bool:
+    """Only the backup says that its volume is multi-attach. That cannot change while the volume is attached, so any
+    VM that shares it now settles it, and so does a job for which it was settled."""
+    if not (request.volume and world.state.reports_count):
+        return False
+    key = world.claims.names.own("volumes", (request.volume,))
+    verdict = verdicts.judge(world, "volumes", key)
+    if verdict.state != "live" or "multiattach" not in unseen_columns(row := verdict.shown[0].row):
+        return False
+    if not is_multiattach(row, verdict.backup) or world.reserved.volumes.get(key[0], set()) - {request.vm}:
+        return False
+    return not any(_shares(world, claim) for claim in world.claims.current("attachments", key))
+
+
+def _shares(world: World, attachment: Claim) -> bool:
+    if not attachment.source.reachable:
+        return False
+    about = unpack_attributes(attachment.row[-1])
+    if "shareable" in about or "protocol" in about:  # Its host describes the disk. A base is shared only for reading.
+        return about.get("shareable") == "true" and "backing-store" not in about.get("features", "").split()
+    volume, vm = attachment.row[:2]
+    return vm in world.state.created or any(row[1] == vm for row in world.backup.find("attachments", (volume,)))
+
+
+def doubt_of_sharing(world: World, job: Job) -> Obstacle | None:
+    """Such a volume must be free. Not for `apply`, where it would change what older logs mean."""
+    if not may_no_longer_be_shared(world, job.request):
+        return None
+    key = world.claims.names.own("volumes", (job.request.volume,))
+    if not (obstacle := _other_holder(world, job, key[0], verdicts.judge(world, "volumes", key))):
+        return None
+    why = "Only the backup says that it is multi-attach, and no host reports an attachment of it as `shareable`"
+    return obstacle._replace(message=f"{obstacle.message}. {why}")
+
+
+def _silent_hypervisors(world: World, table: str) -> tuple[str, ...]:
+    """One that is attested as off still has its VMs."""
+    windows = world.cover.anywhere("hypervisor", table=table)
+    return windows.missing + windows.attested
+
+
+def room(world: World, source: Source, vm: str = "") -> tuple[int, int]:
+    """Free vcpus and RAM, by the host's own report less open reservations but that for `vm`."""
+    row = world.state.map.reported_hosts.get(source.id)
+    if not row or row.kind != "hypervisor":
+        return 0, 0
+    _, vcpus, ram = world.state.map.usage.get(source.id, (0, 0, 0))
+    promised = [request for request in world.reserved.hosts.get(source.host, {}).values() if request.vm != vm]
+    return (
+        int(row.vcpus or 0) - vcpus - sum(request.vcpus for request in promised),
+        int(row.ram_mb or 0) - ram - sum(request.ram_mb for request in promised),
+    )
+
+
+def describe_dispute(rack: str, rivals: dict[str, str]) -> str:
+    others = ", and ".join(f"{witness} puts it in {other}" for other, witness in rivals.items())
+    return f"it is on record in rack {rack}, but {others}"
+
+
+def _check_reach(world: World, subnet: Subnet, host: str, rack: str, wary: bool) -> Obstacle | None:
+    """The subnet must reach every rack that the host is said to be in."""
+    rivals = world.cover.rival_racks(host, wary=wary) if rack else {}
+    reached = [each in subnet.racks for each in (rack, *rivals)]
+    if all(reached):
+        return None
+    if not any(reached):
+        return Obstacle("host-out-of-reach", f"Subnet {subnet.name} does not reach {host}", "Choose another host.")
+    message = f"Subnet {subnet.name} may not reach {host}: {describe_dispute(rack, rivals)}"
+    next_step = (
+        "Choose another host, or give its present rack both in `rollcall roster confirm FILE` and in its agent's "
+        "`rack` setting, if it has one."
+    )
+    return Obstacle("host-out-of-reach", message, next_step)
+
+
+def check_host(world: World, subnet: Subnet, host: str, job: Job, *, wary: bool = False) -> Obstacle | None:
+    """`wary` is for whoever chooses the host. See `Cables.rival_racks`."""
+    request, known = job.request, world.topology.hosts.get(host)
+    if not known or known.kind not in ("hypervisor", ""):
+        return Obstacle("host-invalid", f"{host} is not a known hypervisor", "See `rollcall hosts`.")
+    source = commandable(world, host, "hypervisor")
+    if isinstance(source, Obstacle):
+        return source
+    if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack, wary)):
+        return obstacle
+    vcpus, ram = room(world, source, request.vm)
+    if vcpus < request.vcpus or ram < request.ram_mb:
+        return Obstacle("no-room", f"{host} has only {vcpus} vcpus and {ram} MiB free", "Choose another host.")
+    return None
+
+
+def still_holds(world: World, job: Job, *, host_is_asking: bool = False) -> bool:
+    """Before each further order, and as a create begins: nothing heard since the grant stands against it."""
+    if not (subnet := world.topology.subnet(job.request.subnet)) or not is_unnamed(world, subnet, job.ip, job):
+        return False
+    storage = storage_node(world, job) if job.request.volume else ""
+    if isinstance(storage, Obstacle) and storage.call == ():
+        return False
+    obstacle = check_vm_id(world, job.request.vm) or check_host(world, subnet, job.host, job)
+    return not obstacle or (host_is_asking and obstacle.code == "host-unreachable")
+
+
+class Grant(NamedTuple):
+    supply: Supply
+    subnet: Subnet
+    storage: str
+    volume: str  # The id that the storage node has for it.
+    shared: bool  # The volume is multi-attach.
+
+
+def check_request(world: World, job: Job, *, wary: bool = True) -> Grant | list[Obstacle]:
+    """All that does not depend on the choice of host and address. Only `apply` is not `wary`: see `supply`."""
+    request = job.request
+    if obstacle := open_for_business(world) or check_vm_id(world, request.vm):
+        return [obstacle]
+    subnet = world.topology.subnet(request.subnet)
+    if not subnet:
+        silent = world.cover.everyone().missing
+        return [Obstacle("subnet-unknown", f"No subnet {request.subnet} is known", "See `rollcall scopes`.", silent)]
+    binder = "" if subnet.registrar in world.topology.map.retired else subnet.registrar
+    found = [
+        check_address(world, subnet, request.ip, job) if request.ip else None,
+        check_host(world, subnet, request.host, job) if request.host else None,
+        storage := storage_node(world, job) if request.volume else "",
+        answering(world, storage, "storage node", job.asked) if storage and isinstance(storage, str) else None,
+        free := supply(world, subnet, job.asked, request.ip, wary=wary),
+        answering(world, binder, "registrar", job.asked) if binder else None,
+        _prove_vm_id(world, job),
+    ]
+    obstacles = [item for item in found if isinstance(item, Obstacle)]
+    if obstacles or isinstance(free, Obstacle):
+        return obstacles
+    subnet = subnet._replace(registrar=binder)
+    if not request.volume:
+        return Grant(free, subnet, "", "", False)
+    volume = verdicts.judge(world, "volumes", (request.volume,))
+    row = volume.shown[0].row
+    return Grant(free, subnet, str(storage), row[0], is_multiattach(row, volume.backup))

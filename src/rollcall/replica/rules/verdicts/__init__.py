@@ -1,0 +1,1 @@
+"""The state of one resource: `live`, `absent`, `reserved` or `unknown`, with the reason and the evidence."""

@@ -1,0 +1,52 @@
+"""One thing under several keys: an address in overlapping subnets, or a volume with a backend's id."""
+
+from itertools import chain
+
+from rollcall.model.tables import Key, row_key
+from rollcall.replica.facts.fleet.catalogue import Subnet
+from rollcall.replica.rules.addresses.spaces import Sample
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
+
+
+def locate(world: World, table: str, key: Key) -> Key:
+    """The key that answers a question about this one. An address is not absent while another subnet's id has it."""
+    subnet = world.topology.subnet(key[0]) if table == "ips" else None
+    if not subnet:
+        return world.claims.names.own(table, key)
+    found = _among_neighbours(world, subnet, key)
+    if verdicts.judge(world, "ips", found).state != "absent":
+        return found
+    held = world.held_astray.find(world.spaces.networks(subnet), key[1])
+    return next((claim.row[:2] for claim in held if not claim.ending), found)
+
+
+def _among_neighbours(world: World, subnet: Subnet, key: Key) -> Key:
+    spaces, ip = world.spaces, key[1]
+    if not spaces.possible_neighbours(subnet, Sample("any", bool), ip):
+        return key
+    if holders := [claim for claim in world.claims.current("ips", key) + spaces.rivals(key) if claim.role == "claim"]:
+        return holders[0].row[:2]
+
+    def state_in(name: str) -> str:
+        return verdicts.judge(world, "ips", (name, ip)).state
+
+    def is_taken_in(name: str) -> bool:
+        rows = world.claims.find("ips", (name, ip)), world.backup.find("ips", (name, ip))
+        return states[name] != "absent" and spaces.may_share(subnet, name, *rows)
+
+    if state_in(key[0]) != "absent":
+        return key
+    near = spaces.possible_neighbours(subnet, Sample(("state", ip), state_in), ip)
+    states = {each.name: state_in(each.name) for each in near}
+    doubted = (name for state in ("unknown", "reserved") for name in states if states[name] == state)
+    return next(chain(doubted, filter(is_taken_in, states)), key[0]), ip
+
+
+def renamed_keys(world: World, table: str) -> list[Key]:
+    """What may have rows under another id, so that a census must take each alone."""
+    volumes = [(volume,) for volume in world.claims.names.groups]
+    if table == "attachments":
+        rows = [claim.row for key in volumes for claim in world.claims.find(table, key)]
+        return [row_key(table, row) for row in rows + [row for key in volumes for row in world.backup.find(table, key)]]
+    return list(volumes) if table == "volumes" else []

@@ -1,0 +1,60 @@
+"""VMs whose host cannot see all their ports or attachments. What the backup or history gives them is not gone."""
+
+from collections.abc import Iterator
+from urllib.parse import quote
+
+from rollcall.model.tables import Key, Row, row_key
+from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.facts.fleet.topology import unsure_of
+from rollcall.replica.rules.world import World
+
+
+def hosts_hiding(world: World, table: str, key: Key) -> tuple[str, ...]:
+    """The hosts of VMs that may have this port, address or attachment without its being reported."""
+    if not world.state.map.unsure_vms or table not in PARENT_COLUMN:
+        return ()
+    parents = {key[1]} if table == "attachments" else {row[PARENT_COLUMN[table]] for row in _rows(world, table, key)}
+    if table == "ips":
+        return tuple(sorted({host for port in parents - {""} for host in hosts_hiding(world, "ports", (port,))}))
+    rows = (row for vm in parents for row in world.state.map.unsure_vms.get(vm, ()))
+    return tuple(sorted({row[1] for row in rows if table in unsure_of(row)}))
+
+
+def hidden_keys(world: World, table: str) -> Iterator[Key]:
+    """Every key of the table for which `hosts_hiding` names a host."""
+    if table == "ips":
+        parents = [port for (port,) in hidden_keys(world, "ports")]
+    else:
+        unsure = world.state.map.unsure_vms.items() if table in PARENT_COLUMN else ()
+        parents = [vm for vm, rows in unsure if any(table in unsure_of(row) for row in rows)]
+    for parent in parents:
+        rows = [claim.row for claim in world.claims.children_of(table, parent)] + world.backup.children(table, parent)
+        yield from (row_key(table, row) for row in rows)
+
+
+def blind_to(world: World, table: str) -> list[str]:
+    """The hosts that answer, but may hold more of this table than they report."""
+    topology = world.topology
+    return sorted(host for host, tables in topology.unsure.items() if table in tables and topology.answers(host))
+
+
+def hosts_resting_on(world: World, volume: str) -> list[str]:
+    """Those where a VM has it as a base, with no attachment. Nothing tells which VM, nor where that may be going."""
+    topology = world.topology
+    hosts = {host for name in world.claims.names.all(volume) for host in topology.on_bases[quote(name)]}
+    return sorted(host for host in hosts if host in topology.hosts)
+
+
+def unseen_users(world: World, table: str, row: Row) -> list[str]:
+    """The hosts that may use this export or binding without reporting it, besides those `blind_to` ports."""
+    topology = world.topology
+    if table == "ips":
+        return list(hosts_hiding(world, "ports", (row[2],)))
+    clients = topology.hosts_named(row[2])
+    return hosts_resting_on(world, row[0]) + [
+        host for host in clients if "attachments" in (*topology.unsure.get(host, ()), *topology.unsure_guests[host])
+    ]
+
+
+def _rows(world: World, table: str, key: Key) -> list[Row]:
+    return [claim.row for claim in world.claims.find(table, key)] + world.backup.find(table, key)

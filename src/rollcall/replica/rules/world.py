@@ -1,0 +1,101 @@
+"""The facts, with the rules' caches beside them. Every rule takes one."""
+
+from collections.abc import Callable
+from math import inf
+
+from rollcall.model.errors import Unavailable
+from rollcall.model.tables import Key
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.rows.reported import Notes
+from rollcall.replica.facts.rows.volume_names import VolumeNames, backend_ids
+from rollcall.replica.facts.state import State
+from rollcall.replica.rules.addresses.held_astray import HeldAstray
+from rollcall.replica.rules.addresses.spaces import Spaces
+from rollcall.replica.rules.conflicts.judging import Judging
+from rollcall.replica.rules.conflicts.troubles import Troubles
+from rollcall.replica.rules.cover.claimants import Claimants
+from rollcall.replica.rules.cover.cover import Cover
+
+JUDGED_KEYS = 300  # In one step: about 8 ms.
+
+
+class World(Facts):
+    def __init__(self, state: State | None = None, notes: Notes | None = None) -> None:
+        super().__init__(state, notes)
+        state = self.state
+        self.claimants = Claimants(state, self.topology, self.claims)
+        self.cover = Cover(state, self.topology, self.claimants)
+        self.held_astray = HeldAstray(state, self.topology, self.claims)
+        self._spaces = Spaces(state, self.topology, self.claims, self.backup, self.held_astray)
+        self._troubles = Troubles(state, self.topology, self.claims, self.backup, self._spaces)
+        self._judging = Judging(state, self.topology, self.claims, self._spaces, self._troubles)
+        self._judged = False
+        self.spoiled = False  # A change failed half-way. Only the log can put that right.
+
+    @property
+    def troubles(self) -> Troubles:
+        """Of every key. That can be a long wait, so whoever asks about a few uses `troubles_of`."""
+        if self.claims.changed or not self._judged:
+            self.judge()
+        return self._troubles
+
+    @property
+    def troubles_so_far(self) -> Troubles:
+        """Only for showing progress: it differs from one replica to the next."""
+        return self._troubles
+
+    def troubles_of(self, table: str, key: Key) -> Troubles:
+        """Right for this key and for those that it belongs to. Any other may be out of date."""
+        if not self.judge(0):
+            self._judging_step(self._judging.catch_up, table, key)
+        return self._troubles
+
+    def has_unbound(self, subnet: str) -> bool:
+        """Whether a port has an address there that the registrar never held."""
+        if not self.judge(0):
+            self._judging_step(self._judging.check_registrar, subnet)
+        return subnet in self._troubles.unbound
+
+    @property
+    def spaces(self) -> Spaces:
+        self.judge(0)
+        return self._spaces
+
+    @property
+    def unjudged(self) -> int:
+        """About how many keys."""
+        return 0 if self.judge(0) else self._judging.backlog
+
+    def judge(self, most: float = inf) -> bool:
+        """Do now, for so many keys, what asking for `troubles` would have to wait for. Returns whether that was all.
+
+        When it is called changes no answer."""
+        self.check_sound()
+        if self.claims.changed:
+            self._judging_step(self._judging.collect)
+            self.claims.changed, self._judged = False, not self._judging.backlog
+        if most and not self._judged:
+            self._judging_step(self._judging.advance, most)
+            self._judged = not self._judging.backlog
+        return self._judged
+
+    def judge_ahead(self) -> bool:
+        """One step of `Judging.look_ahead`. Returns whether there is more."""
+        if not self.judge(0):
+            self._judging_step(self._judging.look_ahead, JUDGED_KEYS)
+        return self._judging.can_look_ahead
+
+    def _judging_step(self, step: Callable[..., None], *arguments: object) -> None:
+        self.spoiled = True
+        step(*arguments)
+        self.spoiled = False
+
+    def check_sound(self) -> None:
+        if self.spoiled:
+            raise Unavailable("This replica's store has failed, and is starting again.")
+
+    def backup_changed(self) -> None:
+        """It has become whole, or has been dropped."""
+        self.claims.rename_volumes(VolumeNames(backend_ids(self.backup.columns)))
+        self._judging.backup_changed()
+        self.claims.changed = True
