@@ -14,6 +14,7 @@ from rollcall.agent.core.passages import Doorway, is_migration
 from rollcall.agent.core.rows import Identity, Rows, count, digest, identity, weigh
 from rollcall.model import blocks
 from rollcall.model.machine import Change, Scan, Why
+from rollcall.model.made_up import any_made_up
 from rollcall.model.protocol.agent import Departure, Passage
 from rollcall.model.tables import Row, Tables
 
@@ -54,6 +55,7 @@ class Inventory:
         self.rows = Rows()
         self.version = 0
         self.legacy: list[str] = []
+        self.made_up = False  # Whether any row so far has had an id that is made up.
         self.unsaved_departures: tuple[Change, ...] = ()  # What came or went, and no store has acknowledged,
         self._departed_at: deque[int] = deque()  # and the version that each led to.
         self._loaded = False
@@ -76,6 +78,8 @@ class Inventory:
         self.legacy = sorted(scan.legacy)
         if scan.whole is None and not scan.changes:
             return
+        seen = [scan.whole or {}, *(side for change in scan.changes for side in (change.removed, change.added))]
+        self.made_up = self.made_up or any(map(any_made_up, seen))
         if not self._loaded:
             if scan.whole is not None:
                 self._load(scan.whole, scan.changes, at)

@@ -8,6 +8,7 @@ from rollcall.agent.core.rows import Rows
 from rollcall.model.actions import subject
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.machine import AGAIN, UNSTARTED
+from rollcall.model.made_up import all_as_reported
 from rollcall.model.protocol.agent import Order
 from rollcall.model.signed import Approval, Creating, verify
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields, unpack_attributes
@@ -47,7 +48,7 @@ class Approvals:
             raise Refused("the approval was used before", code="approval-used")
         _check_shape(approval.rows)
         # The target comes from the signed rows, so nothing unsigned can steer the action.
-        seen = {table: sorted(found) for table, found in approval.rows.items() if found}
+        seen = {table: sorted(found) for table, found in all_as_reported(approval.rows).items() if found}
         if subject(approval.action, seen, rows.find) != seen:
             raise Refused(f"{order.resource} is no longer as the operator saw it", code="changed-since-approval")
         self._used.add(key)

@@ -179,6 +179,7 @@ class Session:
             self.creates_from,
             self.unfit,
             self.intent,
+            inventory.made_up,
         )
         self.unsaved, self.intent = Unsaved(report, inventory.version), ""
         size = len(msgspec.msgpack.encode(report))

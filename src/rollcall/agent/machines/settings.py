@@ -1,6 +1,7 @@
 """The [machine] table of an agent's configuration."""
 
 from typing import Annotated, Literal, get_args
+from xml.etree.ElementTree import Element
 
 import msgspec
 from msgspec import Meta
@@ -58,6 +59,28 @@ class VolumeAccess(Table, frozen=True, kw_only=True):
     secret: str = ""  # The UUID of a libvirt secret.
 
 
+def values_at(root: Element, path: str) -> list[str]:
+    """For an ElementTree path, which may end in `/@ATTRIBUTE`. Its tags are those of any namespace."""
+    elements, _, attribute = path.partition("/@")
+    found = root.iterfind(elements, {"": "*"})
+    return [(each.get(attribute, "") if attribute else each.text or "").strip() for each in found]
+
+
+class Metadata(Table, frozen=True, kw_only=True):
+    """Where the site's own control plane notes these in a domain's XML. Each is a path below `<domain>`."""
+
+    name: str = ""
+    project: str = ""
+    port: Annotated[str, Meta(pattern=r"^$|\{mac\}")] = ""
+
+    def __post_init__(self) -> None:
+        for path in filter(None, (self.name, self.project, self.port)):
+            try:
+                values_at(Element("domain"), path)
+            except (SyntaxError, LookupError, TypeError) as error:
+                raise ValueError(f"{path!r} is not a path such as `metadata/server/owner/@id`") from error
+
+
 class Libvirt(SourceTable, frozen=True, kw_only=True):
     uri: str = "qemu:///system"
     ovs: Switch | None = None  # None: the usual place, if Open vSwitch runs here.
@@ -65,6 +88,7 @@ class Libvirt(SourceTable, frozen=True, kw_only=True):
     unlisted_addresses: Literal["blind", "witnessed"] = "blind"
     neutron_removed: bool = False  # The operator's word that neutron's Open vSwitch agent will never start here again.
     volumes: VolumeAccess | None = None
+    metadata: Metadata = Metadata()
     shutdown_s: Annotated[float, Meta(ge=0, le=3600)] = 20  # How long `stop` lets a guest shut itself down.
 
 

@@ -108,6 +108,7 @@ class Report(Message, frozen=True):
     unfit: str = ""  # Why it cannot carry out commands, if it cannot.
     # The id of a create that it will begin once this report is saved, or "". None: it begins creates without asking.
     intent: str | None = None
+    made_up: bool = False  # Its process has seen rows with ids that are made up. See `rollcall.model.made_up`.
 
 
 class Answer(Message, frozen=True):

@@ -23,7 +23,8 @@ class Nic:
     bridge: str = ""  # Or the libvirt network.
     leased: bool = False  # It is on a libvirt network, which may know its address.
     tagged: bool = False  # It is on a VLAN of its bridge.
-    port: str = ""
+    port: str = ""  # Its `interfaceid`, which libvirt makes up if the definition has none.
+    site_port: str = ""  # By the site's own metadata.
     mtu: str = ""
     model: str = ""
     pinned: list[str] = field(default_factory=list)  # Addresses that its definition gives the guest.
@@ -51,6 +52,8 @@ class Domain:
     destination: str = ""  # The address that it is migrating to.
     console_log: str = ""  # Nova keeps it in the VM's folder.
     is_steady: bool = True  # Its QEMU is neither starting nor exiting.
+    xml: Element | None = field(default=None, compare=False)
+    from_site: Fields = field(default_factory=dict)  # What the site's own metadata gives its `vms` row.
 
     @property
     def vm(self) -> str:
@@ -83,7 +86,7 @@ class Domain:
 def parse(xml: str, power: str) -> Domain:
     root = fromstring(xml)
     name = root.findtext("name", "")
-    domain = Domain(root.findtext("uuid", ""), power, {"name": name, "manager": "none"})
+    domain = Domain(root.findtext("uuid", ""), power, {"name": name, "manager": "none"}, xml=root)
     domain.nics = [_nic(element) for element in root.iterfind("devices/interface")]
     domain.disks = [disk for element in root.iterfind("devices/disk") if (disk := _disk(element)).source]
     domain.further_disks = [disk for element in root.iterfind("devices/disk") for disk in _images_behind(element)]

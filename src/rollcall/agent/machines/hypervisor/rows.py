@@ -4,13 +4,15 @@ import json
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 
-from rollcall.agent.machines.hypervisor import disks
+from rollcall.agent.machines import settings
+from rollcall.agent.machines.hypervisor import disks, own_ids
 from rollcall.agent.machines.hypervisor.domain import Domain, Nic
 from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.ovs import DEAD_VLAN, TRUNK_BRIDGE, Plug, SwitchView
 from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Fields, Reading, flag
 from rollcall.model.ids import as_uuid, subnet_id
+from rollcall.model.made_up import card_id
 from rollcall.model.tables import ANY_SUBNET, spread
 
 _PORT_IN_DEVICE = slice(3, 14)  # `tap`, `qvo` or `vhu`, then the first 11 characters of the port's UUID.
@@ -53,6 +55,7 @@ def port_of(domain: Domain, nic: Nic, plug: Plug | None) -> str:
     stem = nic.device[_PORT_IN_DEVICE]
     known = (
         *(port["port"] for port in domain.created.get("ports", ()) if as_uuid(port["port"])[:11] == stem),
+        nic.site_port,
         plug.port if plug else "",
         nic.port,
         *(port for port in domain.listed if len(stem) == 11 and port.startswith(stem)),
@@ -72,7 +75,22 @@ def _only_port(domain: Domain, nic: Nic) -> str:
 
 
 def _made_up(domain: Domain, nic: Nic) -> str:
-    return f"{domain.vm}-{nic.mac.replace(':', '')}"
+    """Cards with one MAC are told apart by their order."""
+    twins = [place for place, each in enumerate(domain.nics) if each.mac == nic.mac]
+    place = next((f"-{place}" for place in twins if domain.nics[place] is nic), "") if len(twins) > 1 else ""
+    return card_id(domain.vm, nic.mac) + place
+
+
+def _made_up_ports(domain: Domain, around: Surroundings) -> dict[str, str]:
+    """Each with its card's id. Only OVN can vouch for an `interfaceid`, and neutron binds addresses to true ids."""
+    if domain.manager == "nova":
+        return {}
+    ordered = {as_uuid(port["port"]) for port in domain.created.get("ports", ())}
+    cards = {_made_up(domain, nic): _made_up(domain, nic) for nic in domain.nics + domain.next_nics}
+    for nic in domain.nics:
+        if nic.port and nic.port != nic.site_port and nic.port not in ordered and nic.port not in around.bindings:
+            cards[nic.port] = _made_up(domain, nic)
+    return cards
 
 
 def _subports(port: str, plug: Plug | None, around: Surroundings) -> list[tuple[str, Nic, Plug | None]]:
@@ -96,13 +114,15 @@ def _on_integration_bridge(plug: Plug, switch: SwitchView) -> Plug:
 
 
 class Describer:
-    def __init__(self, host: str, networks: Mapping[str, str]) -> None:
+    def __init__(self, host: str, networks: Mapping[str, str], metadata: settings.Metadata | None = None) -> None:
         self._host = host
+        self._metadata = metadata or settings.Metadata()
         self._networks = networks
         self._learned: dict[str, _Learned] = {}
 
     def describe(self, domain: Domain, around: Surroundings) -> Reading:
         reading = Reading(self._host)
+        own_ids.read_site_metadata(domain, self._metadata)
         of_ports, of_disks = self._add_ports(reading, domain, around), _doubts_of_disks(reading, domain)
         self._hold_for_next_boot(reading, domain)
         if domain.created:
@@ -111,6 +131,7 @@ class Describer:
             _add_vm(reading, domain, _as_attributes(of_ports | of_disks))
         _add_attachments(reading, domain)
         _add_further_disks(reading, domain)
+        own_ids.mark(reading, domain, _made_up_ports(domain, around))
         return reading
 
     def forget_all_but(self, ports: Iterable[str]) -> None:
@@ -272,7 +293,8 @@ def _add_vm(reading: Reading, domain: Domain, doubts: Fields) -> None:
     shown = ("device", "bus", "kind", "protocol", "source", "volume")
     listed = [{name: getattr(disk, name) for name in shown} | _for_nova(domain, disk) for disk in domain.disks]
     listing = json.dumps(listed, separators=(",", ":")) if listed else ""
-    reading.add("vms", domain.fields | doubts | {"vm": domain.vm, "power": domain.power, "disks": listing})
+    fields = domain.fields | own_ids.of_plain_guest(domain) | doubts
+    reading.add("vms", fields | {"vm": domain.vm, "power": domain.power, "disks": listing})
 
 
 def _for_nova(domain: Domain, disk: disks.Disk) -> Fields:
@@ -326,6 +348,8 @@ def _add_addresses(reading: Reading, domain: Domain, nic: Nic, port: str, learne
     basis = "ovn" if learned.bound is not None else "flows" if allowed else "metadata"
     return {
         "addresses": "" if is_known else "unknown",
+        # A filter or a lease may name some, but only a cloud's own list has them all.
+        "unseen": "ips" if domain.manager != "nova" and learned.bound is None else "",
         **spread("unclaimed", " ".join(unclaimed)),
         **spread("allowed_ranges", f"{learned.ranges} {pairs.listed(further)}".strip()),
         "owned_by": basis if own else "",

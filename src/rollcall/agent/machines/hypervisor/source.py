@@ -37,7 +37,7 @@ class Hypervisor(Source):
         self._leftovers = Leftovers(state)
         self._described = described
         self._surveyor = Surveyor(described)
-        self._describer = Describer(host, described.networks)
+        self._describer = Describer(host, described.networks, described.metadata)
         self._actions = Actions(described, self._surveyor)
         self._folders = Folders()
         self._watch: Watch | None = None
