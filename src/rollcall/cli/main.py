@@ -3,14 +3,17 @@
 import os
 import resource
 import sys
+from collections import Counter
 from collections.abc import Iterable
 from importlib import import_module
+from typing import Any
 
 import typer
+from typer.core import TyperCommand, TyperOption
 
 from rollcall.cli.common import Exit, exit_code, print_json, print_problem
 from rollcall.common import unwind
-from rollcall.model.errors import RollcallError
+from rollcall.model.errors import BadInput, RollcallError
 
 # Help section -> command -> "MODULE.NAME" under rollcall.cli, of a function or of a typer app with subcommands.
 COMMANDS = {
@@ -74,6 +77,25 @@ def _root(
     """Rebuild a private cloud's lost management database from what is still running."""
 
 
+class _Command(TyperCommand):
+    """The parser would keep an option's last value, and drop the others without a word."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        _, _, given = self.make_parser(ctx).parse_args(list(args))
+        for option, times in Counter(given).items():
+            if times > 1 and isinstance(option, TyperOption) and not (option.multiple or option.is_flag):
+                raise BadInput(f"{option.opts[0]} was given {times} times, but takes one value.")
+        return super().parse_args(ctx, args)
+
+
+def _refuse_repeated_options(app: typer.Typer) -> None:
+    for command in app.registered_commands:
+        command.cls = _Command
+    for group in app.registered_groups:
+        if group.typer_instance:
+            _refuse_repeated_options(group.typer_instance)
+
+
 def build(names: Iterable[str] = _PLACES) -> typer.Typer:
     app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, callback=_root, rich_markup_mode="markdown")
     for name in names:
@@ -84,6 +106,7 @@ def build(names: Iterable[str] = _PLACES) -> typer.Typer:
             app.add_typer(command, name=name, rich_help_panel=section, no_args_is_help=True)
         else:
             app.command(name, rich_help_panel=section)(command)
+    _refuse_repeated_options(app)
     return app
 
 
