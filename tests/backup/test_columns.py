@@ -66,12 +66,12 @@ def test_rows_are_those_of_make_row(tmp_path_factory, file, piece_bytes):
             with pytest.raises(BadInput, match=r"\.csv, line \d+: "):
                 read_backup([path.parent])
             return
-        backup = read_backup([path.parent])
+        backup = read_backup([path.parent], exact_ids=True)
         assert blocks.decode(backup.blocks).get(table, []) == expected
         counted = sum(blocks.check(blocks.unpack(block)).rows for block in backup.blocks)
         assert counted == backup.rows[table] == len(rows)
-        assert read_rows(path, table) == expected
-        assert [tuple(row.values()) for row in read_table(path, table).to_pylist()] == expected
+        assert read_rows(path, table, exact_ids=True) == expected
+        assert [tuple(row.values()) for row in read_table(path, table, exact_ids=True).to_pylist()] == expected
 
 
 def test_only_canonical_addresses_skip_the_rule():

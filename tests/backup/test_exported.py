@@ -41,7 +41,7 @@ def test_a_copy_that_lacks_a_table_is_refused_unless_each_file_is_named(export, 
         (export / name).unlink()
     with pytest.raises(BadInput, match=f"lacks {lost[-1]}"):
         read_backup([export])
-    assert read_backup([path for path in export.iterdir() if path.stem in TABLES]).rows["hosts"]
+    assert read_backup([path for path in export.iterdir() if path.stem in TABLES], unchecked=True).rows["hosts"]
 
 
 def test_rows_may_be_added_and_files_named_twice(export):
@@ -51,15 +51,41 @@ def test_rows_may_be_added_and_files_named_twice(export):
     assert read_backup([export]).rows["hosts"] == before + 1
 
 
-def test_tables_saved_from_sql_read_as_the_csv_export_does(export, tmp_path):
+@pytest.fixture
+def from_sql(tmp_path):
     write_sqlite(Archive([sample.archive()]), tmp_path / "cloud.db")
+    (folder := tmp_path / "saved").mkdir()
     with contextlib.closing(sqlite3.connect(tmp_path / "cloud.db")) as database:
-        for table in TABLES:
+        for table in (*TABLES, "manifest"):
             rows = database.execute(f"SELECT * FROM {table}")
-            with (tmp_path / f"{table}.csv").open("w", newline="") as file:
+            with (folder / f"{table}.csv").open("w", newline="") as file:
                 csv.writer(file).writerows([[column[0] for column in rows.description], *rows])
+    return folder
+
+
+def drop_last_row(path):
+    path.write_bytes(b"".join(path.read_bytes().splitlines(True)[:-1]))
+
+
+def test_tables_saved_from_sql_are_compared_with_their_manifest(from_sql):
+    assert read_backup([from_sql / "ips.csv"]).rows["ips"] == 5
+    drop_last_row(from_sql / "ips.csv")
+    with pytest.raises(BadInput, match="it has 4 rows, and the export's manifest counts 5"):
+        read_backup([from_sql / "ips.csv"], unchecked=True)
+
+
+def test_a_sql_manifest_that_is_cut_or_has_no_counts_vouches_for_nothing(from_sql):
+    whole = (from_sql / "manifest.csv").read_bytes()
+    for text in [*(whole[:size] for size in range(len(whole.rstrip()))), b"format,log_index,generation\n1,9,12\n"]:
+        (from_sql / "manifest.csv").write_bytes(text)
+        with pytest.raises(BadInput, match="manifest"):
+            read_backup([from_sql / "ips.csv"])
+    assert read_backup([from_sql / "ips.csv"], unchecked=True).rows["ips"] == 5
+
+
+def test_tables_saved_from_sql_read_as_the_csv_export_does(export, from_sql):
     for table in TABLES:
-        saved, exact = (read_rows(folder / f"{table}.csv", table) for folder in (tmp_path, export))
+        saved, exact = (read_rows(folder / f"{table}.csv", table) for folder in (from_sql, export))
         for ours, theirs in zip(saved, exact, strict=True):
             assert ours == theirs or set(theirs) & set(NULL_WORDS)  # Those are read as in any file that a person saved.
 
@@ -67,7 +93,9 @@ def test_tables_saved_from_sql_read_as_the_csv_export_does(export, tmp_path):
 @pytest.mark.parametrize("cell", ["{", "[]", '"{""cidr"":""x""}"'])
 def test_attributes_that_cannot_be_unpacked_are_refused(tmp_path, cell):
     with pytest.raises(BadInput, match="line 2: attributes"):
-        read_backup([save(tmp_path, subnets=f"{EXPORTED},attributes\ns,10.0.0.0/24,live,,,,,{cell}\n") / "subnets.csv"])
+        read_rows(
+            save(tmp_path, subnets=f"{EXPORTED},attributes\ns,10.0.0.0/24,live,,,,,{cell}\n") / "subnets.csv", "subnets"
+        )
 
 
 def pooled(folder, cell):
@@ -91,7 +119,9 @@ def test_a_cell_with_no_address_limits_nothing_unless_it_says_none(tmp_path):
 def pools_of(folder, cell, column="allocation_pools", exported=False):
     header, cells = (EXPORTED, "s,10.0.0.0/24,live,,,,") if exported else ("subnet,cidr", "s,10.0.0.0/24")
     quoted = cell.replace('"', '""')
-    backup = read_backup([save(folder, subnets=f'{header},{column}\n{cells},"{quoted}"\n') / "subnets.csv"])
+    backup = read_backup(
+        [save(folder, subnets=f'{header},{column}\n{cells},"{quoted}"\n') / "subnets.csv"], unchecked=True
+    )
     spans = ranges.pools(decode(backup.blocks)["subnets"][0])
     return spans and [(span.start & 255, (span.stop - 1) & 255) for span in spans], " ".join(backup.notes)
 
@@ -138,7 +168,7 @@ def test_an_export_has_its_pools_read_where_they_can_mean_only_one_thing(tmp_pat
 def test_a_copy_that_broke_off_before_its_manifest_is_refused(export):
     (export / "manifest.json").unlink()
     (export / "attachments.csv").write_text((export / "attachments.csv").read_text().rsplit("\n", 2)[0] + "\n")
-    with pytest.raises(BadInput, match=r"lacks manifest\.json"):
+    with pytest.raises(BadInput, match=r"no manifest\.json"):
         read_backup([export])
 
 
@@ -157,11 +187,23 @@ def test_a_roster_from_an_export_is_compared_with_its_manifest(tmp_path):
 def test_an_exported_table_on_its_own_must_end_its_last_line(tmp_path):
     (path := tmp_path / "subnets.csv").write_text(f"{EXPORTED},gateway_ip\ns,10.0.0.0/24,live,,,,,10.0.0.25")
     with pytest.raises(BadInput, match="has no end"):
-        read_backup([path])
+        read_backup([path], unchecked=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/cut-export-passes-for-whole.md")
-def test_an_exported_table_on_its_own_that_lacks_its_last_row_is_refused(export, tmp_path):
-    (path := tmp_path / "ips.csv").write_bytes(b"".join((export / "ips.csv").read_bytes().splitlines(True)[:-1]))
-    with pytest.raises(BadInput):
-        read_backup([path])
+@pytest.mark.parametrize("source", ["export", "from_sql"])
+def test_an_exported_table_on_its_own_needs_the_operators_word(request, tmp_path, source):
+    folder = request.getfixturevalue(source)
+    ips, roster = (folder / "ips.csv").rename(tmp_path / "ips.csv"), (folder / "hosts.csv").rename(tmp_path / "all.csv")
+    drop_last_row(ips)
+    with pytest.raises(BadInput, match="may be cut off"):
+        read_backup([ips])
+    with pytest.raises(BadInput, match="may be cut off"):
+        read_roster(roster)
+    assert read_backup([ips], unchecked=True).rows["ips"] == 4
+    assert len(read_roster(roster, unchecked=True).hosts) == 1
+
+
+def test_a_renamed_roster_is_still_compared_with_the_manifest(export):
+    drop_last_row((export / "hosts.csv").rename(export / "roster.csv"))
+    with pytest.raises(BadInput, match="seems to be cut off"):
+        read_roster(export / "roster.csv")

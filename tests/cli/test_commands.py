@@ -51,6 +51,34 @@ def test_a_slip_never_widens_a_decision(replicas, cli, line):
     assert not replicas.got("decide")
 
 
+@pytest.mark.parametrize(
+    ("line", "option"),
+    [
+        ("provision --subnet front --subnet back --vcpus 1 --ram-mb 64", "--subnet"),
+        ("provision --subnet s --volume=a --volume b --vcpus 1 --ram-mb 64", "--volume"),
+        ("release --subnet a --subnet b", "--subnet"),
+        ("roster confirm -c one.toml --config two.toml", "--config"),
+    ],
+)
+def test_a_second_value_is_never_dropped(replicas, cli, line, option):
+    ran = cli(line)
+    assert ran.code == 2 and f"{option} was given 2 times" in ran.err
+    assert not replicas.got("decide") and not replicas.got("provision")
+
+
+def test_flags_and_lists_may_be_repeated(replicas, cli):
+    assert cli("attest --host a --host b --json --json").code == 0
+    assert replicas.got("decide")[0][0].what.hosts == ["a", "b"]
+
+
+def test_a_roster_from_an_export_needs_its_manifest_or_the_operators_word(replicas, cli, tmp_path):
+    (tmp_path / "hosts.csv").write_text("host,state,reason,source,report,from_backup\nhv1 ,live,,,,\n")
+    assert cli("roster confirm hosts.csv").code == 2
+    assert cli("roster confirm hosts.csv --unchecked").code == 0
+    assert cli("roster confirm hosts.csv --unchecked --exact-ids").code == 0
+    assert [decision.what.hosts[0]["host"] for decision, _ in replicas.got("decide")] == ["hv1", "hv1 "]
+
+
 def test_releasing_an_address_needs_its_subnet_only_if_ambiguous(replicas, cli):
     found = [views.Reading(kind="ip", id="10.0.0.5", within=subnet, state="reserved") for subnet in "ab"]
     replicas.script(search=found)

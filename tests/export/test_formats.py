@@ -107,7 +107,7 @@ def test_sql_holds_every_row_with_its_provenance(database):
     assert fields == ["007", 2, "agent:hv1", "1.1@7", "project"]
     assert json.loads(attributes) == {ODD_ATTRIBUTE: "=2", "Name": "other"}
     assert query("SELECT vm FROM ports ORDER BY port") == [("NULL",), (None,)]
-    assert query("SELECT log_index, generation FROM manifest") == [(9, 12)]
+    assert query("SELECT log_index, generation, ips_rows FROM manifest") == [(9, 12, 5)]
 
 
 def test_an_empty_cloud_loads(database):

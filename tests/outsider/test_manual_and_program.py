@@ -42,9 +42,3 @@ def test_an_id_that_zsh_would_expand_is_quoted():
 def test_files_with_byte_order_marks_may_be_joined(tmp_path, header):
     (tmp_path / "hosts.csv").write_text(f"\ufeff{header}\na,a\n\ufeff{header}\nb,b\n", "utf-8")
     assert read_backup([tmp_path]).rows["hosts"] == 2
-
-
-@pytest.mark.parametrize(("cells", "column"), [("s,n ", "network"), ("s\xa0,n", "subnet")])
-def test_a_stray_space_gets_a_note(tmp_path, cells, column):
-    (tmp_path / "subnets.csv").write_text(f"subnet,network,cidr\n{cells},10.0.0.0/24\n", "utf-8")
-    assert any(f"{column} starts or ends with a space" in note for note in read_backup([tmp_path]).notes)

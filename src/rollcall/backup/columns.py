@@ -34,16 +34,6 @@ TARGET_BLOCK_BYTES = 16 << 20  # Uncompressed. Rows with long attributes go into
 _MOST_ROWS = {"hosts": 4096, "subnets": 4096}  # The store takes a block of these in one step, row by row.
 
 _ADDRESS = rf"\A(?:{IPV4}|{GROUPS}(?:::(?:{GROUPS})?|:(?:0:)?{GROUP}))\z"
-_IDS = {
-    "host",
-    "rack",
-    "network",
-    "subnet",
-    "registrar",
-    "vm",
-    "port",
-    "volume",
-}  # A stray space is more often a slip than a name.
 _RESERVED = np.frombuffer(RESERVED_CHARACTERS.encode(), np.uint8)
 
 
@@ -93,9 +83,6 @@ def _column(piece: Piece, part: pa.Table, name: str) -> pa.DictionaryArray:
     rule = CANONICAL.get(name) if name in COLUMNS[piece.sheet.table] else None
     if piece.sheet.table == "subnets" and name in GATEWAYS:
         rule = _check_gateways
-    if name in _IDS and name in COLUMNS[piece.sheet.table] and _may_have_space(column.dictionary):
-        padded = pc.match_substring_regex(part[name], r"\A[ \x{a0}]|[ \x{a0}]\z")
-        piece.remark(f"{name} starts or ends with a space in", padded, "rows; ids stay exact")
     if (doubtful := _doubtful(column.dictionary, name if rule else "")) is None:
         return column
     written = (column.dictionary if doubtful is True else column.dictionary.filter(doubtful)).to_pylist()
@@ -111,11 +98,6 @@ def _column(piece: Piece, part: pa.Table, name: str) -> pa.DictionaryArray:
     if doubtful is not True:
         values = pc.replace_with_mask(column.dictionary, doubtful, values)
     return pc.dictionary_encode(values).take(column.indices)
-
-
-def _may_have_space(values: pa.StringArray) -> bool:
-    """A no-break space ends in the byte A0."""
-    return bool(((text_bytes(values) & 0x7F) == ord(" ")).any())
 
 
 def _check_gateways(text: str) -> str:

@@ -1,5 +1,6 @@
 """Rollcall's own exports as backups: whether a copy is whole, and the column into which SQL packs the attributes."""
 
+import csv
 import re
 from pathlib import Path
 
@@ -8,11 +9,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rollcall.backup.folder import MANIFEST, TABLES, table_of
+from rollcall.backup.header import DELIMITERS
 from rollcall.backup.sheet import ORIGIN, Piece, Sheet
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import check_text
 
+SQL_MANIFEST = "manifest.csv"
 _PACKED = "attributes"
+_COPY_AGAIN = "Copy the export again."
 _decode = msgspec.json.Decoder(dict[str, str]).decode
 
 
@@ -39,12 +43,7 @@ def check_files(folder: Path, sheets: list[Sheet]) -> None:
     if missing := [f"{table}.csv" for table in TABLES if table not in found]:
         raise BadInput(
             f"{folder} is a part of an export: it lacks {', '.join(missing)}",
-            next_step="Copy the export again. To do without a table, give each other file as a --backup of its own.",
-        )
-    if not (folder / MANIFEST).exists() and not any(map(_is_from_sql, own)):
-        raise BadInput(
-            f"{folder} is a part of an export: it lacks {MANIFEST}, which would show whether its tables are whole",
-            next_step="Copy the export again. If they are whole, give each table and epoch.txt its own --backup.",
+            next_step=f"{_COPY_AGAIN} To do without a table, give each other file as a --backup of its own.",
         )
 
 
@@ -53,38 +52,56 @@ def _may_end_in_its_header(sheet: Sheet) -> bool:
     return not is_exported(sheet) and not re.search(rb"[\r\n]", sheet.data)
 
 
-def _is_from_sql(sheet: Sheet) -> bool:
-    return _PACKED in sheet.names
+def counted_rows(path: Path, sheet: Sheet | None, *, unchecked: bool) -> int | None:
+    """How many rows the export wrote to this table, by the manifest beside it. `sheet` is None for a blank file.
 
-
-def check_rows(path: Path, sheet: Sheet | None, records: int) -> None:
-    """Rows may have been added. `sheet` is None for a blank file."""
-    if not (manifest := path.with_name(MANIFEST)).exists():
-        if sheet and is_exported(sheet) and not _is_from_sql(sheet):
-            _check_end(sheet)
-        return
-    if sheet and not (is_exact(path) or is_exported(sheet) or _may_end_in_its_header(sheet)):
-        return
+    A table that is cut at the end of a line looks whole, so one with an export's columns needs that count."""
+    exported = sheet is not None and is_exported(sheet)
+    if sheet and not (exported or (table_of(path) and is_exact(path)) or _may_end_in_its_header(sheet)):
+        return None
     try:
-        written = msgspec.json.decode(manifest.read_bytes(), type=_Manifest).rows.get(table_of(path), 0)
-    except (OSError, msgspec.DecodeError) as error:
+        count = _counts(path.parent).get(sheet.table if sheet else table_of(path))
+    except (OSError, ValueError, csv.Error) as error:
         if not sheet:  # Nothing says that the manifest is ours.
-            return
-        raise BadInput(f"{manifest} cannot be read: {error}", next_step="Copy the export again.") from None
-    if records < written:
+            return None
+        raise BadInput(f"the manifest beside {path} cannot be read: {error}", next_step=_COPY_AGAIN) from None
+    if count is None and exported and not unchecked:
         raise BadInput(
-            f"{path} seems to be cut off: it has {records:,} rows, and {MANIFEST} counts {written:,}",
-            next_step=f"Copy the export again. If you removed rows on purpose, correct the count in {MANIFEST}.",
+            f"{path} is a table of an export, but no {MANIFEST} or {SQL_MANIFEST} beside it counts its rows, "
+            "so it may be cut off",
+            next_step="Copy the export again, with its manifest. If you know the table to be whole, add --unchecked.",
         )
-    if sheet and written and records == written:
-        _check_end(sheet)
+    return count
 
 
-def _check_end(sheet: Sheet) -> None:
-    if sheet.data[-1:] not in b"\r\n":
+def _counts(folder: Path) -> dict[str, int]:
+    if (path := folder / MANIFEST).exists():
+        return msgspec.json.decode(path.read_bytes(), type=_Manifest).rows
+    if not (path := folder / SQL_MANIFEST).exists():
+        return {}
+    lines = path.read_text("utf-8-sig").splitlines(keepends=True)
+    if len(lines) < 2 or not lines[1].endswith("\n"):  # Cut in its last count, it would ask for too few rows.
+        raise ValueError(f"{path.name} needs a header, and a row that ends in a line break")
+    cells = next(csv.DictReader(lines, delimiter=max(DELIMITERS, key=lines[0].count), restval=""), {})
+    return {table: int(cells[count_column(table)]) for table in TABLES if count_column(table) in cells}
+
+
+def count_column(table: str) -> str:
+    """Its name in a SQL export's `manifest`."""
+    return f"{table}_rows"
+
+
+def check_rows(path: Path, sheet: Sheet | None, records: int, count: int | None) -> None:
+    """`count` is from `counted_rows`. Rows may have been added."""
+    if count and records < count:
         raise BadInput(
-            f"{sheet.path} seems to be cut off: its last line has no end",
-            next_step="Copy the export again. If that row is whole, add a line break after it.",
+            f"{path} seems to be cut off: it has {records:,} rows, and the export's manifest counts {count:,}",
+            next_step=f"{_COPY_AGAIN} If you removed rows on purpose, correct the count in the manifest.",
+        )
+    if sheet and sheet.data[-1:] not in b"\r\n" and (records == count > 0 if count is not None else is_exported(sheet)):
+        raise BadInput(
+            f"{path} seems to be cut off: its last line has no end",
+            next_step=f"{_COPY_AGAIN} If that row is whole, add a line break after it.",
         )
 
 

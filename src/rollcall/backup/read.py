@@ -16,7 +16,7 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 
 from rollcall.backup.columns import canonical_columns, encode_part
-from rollcall.backup.exported import check_files, check_rows, is_exact, unpack_json
+from rollcall.backup.exported import check_files, check_rows, counted_rows, is_exact, unpack_json
 from rollcall.backup.folder import TABLES, Contents, refuse_marked, table_of
 from rollcall.backup.leftovers import drop_unfinished, strip_total, strip_verdicts
 from rollcall.backup.limits import check_pools
@@ -61,11 +61,16 @@ def read_backup(
     paths: list[Path],
     meanwhile: Callable[[Head], None] = lambda head: None,
     on_block: Callable[[bytes], None] = lambda block: None,
+    *,
+    unchecked: bool = False,
+    exact_ids: bool = False,
 ) -> Backup:
     """Each path is a folder of tables, one table, or a SQL dump of OpenStack's databases.
 
     `meanwhile` is called while a large backup is being read, once each file's header, quotes and end prove sound.
     After that, `on_block` gets the blocks in order, as they are made. A later one may yet show that a file is unsound.
+
+    `unchecked` takes an export's tables that no manifest counts. `exact_ids` keeps spaces around ids.
     """
     contents = Contents()
     for path in paths:
@@ -78,12 +83,13 @@ def read_backup(
             converted = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="rollcall-backup-")))
             contents.notes += convert(contents.dumps, converted).notes
             contents.add(converted)
-        sheets, notes, epoch = _open(contents.tables, pool), contents.notes, max(contents.epochs, default=0)
+        sheets, notes, epoch = _open(contents.tables, pool, exact_ids), contents.notes, max(contents.epochs, default=0)
         if paths and not sheets and not contents.epochs:
             raise BadInput(f"every table in {', '.join(map(str, paths))} is blank, without even a header")
         for folder in filter(Path.is_dir, paths):
             check_files(folder, sheets)
-        read = {sheet.path for sheet in sheets}
+        read = {sheet.path: sheet for sheet in sheets}
+        counts = {path: counted_rows(path, read.get(path), unchecked=unchecked) for _, path in contents.tables}
         notes += [f"{path.name} is blank: read as an empty table" for _, path in contents.tables if path not in read]
         notes += [note for sheet in sheets for note in _missing_columns(sheet)]
         saved = [sheet for sheet in sheets if not is_exact(sheet.path) and sheet.path.parent != converted]
@@ -99,9 +105,9 @@ def read_backup(
             encoded.append(each)
             for block in each.blocks:
                 on_block(block)
-        for _, path in contents.tables:
-            sheet = next((sheet for sheet in sheets if sheet.path == path), None)
-            check_rows(path, sheet, sum(each.records for each in encoded if each.sheet == id(sheet)))
+        for path, count in counts.items():
+            sheet = read.get(path)
+            check_rows(path, sheet, sum(each.records for each in encoded if each.sheet == id(sheet)), count)
     rows, remarks = dict.fromkeys(TABLES, 0), Counter[tuple[str, str]]()
     for each in encoded:
         rows[each.table] += each.rows
@@ -169,35 +175,37 @@ def _each_piece(
     yield from (next(finished) if isinstance(each, Piece) else each for each in taken)
 
 
-def read_table(path: Path, table: str) -> pa.Table:
+def read_table(path: Path, table: str, *, exact_ids: bool = False) -> pa.Table:
     """One file's canonical rows as columns of text: the table's own, then "attributes", packed as in a row."""
     names = [*COLUMNS[table], "attributes"]
-    batches = [pa.record_batch([field.dictionary_decode() for field in part], names) for part in _columns(path, table)]
+    parts = _columns(path, table, unchecked=True, exact_ids=exact_ids)
+    batches = [pa.record_batch([field.dictionary_decode() for field in part], names) for part in parts]
     return pa.Table.from_batches(batches, pa.schema(dict.fromkeys(names, pa.string())))
 
 
-def read_rows(path: Path, table: str, *, whole: bool = False) -> list[Row]:
+def read_rows(path: Path, table: str, *, unchecked: bool = True, exact_ids: bool = False) -> list[Row]:
     """One file's canonical rows, in order. Unlike in a backup, unfinished work is kept.
 
-    If it must be `whole`, an export's table is refused where it is seen to be cut off."""
+    The options are those of `read_backup`."""
     rows: list[Row] = []
-    for part in _columns(path, table, whole):
+    for part in _columns(path, table, unchecked=unchecked, exact_ids=exact_ids):
         fields = (field.dictionary.to_numpy(zero_copy_only=False)[field.indices.to_numpy()].tolist() for field in part)
         rows += zip(*fields, strict=True)
     return rows
 
 
-def _columns(path: Path, table: str, whole: bool = False) -> list[list[pa.DictionaryArray]]:
+def _columns(path: Path, table: str, *, unchecked: bool, exact_ids: bool) -> list[list[pa.DictionaryArray]]:
     with _threads() as pool:
-        sheets = _open([(table, path)], pool)
-        saved, siblings = [] if is_exact(path) else sheets, partial(_siblings, path, table, pool)
+        sheets = _open([(table, path)], pool, exact_ids)
+        sheet = sheets[0] if sheets else None
+        count = counted_rows(path, sheet, unchecked=unchecked)
+        saved, siblings = [] if is_exact(path) else sheets, partial(_siblings, path, table, pool, exact_ids)
 
         def finish(piece: Piece) -> tuple[list[pa.DictionaryArray], int]:
             return canonical_columns(piece, piece.cells), piece.records
 
         parts = list(_each_piece(sheets, saved, siblings, finish, pool))
-        if whole:
-            check_rows(path, sheets[0] if sheets else None, sum(records for _, records in parts))
+        check_rows(path, sheet, sum(records for _, records in parts), count)
         return [part for part, _ in parts if len(part[0])]
 
 
@@ -213,18 +221,22 @@ def _threads() -> Iterator[Executor]:
         pool.shutdown(cancel_futures=True)
 
 
-def _open(files: list[tuple[str, Path]], pool: Executor) -> list[Sheet]:
+def _open(files: list[tuple[str, Path]], pool: Executor, exact_ids: bool) -> list[Sheet]:
+    def open_one(file: tuple[str, Path]) -> Sheet | None:
+        table, path = file
+        return open_sheet(path, table, pool, exact_ids=exact_ids or is_exact(path))
+
     files = sorted(files, key=lambda file: list(COLUMNS).index(file[0]))
     for _, path in files:
         refuse_marked(path.parent)
     with ThreadPoolExecutor(len(COLUMNS)) as readers:  # These wait on `pool`, so they cannot run in it.
-        return [sheet for sheet in readers.map(lambda file: open_sheet(file[1], file[0], pool), files) if sheet]
+        return [sheet for sheet in readers.map(open_one, files) if sheet]
 
 
-def _siblings(path: Path, table: str, pool: Executor) -> list[Sheet]:
+def _siblings(path: Path, table: str, pool: Executor, exact_ids: bool) -> list[Sheet]:
     """The other tables in its folder, if it is named as one of a set."""
     files = [(table_of(other), other) for other in path.parent.iterdir()] if table_of(path) else []
-    return _open([file for file in files if file[0] not in ("", table)], pool)
+    return _open([file for file in files if file[0] not in ("", table)], pool, exact_ids)
 
 
 def _missing_columns(sheet: Sheet) -> list[str]:

@@ -22,6 +22,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from rollcall.backup.header import SEARCH_BYTES, Header, decode, find_header, malformed
+from rollcall.backup.ids import spaced_ids, trimmed
 from rollcall.backup.text import text
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS
@@ -45,6 +46,7 @@ class Sheet:
     header: Header
     data: mmap.mmap | bytes
     bounds: list[int]  # Piece n is data[bounds[n] : bounds[n + 1]].
+    exact_ids: bool  # Spaces around an id are a part of it.
 
     @property
     def names(self) -> list[str]:
@@ -58,7 +60,13 @@ class Sheet:
         """Nothing is kept, so a large file never lies in memory as columns."""
         columns, plain = _parse(self, self.bounds[number], self.bounds[number + 1])
         cells = _tidy(self, number, columns, plain)
-        return Piece(self, number, cells, {} if plain else _null_words(cells), len(cells))
+        piece, spaced = Piece(self, number, cells, {}, len(cells)), spaced_ids(cells)
+        for name, rows in spaced.items():
+            piece.remark(f"{'kept' if self.exact_ids else 'dropped'} spaces around {name} in", rows, "rows")
+            piece.cells = piece.cells if self.exact_ids else trimmed(piece.cells, name)
+        if spaced or not plain:
+            piece.null_words = _null_words(piece.cells)
+        return piece
 
     def error(self, origin: int, cause: str) -> BadInput:
         piece, record = divmod(origin, 1 << 32)
@@ -122,7 +130,7 @@ class Piece:
             self.remarks[f"{self.sheet.path.name}: {before}", after] += count
 
 
-def open_sheet(path: Path, table: str, pool: Executor) -> Sheet | None:
+def open_sheet(path: Path, table: str, pool: Executor, *, exact_ids: bool) -> Sheet | None:
     """None: the file is blank, without even a header."""
     try:
         with path.open("rb") as file:
@@ -132,7 +140,7 @@ def open_sheet(path: Path, table: str, pool: Executor) -> Sheet | None:
         raise BadInput(f"cannot read {path}: {error.strerror}") from error
     if (header := find_header(path, table, data[:SEARCH_BYTES], whole=len(data) <= SEARCH_BYTES)) is None:
         return None
-    sheet = Sheet(path, table, header, data, [header.end])
+    sheet = Sheet(path, table, header, data, [header.end], exact_ids)
     _cut(sheet, pool)
     return sheet
 

@@ -43,6 +43,10 @@ ConfigOption = Annotated[
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
 WhyOption = Annotated[str, typer.Option("--why", metavar="TEXT", help="Your reason, for the audit log.")]
+UncheckedOption = Annotated[
+    bool, typer.Option("--unchecked", help="Take an export's tables with no manifest: you know that they are whole.")
+]
+ExactIdsOption = Annotated[bool, typer.Option("--exact-ids", help="Spaces around an id in a file are a part of it.")]
 
 
 def exit_code(error: RollcallError) -> Exit:

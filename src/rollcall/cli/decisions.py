@@ -11,7 +11,16 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 import typer
 
-from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, print_json, say
+from rollcall.cli.common import (
+    ConfigOption,
+    ExactIdsOption,
+    JsonOption,
+    UncheckedOption,
+    WhyOption,
+    connect,
+    print_json,
+    say,
+)
 from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput, Refused, Unavailable
@@ -114,6 +123,8 @@ def retire(
 @roster.command()
 def confirm(
     file: Annotated[Path | None, typer.Argument(help="A hosts.csv with further hosts.")] = None,
+    unchecked: UncheckedOption = False,
+    exact_ids: ExactIdsOption = False,
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
@@ -121,7 +132,10 @@ def confirm(
     """Confirm that the list of hosts is whole: those that `rollcall hosts` shows, and those in FILE."""
     from rollcall.client.rebuild import read_roster
 
-    _decide(connect(config), read_roster(file) if file else requests.Roster(), why, json)
+    client = connect(config)
+    _decide(
+        client, read_roster(file, unchecked=unchecked, exact_ids=exact_ids) if file else requests.Roster(), why, json
+    )
 
 
 def seal(

@@ -12,7 +12,16 @@ from typing import Literal
 import msgspec
 import typer
 
-from rollcall.cli.common import ConfigOption, Exit, JsonOption, connect, print_json, print_table
+from rollcall.cli.common import (
+    ConfigOption,
+    ExactIdsOption,
+    Exit,
+    JsonOption,
+    UncheckedOption,
+    connect,
+    print_json,
+    print_table,
+)
 from rollcall.cli.overview import counts, some
 from rollcall.cli.rebuild import BackupOption
 from rollcall.client import Client
@@ -98,10 +107,10 @@ def _store(client: Client) -> Iterator[Finding]:
         yield _judge("notice", "store", notice, warning=True, failed=status.phase == "rolled-back")
 
 
-def _backup(client: Client, paths: list[Path]) -> Iterator[Finding]:
+def _backup(client: Client, paths: list[Path], unchecked: bool, exact_ids: bool) -> Iterator[Finding]:
     from rollcall.backup import read_backup
 
-    backup = read_backup(paths)
+    backup = read_backup(paths, unchecked=unchecked, exact_ids=exact_ids)
     yield _judge("backup", backup.id[:12], f"epoch {backup.epoch}; {counts(backup.rows)}")
     for note in backup.notes:
         yield _judge("backup", backup.id[:12], note, warning=True)
@@ -140,7 +149,13 @@ def _run(name: str, subject: str, check: Callable[[], Iterator[Finding]]) -> lis
     return findings
 
 
-def doctor(backup: BackupOption = None, config: ConfigOption = None, json: JsonOption = False) -> None:
+def doctor(
+    backup: BackupOption = None,
+    unchecked: UncheckedOption = False,
+    exact_ids: ExactIdsOption = False,
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
     """Check certificates, the quorum, disk room, the backup and who is reachable. Exits with 1 if a check fails."""
     client = connect(config)
     _wait_for_start_up(client)
@@ -150,7 +165,8 @@ def doctor(backup: BackupOption = None, config: ConfigOption = None, json: JsonO
     with ThreadPoolExecutor(len(checks)) as pool:
         others = pool.map(lambda check: _run(*check), checks)
         # It can take minutes, and a signal interrupts only this thread.
-        of_backup = _run("backup", str(backup[0]), partial(_backup, client, backup)) if backup else []
+        read = partial(_backup, client, backup or [], unchecked, exact_ids)
+        of_backup = _run("backup", str(backup[0]), read) if backup else []
         findings = [finding for found in (*others, of_backup) for finding in found]
     if json:
         print_json(findings)

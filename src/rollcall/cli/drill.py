@@ -91,12 +91,12 @@ def _generate(folder: Path, preset: str, seed: int, scale: float, script: str, t
 def judge(estate: Path, out: Path, timings: dict[str, Any], json: bool) -> Exit:
     """Print the timings, and the checker's verdict on each promise."""
     from rollcall.drill.check import PLAIN_BACKUP, check
-    from rollcall.drill.estate import backup_paths
+    from rollcall.drill.estate import is_generated
     from rollcall.drill.out import keep_failure
     from rollcall.drill.results import write_backup
 
-    if not (estate / "planted.json").exists():  # A backup that we did not generate may be saved in any form.
-        write_backup(out / PLAIN_BACKUP, backup_paths(estate))
+    if not is_generated(estate):  # A backup that we did not generate may be saved in any form.
+        write_backup(out / PLAIN_BACKUP, estate)
     verdicts = check(estate, out)
     ok = not timings["unfinished"] and all(verdict.ok for verdict in verdicts)
     violations = [f"{verdict.promise}: {violation}" for verdict in verdicts for violation in verdict.violations]

@@ -33,7 +33,7 @@ def _hosts(named: list[str] | None, roster: Path | None) -> list[str]:
     if roster:
         from rollcall.client.rebuild import read_roster
 
-        hosts += [row["host"] for row in read_roster(roster).hosts]
+        hosts += [row["host"] for row in read_roster(roster, unchecked=True).hosts]  # It need not be whole.
     if not hosts:
         raise BadInput("name the hosts with --host or --roster")
     return list(dict.fromkeys(hosts))
@@ -100,7 +100,7 @@ def bundle(
     from rollcall.agent.bundle.manifest import Manifest, Template
     from rollcall.client.rebuild import read_roster
 
-    rows = read_roster(roster).hosts if roster else []
+    rows = read_roster(roster, unchecked=True).hosts if roster else []
     hosts = {row["host"]: (row.get("kind", ""), row.get("rack", "")) for row in rows}
     if add:
         hosts[add[0]] = add[1:]

@@ -9,7 +9,17 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, console, print_json, say
+from rollcall.cli.common import (
+    ConfigOption,
+    ExactIdsOption,
+    JsonOption,
+    UncheckedOption,
+    WhyOption,
+    connect,
+    console,
+    print_json,
+    say,
+)
 from rollcall.cli.overview import counts, print_status, with_scopes
 from rollcall.client import rebuild as procedure
 from rollcall.common.display import plain
@@ -95,13 +105,16 @@ def rebuild(
     trust: Annotated[
         bool, typer.Option("--trust-backup", help="Take the backup although it seems to be of another cloud.")
     ] = False,
+    unchecked: UncheckedOption = False,
+    exact_ids: ExactIdsOption = False,
     timeout: Timeout = None,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Fence the fleet, collect its reports, merge the backup, and wait until it is settled. Safe to run again."""
     began, client = time.monotonic(), connect(config)
-    terms = procedure.Terms(procedure.read_roster(roster) if roster else None, observe, replace, trust)
+    hosts = procedure.read_roster(roster, unchecked=unchecked, exact_ids=exact_ids) if roster else None
+    terms = procedure.Terms(hosts, observe, replace, trust, unchecked, exact_ids)
     procedure.read_and_order(client, backup or [], terms, _tell_read)
     with _bars() if sys.stderr.isatty() else _lines() as show:
         status = procedure.wait_settled(client, timeout_s=timeout, on_status=show)

@@ -61,13 +61,13 @@ def _generation(status: Status, key: Ed25519PrivateKey, backup_epoch: int) -> Si
     return new_generation(status, key, above=backup_epoch)
 
 
-def read_roster(path: Path) -> requests.Roster:
-    """`path` is a hosts.csv."""
+def read_roster(path: Path, *, unchecked: bool = False, exact_ids: bool = False) -> requests.Roster:
+    """`path` is a hosts.csv. The options are those of `read_backup`."""
     from rollcall.backup import read_rows
 
     if not path.exists():
         raise BadInput(f"the roster {path} does not exist")
-    if not (rows := read_rows(path, "hosts", whole=True)):
+    if not (rows := read_rows(path, "hosts", unchecked=unchecked, exact_ids=exact_ids)):
         raise BadInput(f"the roster {path} lists no hosts")
     return requests.Roster(hosts=[row_fields("hosts", row) for row in rows])
 
@@ -84,6 +84,8 @@ class Terms:
     observe: bool = False
     replace: bool = False  # Drop a backup that the store already has.
     trust: bool = False  # Take one that seems to be of another cloud.
+    unchecked: bool = False  # Take an export's tables that no manifest counts.
+    exact_ids: bool = False  # Spaces around an id are a part of it.
 
 
 _USUAL = Terms()
@@ -103,7 +105,9 @@ def read_and_order(
 
     with contextlib.closing(_Early(client, terms)) as early:
         try:
-            backup = read_backup(list(paths), early.order, early.offer)
+            backup = read_backup(
+                list(paths), early.order, early.offer, unchecked=terms.unchecked, exact_ids=terms.exact_ids
+            )
         except BadInput as error:
             error.next_step = f"{error.next_step} {_AWAITS_BACKUP if early.begun else ''}".strip()
             raise
@@ -257,9 +261,12 @@ def rebuild(
     observe: bool = False,
     replace: bool = False,
     trust: bool = False,
+    unchecked: bool = False,
+    exact_ids: bool = False,
     timeout_s: float | None = None,
     on_status: OnStatus | None = None,
 ) -> Status:
     """The whole procedure."""
-    read_and_order(client, backup_paths, Terms(read_roster(roster) if roster else None, observe, replace, trust))
+    hosts = read_roster(roster, unchecked=unchecked, exact_ids=exact_ids) if roster else None
+    read_and_order(client, backup_paths, Terms(hosts, observe, replace, trust, unchecked, exact_ids))
     return check_backup(wait_settled(client, timeout_s=timeout_s, on_status=on_status))

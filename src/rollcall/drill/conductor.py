@@ -118,7 +118,7 @@ class Conductor:
         self.say(f"Agents connected in {self.record.timings['connect_s']:.1f} s.")
 
     async def _play(self, load: Load, tasks: asyncio.TaskGroup, start: float | None) -> None:
-        script, backup = self.estate.script, self.estate.backup
+        script, backup, terms = self.estate.script, self.estate.backup, rebuild.Terms(exact_ids=self.estate.exact_ids)
         client = Client.from_file(self.client_config)
         await self._play_zero()
         if start:
@@ -128,7 +128,7 @@ class Conductor:
         self.say(f"Rebuild ordered. The last event comes {script.seconds:.0f} s from now.")
         playing = [self.site.play(self.clock.origin)] if self.site else []
         requests = load.play(self.clock.origin)
-        ordering = tasks.create_task(self._order(client, backup))
+        ordering = tasks.create_task(self._order(client, backup, terms))
         announcing = tasks.create_task(self._when_settled(settled))
         await asyncio.gather(*playing, requests, self._replica_faults(), self._operators())
         await self.clock.until(max((event.at for event in script.on_hosts), default=0))
@@ -156,7 +156,7 @@ class Conductor:
         if self.replicas and any(fault.disk == "old" for fault in faults) and self.clock.now() < faults[0].at - 1:
             self.replicas.keep_old_disks()
 
-    async def _order(self, client: Client, paths: list[Path]) -> None:
+    async def _order(self, client: Client, paths: list[Path], terms: rebuild.Terms) -> None:
         """What `rollcall rebuild` does, run again for as long as the store has no quorum."""
         read: list[Backup] = []
 
@@ -167,7 +167,7 @@ class Conductor:
         def order() -> None:
             if read:
                 return rebuild.order(client, read[0])
-            return rebuild.read_and_order(client, paths, rebuild.Terms(), on_read)
+            return rebuild.read_and_order(client, paths, terms, on_read)
 
         self.record.timings["backup_read_s"] = 0.0
         while "backup_saved_s" not in self.record.timings:

@@ -3,6 +3,7 @@
 import codecs
 import csv
 from collections.abc import Collection, Sequence
+from functools import cached_property
 from itertools import pairwise
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import pyarrow.csv
 
 from rollcall.backup import read_rows
 from rollcall.backup.folder import TABLES, Contents, table_of
+from rollcall.backup.ids import spaced_ids
 from rollcall.drill import events
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import CANONICAL, COLUMNS, KEY_WIDTH, Row, Tables, check_text, pack_attributes
@@ -26,6 +28,16 @@ def backup_paths(estate: Path) -> list[Path]:
     files = [path for path in folder.glob("*") if table_of(path) in TABLES or path.name == "epoch.txt"]
     files += [*folder.glob("*.sql"), *folder.glob("*.sql.gz")]
     return [folder] if any(path.stat().st_size > 8 or path.read_bytes().strip() for path in files) else []
+
+
+def is_generated(estate: Path) -> bool:
+    return (estate / "planted.json").exists()
+
+
+def has_spaced_ids(estate: Path) -> bool:
+    """Whether its machines have ids with spaces around them, so that its operator would give `--exact-ids`."""
+    tables = (LiveTable(estate / "live" / f"{table}.csv", table) for table in COLUMNS)
+    return not is_generated(estate) and any(table.has_spaced_ids() for table in tables)
 
 
 class Estate:
@@ -48,6 +60,10 @@ class Estate:
     def backup(self) -> list[Path]:
         return backup_paths(self.folder)
 
+    @cached_property
+    def exact_ids(self) -> bool:
+        return has_spaced_ids(self.folder)
+
     def backup_epoch(self) -> int:
         contents = Contents()
         if (path := self.folder / "backup" / "epoch.txt").exists():
@@ -60,7 +76,7 @@ class Estate:
         for table in tables:
             if (path := self.folder / "backup" / f"{table}.csv").exists():
                 place = COLUMNS[table].index("host")
-                for row in read_rows(path, table):
+                for row in read_rows(path, table, exact_ids=self.exact_ids):
                     found.setdefault(row[place], {}).setdefault(table, []).append(row)
         return found
 
@@ -80,6 +96,9 @@ class LiveTable:
 
     def hosts(self) -> list[str]:
         return list(pc.unique(self._cells["host"]).to_pylist())
+
+    def has_spaced_ids(self) -> bool:
+        return bool(spaced_ids(self._cells))
 
     def keep_only(self, hosts: Collection[str]) -> pa.Table:
         """Returns the cells of all other hosts, as they are in the file."""

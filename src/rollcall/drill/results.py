@@ -13,6 +13,7 @@ import pyarrow.csv
 
 from rollcall.backup import read_backup
 from rollcall.drill.board import Board
+from rollcall.drill.estate import backup_paths, has_spaced_ids
 from rollcall.drill.files import Layout, Plan, SiteFiles, read_lines
 from rollcall.drill.machine import Machine, Subnets
 from rollcall.drill.recorder import PHASES, Dropped, Received, Traced, rows_resent
@@ -132,10 +133,10 @@ def append_cells(path: Path, cells: pa.Table) -> None:
         pyarrow.csv.write_csv(pa.table(columns, names), file, plain)
 
 
-def write_backup(folder: Path, paths: list[Path]) -> None:
+def write_backup(folder: Path, estate: Path) -> None:
     """The backup as the rebuild reads it, in an estate's plain form. Nothing, if the rebuild refuses it."""
     try:
-        tables = blocks.decode(read_backup(paths).blocks)
+        tables = blocks.decode(read_backup(backup_paths(estate), exact_ids=has_spaced_ids(estate)).blocks)
     except BadInput:
         return
     folder.mkdir(exist_ok=True)

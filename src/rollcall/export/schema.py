@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from rollcall.backup.exported import count_column
 from rollcall.backup.sheet import COUNTS
 from rollcall.export.archive import TABLES, Manifest
 from rollcall.export.tables import ATTRIBUTES, FLAGS, columns_of
@@ -58,12 +59,14 @@ def create_table(table: str, special_types: Mapping[str, str]) -> str:
 
 
 def create_tables(special_types: Mapping[str, str]) -> list[str]:
-    manifest = "CREATE TABLE manifest (format bigint, log_index bigint, generation bigint)"
+    columns = ("format", "log_index", "generation", *map(count_column, TABLES))
+    manifest = f"CREATE TABLE manifest ({', '.join(f'{name} bigint' for name in columns)})"
     return [manifest, *(create_table(table, special_types) for table in TABLES)]
 
 
 def insert_manifest(manifest: Manifest) -> str:
-    return f"INSERT INTO manifest VALUES ({manifest.format:d}, {manifest.index:d}, {manifest.generation:d})"
+    values = (manifest.format, manifest.index, manifest.generation, *(manifest.rows[table] for table in TABLES))
+    return f"INSERT INTO manifest VALUES ({', '.join(f'{value:d}' for value in values)})"
 
 
 def recheck_failed(cause: object) -> RollcallError:
