@@ -76,6 +76,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [systemd-units](systemd-units.md) | What did running the units show, and what may outlive an agent? |
 | [reading-ceph](reading-ceph.md) | How are a pool's images and watchers read? |
 | [reading-ovn](reading-ovn.md) | How are OVN and other large sources read without loading them? |
+| [ids-and-manifests](ids-and-manifests.md) | What does a space around an id mean, and when is a copy of an export whole? |
 | [reading-dumps](reading-dumps.md) | How is a mysqldump read with no server? |
 | [repairing-openstack](repairing-openstack.md) | How is the database given back to OpenStack? **Partly replaced** by [harmless-repair](harmless-repair.md) |
 | [harmless-repair](harmless-repair.md) | How can the repair do no harm even when Rollcall is wrong? |

@@ -22,6 +22,6 @@ manifest counts, and a last counted row with no line end. `tests/backup/test_exp
 roster. Now a CSV export's folder needs its manifest, a roster is compared with the manifest beside it, and an exported table with no
 manifest must end its last line. Whoever has lost the manifest must name each file.
 
-**Still open.** A table that is given on its own, or was saved from SQL, and is cut at the end of a line, is byte for byte a whole table with
-fewer rows. No reader can tell. An end mark would break other readers of the CSV, and exports that exist have none. To refuse all such files would
-leave no way to use an export whose manifest is lost. `tests/backup/test_exported.py` has the expected failure.
+**What stayed open in 0.4.0.** A table that is given on its own, or was saved from SQL, and is cut at the end of a line, is byte for byte a whole
+table with fewer rows. We took "no reader can tell" to mean that no fix was possible. But a reader can tell that it cannot tell: such a table is
+now refused without a manifest. See [ids-and-manifests](../ids-and-manifests.md).

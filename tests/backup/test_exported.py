@@ -68,7 +68,7 @@ def drop_last_row(path):
 
 
 def test_tables_saved_from_sql_are_compared_with_their_manifest(from_sql):
-    assert read_backup([from_sql / "ips.csv"]).rows["ips"] == 5
+    assert read_backup([from_sql]).rows["ips"] == 5
     drop_last_row(from_sql / "ips.csv")
     with pytest.raises(BadInput, match="it has 4 rows, and the export's manifest counts 5"):
         read_backup([from_sql / "ips.csv"], unchecked=True)

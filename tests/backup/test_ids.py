@@ -28,7 +28,8 @@ def spaced(text, before="", after=""):
 
 
 @pytest.mark.parametrize(
-    ("before", "after"), [("", " "), ("  ", ""), ("\t", "\xa0"), ("\ufeff", "\u200b"), ('"', '\n"')]
+    ("before", "after"),
+    [("", " "), ("  ", ""), ("\t", "\xa0"), ("\ufeff", "\u200b"), ('"', '\n"'), ("\x1b[01;31m\x1b[K", "\x1b[m")],
 )
 @pytest.mark.parametrize("table", TABLES)
 def test_spaces_around_ids_give_the_clean_files_rows(tmp_path, table, before, after):

@@ -20,7 +20,7 @@ def test_the_pool_is_read(tmp_path, case):
         cloud.add_agents({"a": ("hypervisor", {})})
         cloud.ready()
         until(lambda: cloud.hosts_are("connected"))
-        cloud.cli("rebuild", "--backup", "backup/subnets.csv", *ORDER[2:])
+        cloud.cli("rebuild", "--backup", "backup/subnets.csv", "--unchecked", *ORDER[2:])
         roll_call(cloud)
         outcomes = [provision(cloud)["outcome"] for _ in range(3)]
     assert outcomes == ["created"] * 3

@@ -8,13 +8,12 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rollcall.backup.folder import MANIFEST, TABLES, table_of
+from rollcall.backup.folder import MANIFEST, SQL_MANIFEST, TABLES, table_of
 from rollcall.backup.header import DELIMITERS
 from rollcall.backup.sheet import ORIGIN, Piece, Sheet
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import check_text
 
-SQL_MANIFEST = "manifest.csv"
 _PACKED = "attributes"
 _COPY_AGAIN = "Copy the export again."
 _decode = msgspec.json.Decoder(dict[str, str]).decode

@@ -12,6 +12,7 @@ TABLES = tuple(table for table in COLUMNS if table not in LIVE_ONLY)
 SUFFIXES = (".csv", ".tsv", ".txt")
 DUMP_SUFFIXES = (".sql", ".sql.gz")
 MANIFEST = "manifest.json"
+SQL_MANIFEST = "manifest.csv"  # The table of that name in a SQL export, saved as its other tables are.
 SPREADSHEET_MARK = "for-spreadsheets.txt"
 UNFINISHED_MARK = "unfinished-conversion.txt"
 MAX_EPOCH = 2**62 - 1
@@ -68,7 +69,9 @@ class Contents:
                 next_step="Move one kind away. To read both, give each file as a --backup of its own.",
             )
         self.dumps += dumps
-        unread = [path for path in others if path not in dumps and path.name not in (MANIFEST, "scopes.csv")]
+        unread = [
+            path for path in others if path not in dumps and path.name not in (MANIFEST, SQL_MANIFEST, "scopes.csv")
+        ]
         if strange := [path for path in unread if not (table_of(path) or _ASIDE.fullmatch(path.name.lower()))]:
             raise BadInput(
                 f"{strange[0]} would not be read: it is no SQL dump (plain or gzipped), and none of {_EXPECTED}",

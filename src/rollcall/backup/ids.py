@@ -9,17 +9,22 @@ from rollcall.backup.text import text_bytes
 _COLUMNS = ("host", "rack", "subnet", "network", "registrar", "vm", "project", "port", "mac", "volume", "backend_id")
 # Unicode's white space, and the characters of no width that come along with pasted text.
 _SPACES = "".join(filter(str.isspace, map(chr, range(0x20, 0x3001)))) + "\t\n\v\f\r\u200b\u200e\u200f\u2060\ufeff"
+_COLOUR = r"\x1b\[[0-9;]*[mK]"  # As `grep --color=always` leaves. A terminal shows nothing of it either.
 
 
 def spaced_ids(cells: pa.Table) -> dict[str, pa.ChunkedArray]:
     """For each column of ids that has any with a space around it, which rows those are."""
     names = [name for name in cells.column_names if name in _COLUMNS and not _is_printable_ascii(cells[name])]
-    spaced = {name: pc.not_equal(cells[name], pc.utf8_trim(cells[name], _SPACES)) for name in names}
+    spaced = {name: pc.not_equal(cells[name], _bare(cells[name])) for name in names}
     return {name: rows for name, rows in spaced.items() if pc.any(rows).as_py()}
 
 
 def trimmed(cells: pa.Table, name: str) -> pa.Table:
-    return cells.set_column(cells.column_names.index(name), name, pc.utf8_trim(cells[name], _SPACES))
+    return cells.set_column(cells.column_names.index(name), name, _bare(cells[name]))
+
+
+def _bare(ids: pa.ChunkedArray) -> pa.ChunkedArray:
+    return pc.utf8_trim(pc.replace_substring_regex(ids, _COLOUR, ""), _SPACES)
 
 
 def _is_printable_ascii(column: pa.ChunkedArray) -> bool:
