@@ -13,17 +13,14 @@ A reattachment in just the same way, or a change of the flag alone, shows on no 
 
 **Test.** `test_a_volume_that_was_attached_anew_outlives_its_vm` in tests/openstack/test_settings_of_the_past.py.
 
-## Still open: under the same device
+## Under the same device
 
 nova gives a volume the first free device, so this is the usual case. The dump and the export are then the same as for a volume that never left:
 Zed's domain has no attachment id, and an RBD watcher has no time. Whatever the repair writes is wrong for one of the two.
 
-**Tried: clearing the flag on every volume but the root.** It saves the volume. But an unchanged cloud then keeps every such volume after its VM is deleted,
-and each later repair clears a flag that its owner has set again. The unchanged cases of the test above failed, so it was taken out.
+**Tried: clearing the flag on every volume but the root.** An unchanged cloud then keeps every such volume after its VM is deleted,
+and each later repair cleared a flag that its owner had set again. It was taken out, which was the wrong choice: one mistake costs space, and the other data.
 
-**Not tried.** libvirt's `<source index>` may tell a disk that was plugged in from one that the domain started with. It says nothing after a hard reboot or a move,
-or for a volume that was plugged in before the dump.
+**Fix.** The first repair of a loss clears the flag on every volume, and writes the SQL that sets it again. See [safe by default](../safe-by-default.md).
 
-**What to do.** Before deleting a VM, read `openstack server volume list VM`, and clear the flag of any volume that must stay.
-
-**Test.** `test_so_does_one_that_was_attached_anew_under_the_same_device`, expected to fail.
+**Test.** `test_so_does_one_that_was_attached_anew_under_the_same_device`, and tests/openstack/test_policy.py.

@@ -175,12 +175,12 @@ def test_the_command_writes_each_format(tmp_path, monkeypatch, form, written):
 
 
 def test_the_command_hands_the_export_and_the_dumps_to_the_repair(tmp_path, monkeypatch):
-    def write_repair(export, dumps, out, delete, isolated):
-        assert (str(delete), isolated) == (__file__, ["hv2", "hv3"])
+    def write_repair(export, dumps, out, delete, isolated, lock_all):
+        assert (str(delete), isolated, lock_all) == (__file__, ["hv2", "hv3"], True)
         return {"given": len(dumps), "bytes": len((export / "vms.csv").read_bytes())}
 
     monkeypatch.setattr("rollcall.backup.openstack.write_repair", write_repair)
-    dumps = ["--dump", __file__] * 2 + ["--delete", __file__, "--isolated", "hv2", "--isolated=hv3"]
+    dumps = ["--dump", __file__] * 2 + ["--delete", __file__, "--isolated", "hv2", "--isolated=hv3", "--lock-all"]
     result = run_command(monkeypatch, "--format", "openstack", "--out", str(tmp_path), *dumps, "--json")
     assert json.loads(result.stdout)["repair"] == {"given": 2, "bytes": len(sample.members()["vms.csv"])}
 

@@ -7,8 +7,9 @@ from tests.machines.samples import Guest
 from tests.openstack.samples import dump_text, locked
 from tests.openstack.test_as_it_runs import rest_on
 from tests.openstack.test_kept_from_the_dump import BLUE, lost
+from tests.openstack.test_policy import marked, with_flag
 from tests.openstack.test_routers import complaints, with_row
-from tests.openstack.test_understood import OTHER, edited, statements
+from tests.openstack.test_understood import OTHER, statements
 
 V6, V6_ID = {"cidr": "2001:db8:1::/64"}, "82b986d7-a1ab-443b-87ec-9d7290bda958"
 ATTACHMENT = "36949088-5321-4f71-a8b1-cdeb9eb5820b"
@@ -18,9 +19,10 @@ DHCP_PORT = "84511e7d-18a6-4fd5-8f0b-d88e2934197c"
 @pytest.mark.parametrize("has_record", [True, False])
 @pytest.mark.parametrize("change", [{}, {"device": "vdc"}, {"device": "sda", "bus": "scsi"}])
 def test_a_volume_that_was_attached_anew_outlives_its_vm(complete, repair, change, has_record):
-    volume = complete.one("attachments", vm=complete.vm("mover"))["volume"]
+    """Also in a later repair, which gives no safe values."""
+    volume, text = with_flag(complete)
+    text = marked(text, repair(complete)[0])
     complete.change("attachments", {"volume": volume}, **change)
-    text = edited(f"'/dev/vdb',0,NULL,'{volume}'", f"'/dev/vdb',1,NULL,'{volume}'")
     if not has_record:  # cinder was dumped after the detachment, and nova before it.
         assert f",0,'{ATTACHMENT}'" in text
         text = text.replace(f",0,'{ATTACHMENT}'", f",1,'{ATTACHMENT}'")
@@ -29,11 +31,8 @@ def test_a_volume_that_was_attached_anew_outlives_its_vm(complete, repair, chang
     assert is_kept == bool(change) == ("delete_on_termination" in lost(report))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reattached-volume-is-deleted.md")
 def test_so_does_one_that_was_attached_anew_under_the_same_device(complete, repair):
-    """No report tells it from a volume that never left, which the test above requires to keep its flag."""
-    volume = complete.one("attachments", vm=complete.vm("mover"))["volume"]
-    script, _ = repair(complete, edited(f"'/dev/vdb',0,NULL,'{volume}'", f"'/dev/vdb',1,NULL,'{volume}'"))
+    script, _ = repair(complete, with_flag(complete)[1])
     assert statements(script, "UPDATE `nova`.`block_device_mapping`", "`delete_on_termination` = 0")
 
 

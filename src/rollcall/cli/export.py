@@ -50,6 +50,9 @@ def export(
             help="openstack: say that this host's neutron agent cannot reach the message bus. Repeat for each.",
         ),
     ] = None,
+    lock_all: Annotated[
+        bool, typer.Option("--lock-all", help="openstack: lock every VM in its owner's name. Newer locks are lost.")
+    ] = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -58,8 +61,9 @@ def export(
     from rollcall.export.threads import read_ahead
 
     _check(form, out, url, dumps or [])
-    if (delete or isolated) and not dumps:
-        raise BadInput(f"{'--delete' if delete else '--isolated'} goes with --format openstack")
+    for option, value in (("--delete", delete), ("--isolated", isolated), ("--lock-all", lock_all)):
+        if value and not dumps:
+            raise BadInput(f"{option} goes with --format openstack")
     chunks = read_ahead(connect(config).export())
     archive = Archive(chunks)
     repair: dict[str, int] = {}
@@ -67,7 +71,7 @@ def export(
         manifest = unpack(chunks, out)
     else:
         if dumps and out:
-            repair = _repair(archive, dumps, out, delete, isolated or [])
+            repair = _repair(archive, dumps, out, delete, isolated or [], lock_all)
         else:
             _convert(archive, form, out, url, schema)
         manifest = archive.manifest
@@ -93,13 +97,13 @@ def _check(form: Format, out: Path | None, url: str, dumps: list[Path]) -> None:
 
 
 def _repair(
-    source: "Archive", dumps: list[Path], out: Path, delete: Path | None, isolated: list[str]
+    source: "Archive", dumps: list[Path], out: Path, delete: Path | None, isolated: list[str], lock_all: bool
 ) -> dict[str, int]:
     from rollcall.backup.openstack import write_repair
 
     with tempfile.TemporaryDirectory(prefix="rollcall-export-") as scratch:
         source.extract(Path(scratch))
-        return write_repair(Path(scratch), dumps, out, delete, isolated)
+        return write_repair(Path(scratch), dumps, out, delete, isolated, lock_all=lock_all)
 
 
 def _convert(source: "Archive", form: Format, out: Path | None, url: str, schema: str) -> None:

@@ -41,12 +41,12 @@ def dark(tmp_path):
 def repair(db, tmp_path):
     """Dump, write the repair, apply it, and return its report. By default the operator approves all that is gone."""
 
-    def repair(export, approve=True):
+    def repair(export, approve=True, **options):
         dump = db.dump(tmp_path / "now.sql", *LOST_DATABASES)
         if approve:
             repair_approved(export, dump, tmp_path / "out")
         else:
-            write_repair(export.folder, [dump], tmp_path / "out", isolated=export.isolated)
+            write_repair(export.folder, [dump], tmp_path / "out", isolated=export.isolated, **options)
         db.execute((tmp_path / "out/repair.sql").read_text())
         return (tmp_path / "out/report.txt").read_text()
 
@@ -97,6 +97,44 @@ def test_a_dump_of_one_database_without_its_rows_is_refused(db, tmp_path):
 def test_a_second_repair_finds_nothing_to_do(complete, repair):
     assert "\nAdded (" in repair(complete)
     assert not re.search(r"\n(Added|Corrected|Marked deleted|Not recovered)", repair(complete))
+
+
+def test_safe_values_are_given_once_for_each_loss_and_can_be_undone(db, complete, repair, tmp_path):
+    def restore():
+        network = complete.one("ports", vm=complete.vm("steady"))["network"]
+        volume = complete.one("attachments", vm=complete.vm("mover"))["volume"]
+        db.execute(f"""{dump_text()};
+            UPDATE nova.block_device_mapping SET delete_on_termination = 1 WHERE volume_id = '{volume}';
+            UPDATE nova.services SET forced_down = 1 WHERE host = 'hv1';
+            INSERT INTO cinder.transfers (id, volume_id, deleted) VALUES ('offer', '{volume}', 0);
+            INSERT INTO neutron.networkrbacs VALUES ('share', '{network}', 'owner', '*', 'access_as_shared')""")
+
+    def unsafe():
+        places = (
+            "nova.block_device_mapping WHERE delete_on_termination AND volume_id > ''",
+            "nova.services WHERE forced_down",
+            "cinder.transfers WHERE NOT deleted",
+            "neutron.networkrbacs WHERE target_project = '*'",
+        )
+        return [db.rows("COUNT(*)", f"FROM {place}")[0][0] for place in places]
+
+    restore()
+    repair(complete)
+    assert unsafe() == [0] * 4
+    db.execute((tmp_path / "out/restore-flags.sql").read_text())
+    repair(complete)
+    assert unsafe() == [1] * 4
+    restore()
+    repair(complete)
+    assert unsafe() == [0] * 4
+
+
+def test_a_lock_on_every_vm_outlasts_the_repairs_own(db, dark, complete, repair):
+    repair(dark, approve=False, lock_all=True)
+    assert instance(db, complete.vm("steady"), "locked, locked_by") == [1, "owner"]
+    assert instance(db, complete.vm("mover"), "locked, locked_by") == [1, "admin"]
+    repair(complete)
+    assert instance(db, complete.vm("mover"), "locked, locked_by") == [1, "owner"]
 
 
 def test_withholding_twice_and_lifting_ends_as_one_repair_does(db, dark, complete, repair):

@@ -52,6 +52,8 @@ class Service(SoftDeleted, frozen=True):
     disabled_reason: str = ""
     uuid: str = ""
     availability_zone: str = ""
+    forced_down: str = ""
+    cluster_name: str = ""
 
 
 # A nova cell.
@@ -194,6 +196,11 @@ class Allocation(Record, frozen=True):
     resource_class_id: str
 
 
+class Project(Record, frozen=True):
+    table = "projects"
+    external_id: str
+
+
 # neutron.
 
 
@@ -208,6 +215,14 @@ class Agent(Record, frozen=True):
     host: str
     agent_type: str
     configurations: str = ""
+    admin_state_up: str = ""
+
+
+class Server(Record, frozen=True):
+    """A process of neutron's server that talks to OVN."""
+
+    table = "ovn_hash_ring"
+    hostname: str
 
 
 class Network(Record, frozen=True):
@@ -217,6 +232,14 @@ class Network(Record, frozen=True):
     name: str = ""
     project_id: str = ""
     mtu: str = ""
+
+
+class NetworkShare(Record, frozen=True):
+    table = "networkrbacs"
+    id: str
+    object_id: str
+    target_project: str
+    action: str
 
 
 class Segment(Record, frozen=True):
@@ -325,6 +348,10 @@ class SecurityGroup(Record, frozen=True):
     stateful: str = "1"
 
 
+class GroupShare(NetworkShare, frozen=True):
+    table = "securitygrouprbacs"
+
+
 class SecurityRule(Record, frozen=True):
     table = "securitygrouprules"
     id: str
@@ -422,6 +449,12 @@ class Attachment(SoftDeleted, frozen=True):
     connection_info: str = ""
 
 
+class Transfer(SoftDeleted, frozen=True):
+    table = "transfers"
+    id: str
+    volume_id: str
+
+
 class VolumeType(SoftDeleted, frozen=True):
     table = "volume_types"
     id: str
@@ -443,7 +476,10 @@ OF_SERVICE: dict[str, tuple[type[Record], ...]] = {
     "neutron": (
         *(IpAllocation, Port, Subnet, Pool, AddressPair, BindingLevel, Agent, Standard, Network, Segment, IpamSubnet),
         *(IpamAllocation, Binding, DefaultSecurityGroup, SecurityGroup, SecurityRule, GroupBinding, FloatingIp),
+        *(NetworkShare, GroupShare),
     ),
-    "cinder": (Attachment, Volume, Service, VolumeType, VolumeNote),
+    "cinder": (Attachment, Volume, Service, VolumeType, VolumeNote, Transfer),
 }
-TABLES = [kind for base in (Record, SoftDeleted) for kind in base.__subclasses__() if kind is not SoftDeleted]
+TABLES = [
+    kind for base in (Record, SoftDeleted, NetworkShare) for kind in base.__subclasses__() if kind is not SoftDeleted
+]

@@ -22,8 +22,9 @@ class Before:
 
 
 class Locks:
-    def __init__(self, work: Work) -> None:
+    def __init__(self, work: Work, *, lock_all: bool) -> None:
         self.work = work
+        self._locked_by = "owner" if lock_all else ""  # Of a VM that is in no doubt, and that the dump has unlocked.
         notes = (row for cell in work.databases.all("nova") for row in cell.current(schema.SystemMetadata))
         ours = [row for row in notes if row.key in (MARK, INEXACT)]
         self._before = {row.instance_uuid: Before(*row.value.partition(" ")[::2]) for row in ours if row.key == MARK}
@@ -53,6 +54,12 @@ class Locks:
                 self._lock(cell, uuid, row, doubts)
             else:
                 self._lift(cell, uuid)
+        if self._locked_by:
+            work.change(Topic.CORRECTED, "every other VM is locked in its owner's name, as you have asked")
+            for cell in work.databases.all("nova"):
+                sql = work.writer(cell)
+                where = "deleted = 0 AND locked_by IS NULL"
+                work.script.add(f"UPDATE {sql.table('instances')} SET locked = 1, locked_by = 'owner' WHERE {where}")
 
     def _lock(self, cell: Database, uuid: str, row: schema.Instance | None, doubts: dict[str, Doubt]) -> None:
         """A lock stops users. It does not stop nova's own tasks, which leave a VM alone only in ERROR."""
@@ -64,7 +71,8 @@ class Locks:
         lasting = "; ".join(why for why, doubt in doubts.items() if doubt is Doubt.INEXACT)
         notes = {INEXACT: label(lasting)} if lasting else {}
         if uuid not in self._before:
-            notes |= {MARK: _before(row) if row and not is_deleted(row) else "active ", "locked_reason": REASON}
+            before = _before(row) if row and not is_deleted(row) else Before("active", "")
+            notes |= {MARK: f"{before.vm_state} {before.locked_by or self._locked_by}", "locked_reason": REASON}
         for key, value in notes.items():
             note = {**child, "key": key}
             sql.insert("instance_system_metadata", {**NEW, **note, "value": value}, unless={**note, "deleted": 0})
@@ -77,7 +85,7 @@ class Locks:
             sql.update("instance_system_metadata", {"instance_uuid": uuid, **ours, "deleted": 0}, GONE)
 
 
-def _before(row: schema.Instance) -> str:
-    """The text of a `Before`. Locking drops the task, so one that puts the domain in doubt is kept as an error."""
+def _before(row: schema.Instance) -> Before:
+    """Locking drops the task, so one that puts the domain in doubt is kept as an error."""
     is_in_doubt = row.host and row.task_state not in HARMLESS_TASKS
-    return f"{'error' if is_in_doubt else row.vm_state} {row.locked_by}"
+    return Before("error" if is_in_doubt else row.vm_state, row.locked_by)

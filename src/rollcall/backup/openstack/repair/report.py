@@ -2,15 +2,10 @@
 
 from collections.abc import Iterator
 
+from rollcall.backup.openstack.repair import policy
 from rollcall.backup.openstack.repair.sql import one_line
 from rollcall.backup.openstack.repair.work import Topic, Work
 
-NEVER_RECOVERED = (
-    "VMs: key pairs, user data, metadata, tags, locks, server groups, image properties, renames, and shelved VMs",
-    "Networks: the names of security groups, routers, floating IPs, QoS, trunks, names, and ports that no VM has",
-    "Volumes: names, types, snapshots, backups, encryption keys, and whether each is deleted with its VM",
-    "Flavors, aggregates and quotas",
-)
 HOSTS_NOT_WHOLE = (
     "The list of hosts is not proven whole, so whatever no agent reports may run on a host that nobody listed. "
     "See `rollcall queue`, add any host racked since the dump, and run `rollcall roster confirm`."
@@ -37,4 +32,5 @@ def report_lines(work: Work, title: str) -> Iterator[str]:
             yield from ("", f"{topic.value} ({len(found)})")
             yield from (f"  {one_line(text)}" for text in found)
     yield from ("", "No machine knows these, so they stay as in the dump, and newer ones are lost")
-    yield from (f"  {text}" for text in NEVER_RECOVERED)
+    harmless = (each for *_, each in policy.entries() if isinstance(each, policy.Harmless))
+    yield from sorted({f"  {each.what}" for each in harmless if each.is_missed})

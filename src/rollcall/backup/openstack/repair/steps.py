@@ -23,6 +23,7 @@ from rollcall.backup.openstack.repair.order import order_cards, order_volumes
 from rollcall.backup.openstack.repair.ports import Ports
 from rollcall.backup.openstack.repair.report import report_lines
 from rollcall.backup.openstack.repair.routers import compare_routers
+from rollcall.backup.openstack.repair.safe_values import give_safe_values
 from rollcall.backup.openstack.repair.segments import Segments
 from rollcall.backup.openstack.repair.servers import Servers
 from rollcall.backup.openstack.repair.volumes import Volumes
@@ -30,18 +31,25 @@ from rollcall.backup.openstack.repair.work import Topic, Work
 from rollcall.common import disk
 from rollcall.model.errors import BadInput
 
-SCRIPT, REPORT, GONE = "repair.sql", "report.txt", "gone.txt"
+SCRIPT, REPORT, GONE, UNDO = "repair.sql", "report.txt", "gone.txt", "restore-flags.sql"
 _TITLE = "Rollcall's repair of OpenStack"
 
 
 def write_repair(
-    export: Path, dumps: list[Path], out: Path, delete: Path | None = None, isolated: Collection[str] = ()
+    export: Path,
+    dumps: list[Path],
+    out: Path,
+    delete: Path | None = None,
+    isolated: Collection[str] = (),
+    *,
+    lock_all: bool = False,
 ) -> dict[str, int]:
     """Write the script and its report into the folder `out`, and count the report's entries under each heading.
 
     `dumps` show the databases that the script will be applied to: the backup the first time, and fresh ones later.
     `delete` is an earlier repair's list of what seems gone, as an operator has approved it.
     `isolated` are the hosts whose neutron agents the operator keeps from OpenStack's message bus.
+    `lock_all` locks every VM in its owner's name, since the locks that are newer than the dump are lost.
     """
     evidence = Evidence(export)
     if delete and not evidence.hosts_whole:
@@ -61,7 +69,7 @@ def write_repair(
     work.script.about("All of the rest happens, or none of it")
     work.script.add("START TRANSACTION")
     try:
-        _repair(work, hypervisors, segments)
+        undo = _repair(work, hypervisors, segments, Locks(work, lock_all=lock_all))
     except (ValueError, msgspec.DecodeError) as error:
         raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
     require_isolation(work, isolated)
@@ -78,16 +86,19 @@ def write_repair(
     files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
     if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
         files[GONE] = gone.lines()
+    if undo.statements:  # A later repair has none, and leaves the first one's.
+        caution = "Puts back the dump's values. Remove those that an owner may have changed since the dump."
+        files[UNDO] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *undo.lines, "COMMIT;"]
     _write(out, files | {SCRIPT: [f"-- {title}", f"-- {usage}", *sql.SESSION, *work.script.lines]})
     return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
 
 
-def _repair(work: Work, hypervisors: Hypervisors, segments: Segments) -> None:
-    """VMs come first: what becomes of a port or an attachment depends on its VM."""
+def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Locks) -> sql.Script:
+    """VMs come first: what becomes of a port or an attachment depends on its VM. Returns the SQL of `UNDO`."""
     revision = safeguards.advance_revisions(work)
-    locks = Locks(work)
     servers = Servers(work, hypervisors, locks)
     servers.repair()
+    undo = give_safe_values(work)
 
     networks = Networks(work, revision)
     segments.lift()
@@ -107,13 +118,14 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments) -> None:
     order_volumes(work)
     locks.repair(servers.rows)
     hypervisors.repair()
+    return undo
 
 
 def _write(out: Path, files: dict[str, Iterable[str]]) -> None:
     """No file is replaced until all are on disk. The folder may hold the operator's own files too."""
     try:
         out.mkdir(parents=True, exist_ok=True)
-        for path in (out / REPORT, out / SCRIPT):
+        for path in (out / REPORT, out / SCRIPT, out / UNDO):
             _check_ours(path)
         with tempfile.TemporaryDirectory(prefix=".rollcall-partial-", dir=out) as scratch:
             for name, lines in files.items():

@@ -30,6 +30,7 @@ class Topic(Enum):
     HELD_ADDRESSES = "Addresses withheld one by one (`rollcall release` frees the reserved ones)"
     STAND_INS = "Stand-in ports, which keep DHCP serving guests whose own port cannot be written"
     HELD_VOLUMES = "Volumes put in maintenance, because they may be attached unseen, seem gone or are not understood"
+    SAFE = "Given a safe value, because no machine shows the true one (restore-flags.sql puts the dump's back)"
     LIFTED = "No longer withheld"
     LOST = "Not recovered: these need your attention"
     DELETED = "Marked deleted, because they are on no machine and you approved it"
