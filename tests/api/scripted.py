@@ -140,7 +140,8 @@ class Replicas:
             await self.start_store(number)
             self.links[number] = link = StoreLink(number, 3)
             link.open(socket_address(self.configs[number].data, SOCKET))
-            await link.wait_until_heard()
+            while not link.pid:
+                await asyncio.sleep(0.002)
             certificate = tls.own_certificate(self.configs[number].credentials)
             return await serve(Proxy(link), link, Board(1).take(0), self.configs[number], certificate)
 

@@ -4,7 +4,7 @@ import shutil
 
 from msgspec.structs import replace
 
-from rollcall.agent.memory import read_memory, write_memory
+from rollcall.agent.memory import StateFile, write_memory
 from rollcall.model.protocol.agent import Position
 from tests.outsider.cloud import ORDER, Cloud, until
 from tests.outsider.estate import row, write_tables
@@ -25,7 +25,7 @@ def test_one_agent_with_a_wrong_memory_does_not_stop_a_store_that_was_rebuilt_wi
             cloud.spawn("order", "rebuild", *ORDER)
             until(lambda: cloud.hosts_are("covered"))
             cloud.kill("a")
-            memory = read_memory(state := tmp_path / "agents/a/state")
+            memory = StateFile(state := tmp_path / "agents/a/state").read()
             assert memory
             write_memory(state, replace(memory, position=Position(10**9, b"never told")))
             cloud.start_agent("a")

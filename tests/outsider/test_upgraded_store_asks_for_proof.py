@@ -5,7 +5,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from rollcall.agent.memory import read_memory, write_memory
+from rollcall.agent.memory import StateFile, write_memory
 from rollcall.model.protocol.agent import Position
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.small_cloud import roll_call, setting_up
@@ -26,7 +26,7 @@ def upgraded(cloud):
 
     def has_a_receipt():
         cloud.cli("provision", "--subnet", "wide", "--vcpus", 1, "--ram-mb", 1, "--host", "a", codes=(0, 3, 6))
-        return (memory := read_memory(cloud.folder / "agents/a/state")) and memory.position.receipt
+        return (memory := StateFile(cloud.folder / "agents/a/state").read()) and memory.position.receipt
 
     with setting_up():
         upgrade(cloud)
@@ -41,7 +41,7 @@ def status(cloud):
 def phase_after_a_false_claim(cloud):
     state = cloud.folder / "agents/a/state"
     with setting_up():
-        write_memory(state, replace(read_memory(state), position=Position(10**9, b"never told")))
+        write_memory(state, replace(StateFile(state).read(), position=Position(10**9, b"never told")))
         cloud.start_agent("a")
         until(lambda: status(cloud).get("hosts", {}).get("declined"))
         return until(lambda: status(cloud).get("phase"))

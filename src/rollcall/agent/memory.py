@@ -94,10 +94,6 @@ class GenerationFile:
             log.warning("cannot note the generation beside the credentials", path=str(self._path), error=str(error))
 
 
-def read_memory(directory: Path) -> Memory | None:
-    return StateFile(directory).read()
-
-
 def write_memory(directory: Path, memory: Memory, *, sync: bool = True) -> None:
     """Replace the file. That is slower, but needs no sound slot to fall back on."""
     path, data = directory / MEMORY_FILE, encode(0, memory) + encode(1, memory)

@@ -7,7 +7,6 @@ from typing import Literal
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rollcall.model.actions import MAY_KEEP_A_SIDE
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.signed import Approval, Signed, contents, sign
 from rollcall.model.tables import COLUMNS
@@ -15,7 +14,7 @@ from rollcall.model.views import Plan
 
 
 class PlanFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
-    format: Literal[1, 2] = 2  # Releases that would drop `kept` from its steps read and write only 1.
+    format: Literal[1, 2] = 2  # A plan of format 1 can be read, but lacks what must stay.
     plan: Plan
     approvals: list[Signed] = []
 
@@ -40,6 +39,9 @@ class PlanFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         return hashlib.sha256(msgspec.json.encode(self.plan, order="sorted")).hexdigest()[:32]
 
     def _documents(self, expires_at: float) -> list[Approval]:
+        if self.format == 1:
+            message = "an older release wrote this plan, and left out what must stay"
+            raise Refused(message, code="bad-plan", next_step="Draft it again with this release's `rollcall`.")
         id, generation = self.id, self.plan.generation
         return [
             Approval(
@@ -60,17 +62,11 @@ class PlanFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         ]
 
     def approve(self, key: Ed25519PrivateKey, expires_at: float) -> None:
-        if self.format == 1 and any(step.action in MAY_KEEP_A_SIDE for step in self.plan.steps):
-            message = "an older release wrote this plan, and left out what must stay. Nothing was signed."
-            raise Refused(message, code="bad-plan", next_step="Draft it again with this release's `rollcall`.")
         self.approvals = [sign(document, key) for document in self._documents(expires_at)]
 
     def check_approved(self) -> None:
         """That the approvals are for this very plan. The store and the agents check who signed them, and when."""
         signed = [contents(approval, Approval) for approval in self.approvals]
         if signed != self._documents(signed[0].expires_at if signed else 0):
-            if signed and self.format == 1:
-                message = "an older release approved this plan, or it was changed since"
-                raise Refused(message, code="not-approved", next_step="Draft it again with this release's `rollcall`.")
             message = "the plan was changed after it was approved" if signed else "the plan is not approved"
             raise Refused(message, code="not-approved", next_step="Run `rollcall approve` on it.")

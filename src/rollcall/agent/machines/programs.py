@@ -14,8 +14,7 @@ from rollcall.model.machine import Blind
 
 MAX_OUTPUT_BYTES = 256 << 20
 _PATIENCE_S = 4  # Less than a scan may take, so that the agent can say why it is blind.
-# The earlier agent may have been installed elsewhere, or be 0.3.0's.
-_KEEPER = ("/rollcall/agent/machines/keeper.py", "/rollcall/machines/keeper.py")
+_KEEPER = "/machines/keeper.py"  # The earlier agent may have been installed elsewhere.
 
 _acting_on: ContextVar[str | None] = ContextVar("acting_on", default=None)
 

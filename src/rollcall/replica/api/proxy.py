@@ -71,16 +71,12 @@ class StoreLink:
         self._asks: Asks | None = None
         self._reads: list[tuple[int, Ref]] = []
         self._reading, self._crowded = 0, False
-        self._heard = asyncio.Event()
 
     def open(self, address: str) -> None:
         self._keeper = asyncio.create_task(keep_open(address, Answers, MAX_FRAME_BYTES, self._answered, self._lost))
 
     def close(self) -> None:
         self._keeper.cancel()
-
-    async def wait_until_heard(self) -> None:
-        await self._heard.wait()
 
     async def at_work(self) -> bool:
         """Whether the store speaks, or at least computes. One that is paused, or stuck on its disk, does neither."""
@@ -96,7 +92,6 @@ class StoreLink:
 
     def _answered(self, link: Link[Answers], message: Answers) -> None:
         self._link, self.heard_at, self.pid = link, time.monotonic(), message.pid
-        self._heard.set()
         self.replica = message.replica or self.replica
         self.revoked.update(message.revoked)
         for id, kind, data in message.answers:
@@ -105,7 +100,6 @@ class StoreLink:
 
     def _lost(self) -> None:
         self._link, self._asks, self._reads, self.pid = None, None, [], 0
-        self._heard.clear()
         self.replica = msgspec.structs.replace(self._away, term=self.replica.term)
         failed = msgspec.msgpack.encode(Failed.of(self._unavailable()))
         for answer in self._waiting.values():
