@@ -20,6 +20,12 @@ class BadInput(RollcallError):
     code = "bad-input"
 
 
+class UnknownFormat(RollcallError):
+    """A later release stored this. Starting again cannot help."""
+
+    code = "unknown-format"
+
+
 class Refused(RollcallError):
     """The request is well formed, but the evidence does not allow it. Nothing was changed."""
 

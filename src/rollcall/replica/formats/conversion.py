@@ -10,6 +10,7 @@ An upgrade is a cold start, and its entry comes before that index. So no agent i
 
 from typing import TYPE_CHECKING, BinaryIO
 
+from rollcall.model.errors import UnknownFormat
 from rollcall.model.protocol import log
 from rollcall.replica.facts import entries
 from rollcall.replica.formats import from_4
@@ -28,8 +29,13 @@ def _replay(start: BinaryIO | None = None) -> "Replay":
     return Replay(start)
 
 
+def _unknown(what: str) -> UnknownFormat:
+    step = "Install the release that wrote it, or a later one, and start the replica again. Its data is unchanged."
+    return UnknownFormat(f"{what}, which this release of Rollcall does not read", next_step=step)
+
+
 class Conversion:
-    """Sees the log before the store does."""
+    """Sees the log before the store does, and raises `UnknownFormat` for what neither of them reads."""
 
     def __init__(self) -> None:
         self._replay: Replay | None = None
@@ -43,9 +49,11 @@ class Conversion:
     def takes_snapshot(self, path: str) -> bool:
         self._replay = self._opening = None
         with open(path, "rb") as file:
-            if file.readline(100) in _OLD_SNAPSHOTS:
+            if (magic := file.readline(100)) in _OLD_SNAPSHOTS:
                 file.seek(0)
                 self._replay = _replay(file)
+            elif magic != snapshot.MAGIC:
+                raise _unknown(f"the snapshot {path} has the format {magic.strip()!r}")
         return self._replay is not None
 
     def takes_entry(self, entry: log.Entry) -> bool:
@@ -53,8 +61,10 @@ class Conversion:
             self._opening.append(entry)
             return False
         opening, self._opening = self._opening or [], None
-        if not (bytes(entry.data[:1]) in _OLD_ENTRIES if entry.kind == "data" else self._replay):
+        if entry.data[:1] == entries.FORMAT if entry.kind == "data" else not self._replay:
             return False
+        if entry.kind == "data" and bytes(entry.data[:1]) not in _OLD_ENTRIES:
+            raise _unknown(f"entry {entry.index} of the log has the format {int.from_bytes(entry.data[:1])}")
         if not self._replay and len(opening) + 1 != entry.index:
             raise ValueError(f"entry {entry.index} is of an earlier release, but follows one of today's format")
         self._replay = self._replay or _replay()

@@ -19,7 +19,7 @@ from typing import NoReturn
 import structlog
 
 from rollcall.common import logs
-from rollcall.model.errors import RollcallError
+from rollcall.model.errors import RollcallError, UnknownFormat
 
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 5.0
 STEADY_AFTER_S = 10.0  # A child that ran this long is restarted at once again.
@@ -56,7 +56,9 @@ def lasting_objects() -> Iterator[None]:
 
 
 def supervise(children: Sequence[Child]) -> None:
-    """Returns after SIGTERM, SIGINT or SIGHUP, once every child has ended. Call it with no other thread running."""
+    """Returns after SIGTERM, SIGINT or SIGHUP, once every child has ended. Call it with no other thread running.
+
+    Raises `UnknownFormat` if a child has met one, also once all have ended."""
     raise_open_file_limit()
     ignored = {number for number in _STOP_SIGNALS if signal.getsignal(number) == signal.SIG_IGN}  # As by nohup.
     signals = _SIGNALS - ignored
@@ -71,6 +73,9 @@ def supervise(children: Sequence[Child]) -> None:
             if received in _STOP_SIGNALS:
                 return
             for child, code in _reap(children):
+                if code == os.EX_DATAERR:
+                    message = f"the {child.name} has met data that a later release stored"
+                    raise UnknownFormat(message, next_step="Install that release, and start again.")
                 _plan_restart(child, code)
     finally:
         _stop(children)
@@ -104,6 +109,7 @@ def _run_child(child: Child, parent: int) -> NoReturn:
         code = 0
     except RollcallError as error:
         log.error("cannot run", error=error.message, next_step=error.next_step)
+        code = os.EX_DATAERR if isinstance(error, UnknownFormat) else 1
     except SystemExit as stop:
         code = stop.code if isinstance(stop.code, int) else int(stop.code is not None)
     except Exception:

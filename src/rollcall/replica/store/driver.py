@@ -18,7 +18,7 @@ from rollcall.common import heap
 from rollcall.common.config import ServerConfig
 from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
-from rollcall.model.errors import BadInput, Unavailable
+from rollcall.model.errors import BadInput, Unavailable, UnknownFormat
 from rollcall.model.protocol import log
 from rollcall.replica.control import credit
 from rollcall.replica.control.credit import Credit
@@ -129,6 +129,9 @@ class Driver:
             return
         try:
             step(*arguments)
+        except UnknownFormat as error:
+            self.stopped.set_exception(error)
+            self.node.world.spoiled = True
         except Exception:
             logger.exception("the ledger failed", index=self.node.world.state.index)
             self.node.world.spoiled = True
@@ -254,7 +257,7 @@ class Driver:
 
     def _converts(self, message: log.ToStore) -> bool:
         """Whether a released version wrote this, which makes it the converter's."""
-        conversion = self._conversion
+        conversion, was_under_way = self._conversion, bool(self._conversion.index)
         if isinstance(message, log.Restore):
             taken = conversion.takes_snapshot(message.path)
         elif isinstance(message, log.Committed):
@@ -267,6 +270,8 @@ class Driver:
                 self._converted = True
         else:
             return False
+        if taken and not was_under_way:
+            logger.info("converting the data of an earlier version")
         return taken
 
     def _log_closed(self, link: Link[log.ToStore]) -> None:
