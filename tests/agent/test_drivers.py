@@ -17,11 +17,12 @@ import uvloop
 from rollcall.agent.core import core
 from rollcall.agent.core.memory import PAGE_BYTES, Memory, decode, encode
 from rollcall.agent.driver import Agent, Observer, Route, Savers
-from rollcall.agent.memory import MEMORY_FILE, StateFile, read_memory, write_memory
+from rollcall.agent.memory import MEMORY_FILE, StateFile, write_memory
 from rollcall.common.config import AgentConfig, GatewayConfig, split_address
 from rollcall.common.net import tls
 from rollcall.common.net.link import Link
 from rollcall.common.net.pki import Authority
+from rollcall.common.net.versions import AGENTS, GATEWAYS
 from rollcall.gateway.driver import Gateway
 from rollcall.model.protocol.agent import (
     SLOT_BYTES,
@@ -97,8 +98,9 @@ class Site:
 
     async def serve(self, role, kinds, on_message):
         context = tls.context(self.credentials(role, "0"), server=True)
+        version = AGENTS if kinds is FromAgent else GATEWAYS
         server = await asyncio.get_running_loop().create_server(
-            lambda: Link(kinds, MAX_FRAME_BYTES, on_message), "127.0.0.1", 0, ssl=context
+            lambda: Link(kinds, MAX_FRAME_BYTES, on_message, version=version), "127.0.0.1", 0, ssl=context
         )
         self.closers.append(server.close)
         return f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
@@ -138,7 +140,7 @@ class Site:
 
     async def dial(self, credentials):
         heard = []
-        link = Link(ToAgent, MAX_FRAME_BYTES, lambda _, message: heard.append(message))
+        link = Link(ToAgent, MAX_FRAME_BYTES, lambda _, message: heard.append(message), version=AGENTS)
         context = tls.context(credentials, server=False)
         await asyncio.get_running_loop().create_connection(lambda: link, *split_address(self.address), ssl=context)
         self.closers.append(link.close)
@@ -186,7 +188,7 @@ def test_agents_in_one_process_report_obey_and_die_one_by_one(play):
         site.feed()
         await until(lambda: site.store.outcomes())
         assert site.store.outcomes()["make"].done and flat(new) <= site.store.rows["hv1"]
-        assert read_memory(site.folder / "state-hv1").generation == 100
+        assert StateFile(site.folder / "state-hv1").read().generation == 100
         agents["hv2"].kill()
         await until(lambda: len(site.store.connections) == 10)
         assert [host for host, agent in agents.items() if not agent.connected] == ["hv2"]
@@ -367,7 +369,7 @@ def test_agents_that_share_savers_start_no_thread_and_are_not_held_up_by_hung_pr
             site.start_agent(machine, host, savers=savers)
         for host, machine in machines.items():
             await site.has(machine, host)
-            assert read_memory(site.folder / f"state-{host}").generation == 100
+            assert StateFile(site.folder / f"state-{host}").read().generation == 100
         assert set(threading.enumerate()) <= threads
         hung.answers.set()
         await site.has(hung)
@@ -409,10 +411,10 @@ def test_a_link_removed_at_any_point_of_its_handshake_leaves_no_trace(play):
 
 def test_damage_to_the_state_file_never_reads_as_a_different_memory(tmp_path):
     memory = Memory(9, "old", Position(5000, b"nonce"), 3)
-    assert read_memory(tmp_path / "state") is None
+    assert StateFile(tmp_path / "state").read() is None
     for written in (Memory(8, "older", Position()), memory):
         write_memory(tmp_path / "state", written)
-        assert read_memory(tmp_path / "state") == written
+        assert StateFile(tmp_path / "state").read() == written
     path = tmp_path / "state" / MEMORY_FILE
     before, slot = encode(2, Memory(8, "older", Position())), encode(3, memory)
     for place in range(0, len(slot), 3):
@@ -421,7 +423,7 @@ def test_damage_to_the_state_file_never_reads_as_a_different_memory(tmp_path):
         page = flipped[place // PAGE_BYTES * PAGE_BYTES :][:PAGE_BYTES]
         assert decode(4 * page) is decode(slot[: place % PAGE_BYTES]) is None
     path.write_bytes(4 * page)
-    assert read_memory(tmp_path / "state") is None
+    assert StateFile(tmp_path / "state").read() is None
 
 
 def test_a_save_syncs_once_and_leaves_the_last_one_alone(tmp_path, monkeypatch):
@@ -436,7 +438,7 @@ def test_a_save_syncs_once_and_leaves_the_last_one_alone(tmp_path, monkeypatch):
         before = path.read_bytes()
         state.write(new)
         after = synced.pop()
-        assert not synced and read_memory(tmp_path) == new
+        assert not synced and StateFile(tmp_path).read() == new
         pages = [(before[at : at + PAGE_BYTES], after[at : at + PAGE_BYTES]) for at in range(0, len(after), PAGE_BYTES)]
         choices = [[was] if was == now else [was, now, now[:512] + bytes(PAGE_BYTES - 512)] for was, now in pages]
         assert {decode(b"".join(torn)).memory for torn in product(*choices)} == {old, new}

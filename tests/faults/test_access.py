@@ -17,6 +17,7 @@ from rollcall.client.plans import PlanFile
 from rollcall.common.config import split_address
 from rollcall.common.net import pki, tls
 from rollcall.common.net.link import Link, frame
+from rollcall.common.net.versions import AGENTS, GATEWAYS
 from rollcall.gateway.core import rates
 from rollcall.model import blocks, requests
 from rollcall.model.errors import Forbidden, Refused, RollcallError
@@ -29,8 +30,12 @@ from tests.faults.rig import until
 # By listener: a role that belongs there, what it would say first, and a role that does not belong.
 LINKS = {
     "api": ("read", b"GET /v1/status HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n", "gateway"),
-    "agents": ("agent", frame(agent.Hello("visitor", "boot", 1, 0, 0)), "operate"),
-    "store": ("gateway", frame(gateway.Attach("g", 0)) + frame(gateway.Renew("g", 1, agent.Position())), "agent"),
+    "agents": ("agent", frame(agent.Hello("visitor", "boot", 1, 0, 0), AGENTS), "operate"),
+    "store": (
+        "gateway",
+        frame(gateway.Attach("g", 0), GATEWAYS) + frame(gateway.Renew("g", 1, agent.Position()), GATEWAYS),
+        "agent",
+    ),
     "log": ("replica", b"", "gateway"),
 }
 
@@ -188,7 +193,7 @@ def pose(rig, folder, name, script):
 
     async def run():
         heard = asyncio.Queue()
-        link = Link(agent.ToAgent, 1 << 20, lambda _, message: heard.put_nowait(message))
+        link = Link(agent.ToAgent, 1 << 20, lambda _, message: heard.put_nowait(message), version=AGENTS)
         address, context = split_address(rig.cluster.replicas[0].agents), tls.context(folder, server=False)
         await asyncio.get_running_loop().create_connection(lambda: link, *address, ssl=context)
 
@@ -225,7 +230,7 @@ def test_an_agent_cannot_report_as_another(rig, tmp_path):
 
 def test_an_agent_that_floods_its_gateway_is_dropped_and_barred(shared_rig, tmp_path):
     async def script(link, _):
-        burst = frame(agent.Pong(0.0)) * rates.POINTS_PER_S
+        burst = frame(agent.Pong(0.0), AGENTS) * rates.POINTS_PER_S
         while link.open:
             link.transport.write(burst) if link.transport.get_write_buffer_size() < len(burst) else None
             await asyncio.sleep(0.001)

@@ -21,6 +21,7 @@ from rollcall.common.config import AgentConfig, ClientConfig, GatewayConfig
 from rollcall.common.net import pki, tls
 from rollcall.common.net.link import frame
 from rollcall.common.net.revocations import Revocations
+from rollcall.common.net.versions import AGENTS
 from rollcall.drill.replicas import free_addresses
 from rollcall.gateway.driver import Gateway
 from rollcall.model import requests
@@ -107,7 +108,7 @@ def starter(rig, folder, role):
 @pytest.mark.parametrize("role", ["agent", "gateway"])
 def test_it_learns_from_an_honest_server_and_says_nothing_to_the_revoked_one(shared_rig, stolen, tmp_path, role):
     start, honest = starter(shared_rig, tmp_path, role)
-    stolen.greeting = frame(agent.Ping(0, 0, 0, 0, agent.Position())) if role == "agent" else b""
+    stolen.greeting = frame(agent.Ping(0, 0, 0, 0, agent.Position()), AGENTS) if role == "agent" else b""
     run_until(lambda: start(stolen.address), lambda: any(stolen.heard))
     revoke(shared_rig, stolen.serial)
     run_until(lambda: start(honest), lambda: knows(tmp_path / "credentials", stolen.serial))

@@ -14,6 +14,7 @@ from rollcall.common.config import split_address
 from rollcall.common.net import tcp, tls
 from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
+from rollcall.common.net.versions import AGENTS
 from rollcall.model.protocol.agent import MAX_REPORT_BYTES, FromAgent, Revoking, ToAgent, ToAgentLink
 
 CONNECT_TIMEOUT_S = 1.5  # For TCP alone. Trying again sooner than the kernel would finds a healed network quickly.
@@ -56,7 +57,9 @@ class Connection:
         self.peer = tls.Identity("", "")
         self._route, self._listener = route, listener
         self._closed = False
-        self._wire = Link[ToAgentLink](ToAgentLink, MAX_FRAME_BYTES, self._on_message, self._on_open, self._on_close)
+        self._wire = Link[ToAgentLink](
+            ToAgentLink, MAX_FRAME_BYTES, self._on_message, self._on_open, self._on_close, AGENTS
+        )
         self._wire.on_part = partial(route.inbound, self._deliver_part)
         self._dialling = asyncio.get_running_loop().create_task(self._dial(context, timeout_s))
 

@@ -16,6 +16,7 @@ import msgspec
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.driver import Agent
 from rollcall.common.net.link import Link
+from rollcall.common.net.versions import AGENTS
 from rollcall.drill.files import AgentFiles, OldController
 from rollcall.drill.machine import Machine
 from rollcall.model.protocol import agent as wire
@@ -56,7 +57,7 @@ class Zombie:
 
     async def haunt(self, agent: Agent, until: float) -> None:
         def accept() -> Link[wire.FromAgent]:
-            return Link(wire.FromAgent, MAX_FRAME_BYTES, self._hear, self._opened)
+            return Link(wire.FromAgent, MAX_FRAME_BYTES, self._hear, self._opened, version=AGENTS)
 
         listener = socket.create_server(self._address)  # uvloop would start four threads to resolve the address.
         server = await asyncio.get_running_loop().create_server(accept, sock=listener, ssl=self._tls)

@@ -13,6 +13,7 @@ from rollcall.common.net.hub import Hub
 from rollcall.common.net.link import Link, frame
 from rollcall.common.net.listener import Policy
 from rollcall.common.net.revocations import Revocations
+from rollcall.common.net.versions import AGENTS
 from rollcall.gateway.core.core import GatewayCore
 from rollcall.gateway.core.effects import Accept, Drop, Effect, Limit, Tell
 from rollcall.gateway.outlet import Outlet
@@ -69,7 +70,7 @@ class Agents:
         others: list[Effect] = []
         for effect in effects:
             if type(effect) is Tell:
-                self._outlet.add(effect.peer, frame(effect.message))
+                self._outlet.add(effect.peer, frame(effect.message, AGENTS))
                 if type(effect.message) is Ping:
                     self._urgent.append(effect.peer)
                 else:
@@ -148,7 +149,7 @@ class Agents:
             self._links[worst].close("it does not read what it is sent")
 
     def _new_link(self) -> _AgentLink:
-        link = _AgentLink(FromAgent, SLOT_BYTES, self._on_message, self._on_open, self._on_close)
+        link = _AgentLink(FromAgent, SLOT_BYTES, self._on_message, self._on_open, self._on_close, AGENTS)
         link.peer = next(self._numbers)
         return link
 
@@ -156,7 +157,7 @@ class Agents:
         link, who = cast(_AgentLink, opened), tls.peer(opened.transport)
         self._links[link.peer], link.host = link, who.name
         if documents := self._revocations.documents:
-            self._outlet.add(link.peer, frame(Revoking(documents)))
+            self._outlet.add(link.peer, frame(Revoking(documents), AGENTS))
         self._enter(self._core.agent_connected, link.peer, *who, now())
 
     def _on_message(self, source: Link[FromAgent], message: FromAgent) -> None:

@@ -12,6 +12,7 @@ from rollcall.common.config import split_address
 from rollcall.common.net import tls
 from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
+from rollcall.common.net.versions import GATEWAYS
 from rollcall.gateway.core.effects import DialStore, Effect, Knock, ProbeStore, Submit
 from rollcall.model.protocol.agent import Revoking
 from rollcall.model.protocol.gateway import MAX_FRAME_BYTES, Renew, Renewed, ToGateway
@@ -53,7 +54,8 @@ class Stores:
                 self._leave()
                 self._attached = False
                 self._links = [
-                    Link(ToGateway, MAX_FRAME_BYTES, self._on_message, self._on_open, self._on_close) for _ in range(2)
+                    Link(ToGateway, MAX_FRAME_BYTES, self._on_message, self._on_open, self._on_close, GATEWAYS)
+                    for _ in range(2)
                 ]
                 self._dialling = [self._spawn(self._dial(address, link)) for link in self._links]
             case ProbeStore(address, renew):
@@ -91,7 +93,9 @@ class Stores:
 
     async def _probe(self, address: str, renew: Renew) -> None:
         answers: asyncio.Queue[ToGateway] = asyncio.Queue()
-        link = Link[ToGateway](ToGateway, MAX_FRAME_BYTES, lambda _, answer: answers.put_nowait(answer), self._screen)
+        link = Link[ToGateway](
+            ToGateway, MAX_FRAME_BYTES, lambda _, answer: answers.put_nowait(answer), self._screen, version=GATEWAYS
+        )
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 await self._connect(address, link)

@@ -5,6 +5,7 @@ import asyncio
 from rollcall.common.config import split_address
 from rollcall.common.net import tls
 from rollcall.common.net.link import Link
+from rollcall.common.net.versions import AGENTS
 from rollcall.model.protocol import agent as wire
 
 TERM, SESSION = 1000, 10**9
@@ -42,7 +43,15 @@ async def _command(site, generation, number, orders):
                 asyncio.get_running_loop().call_later(0.2, send_orders, link, stamp)
 
     def accept():
-        links.append(Link(wire.FromAgent, 1 << 20, hear, lambda link: link.send(wire.Ping(0, 0, 0, TERM, POSITION))))
+        links.append(
+            Link(
+                wire.FromAgent,
+                1 << 20,
+                hear,
+                lambda link: link.send(wire.Ping(0, 0, 0, TERM, POSITION)),
+                version=AGENTS,
+            )
+        )
         return links[-1]
 
     volleys, links = [], []

@@ -1,4 +1,4 @@
-"""Typed messages over a stream. A frame is a wire version byte, a 4-byte big-endian length, and MessagePack."""
+"""Typed messages over a stream. A frame is a byte of `versions`, a 4-byte big-endian length, and MessagePack."""
 
 import asyncio
 import math
@@ -11,9 +11,8 @@ from typing import Any, Generic, TypeVar, cast
 import msgspec
 
 from rollcall.common.net import tls
+from rollcall.common.net.versions import LOCAL, Version
 
-WIRE_VERSION = 4  # Raise it with any change to what an entry does: an older replica would skip the new fields.
-UPGRADE_STEP = "Install one version of Rollcall on every replica, gateway and agent, and restart them"
 HEADER = struct.Struct(">BI")
 SMALL_BYTES = 4096
 MALFORMED = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)  # What decoding a frame can raise.
@@ -27,10 +26,10 @@ def _decoder(kinds: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(kinds)
 
 
-def frame(message: msgspec.Struct) -> bytearray:
+def frame(message: msgspec.Struct, version: Version = LOCAL) -> bytearray:
     data = bytearray(HEADER.size)
     _encoder.encode_into(message, data, HEADER.size)
-    HEADER.pack_into(data, 0, WIRE_VERSION, len(data) - HEADER.size)
+    HEADER.pack_into(data, 0, version.number, len(data) - HEADER.size)
     return data
 
 
@@ -47,8 +46,9 @@ class Link(asyncio.Protocol, Generic[In]):
         on_message: Callable[["Link[In]", In], None],
         on_open: Callable[["Link[In]"], None] = lambda link: None,
         on_close: Callable[["Link[In]"], None] = lambda link: None,
+        version: Version = LOCAL,
     ) -> None:
-        self.max_bytes = max_bytes
+        self.max_bytes, self.version = max_bytes, version
         self.transport: asyncio.Transport
         self.open = False
         self.error = ""  # Why this side closed it, if it did.
@@ -73,7 +73,7 @@ class Link(asyncio.Protocol, Generic[In]):
             return self.close(tls.expiry_reason(self.transport))
         buffer = self._buffer
         size = len(data) - HEADER.size
-        alone = not buffer and 0 < size <= SMALL_BYTES and HEADER.unpack_from(data) == (WIRE_VERSION, size)
+        alone = not buffer and 0 < size <= SMALL_BYTES and HEADER.unpack_from(data) == (self.version.number, size)
         if alone and self.open and size <= self.max_bytes:  # As heartbeats come. It needs no buffer.
             try:
                 message = self._decode(data[HEADER.size :])
@@ -83,8 +83,9 @@ class Link(asyncio.Protocol, Generic[In]):
         buffer += data
         while self.open and len(buffer) >= HEADER.size:
             version, size = HEADER.unpack_from(buffer)
-            if version != WIRE_VERSION:
-                return self.close(f"the peer speaks wire version {version}, not {WIRE_VERSION}. {UPGRADE_STEP}")
+            if version != self.version.number:
+                step = f"Install one version of Rollcall on {self.version.ends}, and restart"
+                return self.close(f"the peer speaks wire version {version}, not {self.version.number}. {step}")
             if size > self.max_bytes:
                 return self.close(f"a message of {size} bytes is over the limit of {self.max_bytes}")
             end = HEADER.size + size
@@ -101,7 +102,7 @@ class Link(asyncio.Protocol, Generic[In]):
 
     def send(self, message: msgspec.Struct) -> None:
         if self.open and not self.transport.is_closing():
-            self.transport.write(frame(message))
+            self.transport.write(frame(message, self.version))
 
     def close(self, error: str = "") -> None:
         if self.open:

@@ -15,6 +15,7 @@ from rollcall.common.config import ServerConfig
 from rollcall.common.net import tls
 from rollcall.common.net.link import Link, frame
 from rollcall.common.net.listener import Listener
+from rollcall.common.net.versions import GATEWAYS
 from rollcall.model.protocol import gateway, log
 from rollcall.replica.front.core import Front
 from rollcall.replica.log import revoked
@@ -56,9 +57,9 @@ class _Feed(asyncio.Protocol):
 
     def send(self, message: gateway.Attach | gateway.Fetch) -> None:
         if not self._transport:
-            self._early += frame(message)
+            self._early += frame(message, GATEWAYS)
         elif not self._transport.is_closing():
-            self._transport.write(frame(message))
+            self._transport.write(frame(message, GATEWAYS))
 
     def close(self) -> None:
         self.opening.cancel()
@@ -103,7 +104,11 @@ class _Driver:
         while True:
             closed.clear()
             store = Link[gateway.Revoked](
-                gateway.Revoked, gateway.MAX_FRAME_BYTES, self._on_revoked, on_close=lambda _: closed.set()
+                gateway.Revoked,
+                gateway.MAX_FRAME_BYTES,
+                self._on_revoked,
+                on_close=lambda _: closed.set(),
+                version=GATEWAYS,
             )
             await self._connect(store, gateway.STORE_SOCKET)
             store.send(gateway.Watch())
@@ -147,7 +152,7 @@ class _Driver:
             self._gateways.pop(link.number, None)
             self._front.on_gateway_closed(link.number)
 
-        link = _Gateway(gateway.FromGateway, gateway.MAX_FRAME_BYTES, on_message, on_open, on_close)
+        link = _Gateway(gateway.FromGateway, gateway.MAX_FRAME_BYTES, on_message, on_open, on_close, GATEWAYS)
         return link
 
     def _from_log(self, _: Link[log.ToClient], message: log.ToClient) -> None:

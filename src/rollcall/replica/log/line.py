@@ -14,7 +14,7 @@ from contextlib import suppress
 
 import msgspec
 
-from rollcall.common.net.link import HEADER, WIRE_VERSION
+from rollcall.common.net.link import HEADER
 from rollcall.model.protocol.log import FromStore, Opaque, Propose
 from rollcall.replica.log.core.messages import Ref
 from rollcall.replica.log.core.pool import ref_to
@@ -46,7 +46,7 @@ class Line(Paced[FromStore]):
         self._loop.add_reader(self._watch.fileno(), self._read)
 
     def send(self, message: msgspec.Struct) -> None:
-        self._unsent += parts_of(message)
+        self._unsent += parts_of(message, self.version)
 
     def flush(self) -> None:
         if self._writing or not self._unsent or not self.open:
@@ -118,7 +118,7 @@ class Line(Paced[FromStore]):
     def _next_large(self) -> memoryview | None:
         with suppress(BlockingIOError, struct.error):
             version, size = HEADER.unpack(self._socket.recv(HEADER.size, socket.MSG_PEEK | socket.MSG_DONTWAIT))
-            if version == WIRE_VERSION and LARGE_BYTES < size <= self.max_bytes:
+            if version == self.version.number and LARGE_BYTES < size <= self.max_bytes:
                 self._socket.recv(HEADER.size)
                 return room_for(size)
         return None

@@ -14,7 +14,8 @@ from typing import Any, cast
 import msgspec
 from msgspec.structs import replace
 
-from rollcall.common.net.link import HEADER, MALFORMED, WIRE_VERSION, In, Link, frame
+from rollcall.common.net.link import HEADER, MALFORMED, In, Link, frame
+from rollcall.common.net.versions import LOCAL, REPLICAS, Version
 from rollcall.model.protocol.log import Committed, Opaque
 from rollcall.replica.log.core.messages import Append, Chunk, Envelope, Forward, Lane, Payload
 
@@ -51,16 +52,16 @@ def _hollow(message: msgspec.Struct, taken: list[Opaque]) -> msgspec.Struct:
     return message
 
 
-def parts_of(message: msgspec.Struct) -> Iterator[Opaque | bytearray]:
-    """Together they are `frame(message)`."""
+def parts_of(message: msgspec.Struct, version: Version) -> Iterator[Opaque | bytearray]:
+    """Together they are `frame(message, version)`."""
     taken: list[Opaque] = []
     hollow = _hollow(message, taken)
     if not taken:
-        yield frame(hollow)
+        yield frame(hollow, version)
         return
     *befores, after = msgspec.msgpack.encode(hollow).split(_ENCODED_STAND_IN)
     befores = [before + _BIN_32 + len(large).to_bytes(4) for before, large in zip(befores, taken, strict=True)]
-    befores[0] = HEADER.pack(WIRE_VERSION, sum(map(len, [*befores, *taken, after]))) + befores[0]
+    befores[0] = HEADER.pack(version.number, sum(map(len, [*befores, *taken, after]))) + befores[0]
     for before, large in zip(befores, taken, strict=True):
         yield before
         yield large
@@ -68,8 +69,8 @@ def parts_of(message: msgspec.Struct) -> Iterator[Opaque | bytearray]:
         yield after
 
 
-def slices(message: msgspec.Struct) -> Iterator[memoryview]:
-    for part in parts_of(message):
+def slices(message: msgspec.Struct, version: Version = LOCAL) -> Iterator[memoryview]:
+    for part in parts_of(message, version):
         for start in range(0, len(part), _SLICE_BYTES):
             yield memoryview(part)[start : start + _SLICE_BYTES]
 
@@ -153,7 +154,7 @@ class Paced(Link[In]):
             if budget <= 0:
                 return self._continue_later()
             if not self._rest:
-                self._rest += slices(self._next_to_send())
+                self._rest += slices(self._next_to_send(), self.version)
             piece = self._rest.popleft()
             budget -= len(piece)
             self.transport.write(piece)
@@ -164,6 +165,7 @@ class Wire(Paced[Envelope | Ping]):
     """One connection between replicas."""
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
+        options["version"] = REPLICAS
         super().__init__(*arguments, **options)
         self.peer = -1
         self.lane = Lane.CONTROL

@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 from rollcall.common.net.link import Link
+from rollcall.common.net.versions import GATEWAYS
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.control.node import Node
 from rollcall.replica.log.admin import socket_address
@@ -46,7 +47,9 @@ class Feeds:
                     link.close()
 
     def _accept(self) -> Link[gateway.FromFront]:
-        return Link(gateway.FromFront, gateway.MAX_FRAME_BYTES, self._on_message, on_close=self._on_close)
+        """The front passes these frames on to a gateway as they are."""
+        limit = gateway.MAX_FRAME_BYTES
+        return Link(gateway.FromFront, limit, self._on_message, on_close=self._on_close, version=GATEWAYS)
 
     def _on_message(self, link: Link[gateway.FromFront], message: gateway.FromFront) -> None:
         self._links[id(link)] = link

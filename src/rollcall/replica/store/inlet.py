@@ -11,7 +11,7 @@ from typing import cast
 
 import msgspec
 
-from rollcall.common.net.link import HEADER, WIRE_VERSION, Link
+from rollcall.common.net.link import HEADER, Link
 from rollcall.model.protocol import log
 from rollcall.model.protocol.agent import Message
 from rollcall.replica.log.core.messages import Kind
@@ -74,7 +74,7 @@ class Inlet(asyncio.BufferedProtocol):
         if self._end - self._start < HEADER.size:
             return HEADER.size
         version, size = HEADER.unpack_from(self._arena, self._start)
-        return HEADER.size + (size if version == WIRE_VERSION and size <= self._link.max_bytes else 0)
+        return HEADER.size + (size if version == self._link.version.number and size <= self._link.max_bytes else 0)
 
     def _pass_on(self, body: memoryview) -> None:
         self._heap.keep_up()

@@ -1,0 +1,22 @@
+"""The version of each kind of link. Both ends must have the same, and every frame begins with it.
+
+Each rises alone, so an upgrade stops only the processes whose link has changed. No number is used twice, since 0.4.0
+and earlier releases gave 1 to 3 to all links alike.
+"""
+
+from typing import NamedTuple
+
+
+class Version(NamedTuple):
+    number: int
+    ends: str  # Which processes must agree on it.
+
+
+# Between the processes of one replica, which are forks of one program.
+LOCAL = Version(0, "this replica")
+# Raise it when `model.protocol.agent`, or the rows in its reports, change their form or meaning.
+AGENTS = Version(4, "every gateway and agent")
+# Raise it when `model.protocol.gateway` changes, or a message of an agent that it carries.
+GATEWAYS = Version(5, "every replica and gateway")
+# Raise it with any change to the log's messages, to an entry or to a rule. Replicas must give the same answers.
+REPLICAS = Version(6, "every replica")
