@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from rollcall.agent.core.memory import Memory
-from rollcall.agent.memory import read_memory
+from rollcall.agent.memory import StateFile
 from rollcall.client import Client
 from rollcall.export import unpack
 from rollcall.model.protocol import gateway, log
@@ -30,7 +30,8 @@ from rollcall.replica.log.folder import RealFolder
 from rollcall.replica.log.storage import Storage
 from rollcall.replica.queries import readings
 from rollcall.replica.rules.world import World
-from rollcall_v04.v03.ledger import entries as released_entries
+from rollcall_v04.ledger import entries as entries_2
+from rollcall_v04.v03.ledger import entries as entries_1
 from tests.api.scripted import make_site
 from tests.formats import write
 from tests.ledger.desk import Desk
@@ -79,9 +80,8 @@ def open_store(data):
 
 
 def decode(entry):
-    if entry.data[:1] == entries.FORMAT:
-        return entries.decode(entry.data)[1]
-    return released_entries.decode(entry.data)[1]
+    written = next(each for each in (entries, entries_2, entries_1) if entry.data[:1] == each.FORMAT)
+    return written.decode(entry.data)[1]
 
 
 def agents_return(world):
@@ -106,7 +106,7 @@ def kinds_in(value):
 
 
 def test_every_release_is_on_file():
-    assert {"0.1.0", "0.2.0", "0.3.0"} <= {release.name for release in RELEASES}
+    assert {"0.1.0", "0.2.0", "0.3.0", "0.4.0"} <= {release.name for release in RELEASES}
 
 
 def test_every_kind_of_entry_follows_the_snapshot(files):
@@ -177,4 +177,19 @@ def test_a_server_starts_on_it(files, tmp_path):
 
 
 def test_an_agent_remembers(files):
-    assert read_memory(files / "agent") == Memory(100, b"nonce-1".hex(), Position(9, b"nonce-1"), term=1)
+    assert StateFile(files / "agent").read() == Memory(100, b"nonce-1".hex(), Position(9, b"nonce-1"), term=1)
+
+
+@pytest.mark.parametrize("later", ["entry", "snapshot"])
+def test_a_server_stops_at_a_format_that_it_lacks(tmp_path, later):
+    site = make_site(tmp_path / "site", size=1, gateways=0)
+    data, desk = site.server_config(0).parent / "data", Desk()
+    shutil.rmtree(data)
+    if later == "entry":
+        desk.log.append(log.Entry(len(desk.log) + 1, 1, "data", b"\x63later"))
+    write.write_store(data, desk, b"rollcall ledger 99\nlater" if later == "snapshot" else None, len(desk.log))
+    command = [sys.executable, "-m", "rollcall", "server", "--config", site.server_config(0)]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert ended.returncode == 1 and "Traceback" not in ended.stderr
+    assert "99" in ended.stderr and "which this release of Rollcall does not read" in ended.stderr
+    assert "unknown-format: " in ended.stderr
