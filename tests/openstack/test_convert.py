@@ -203,3 +203,16 @@ def test_a_dump_may_have_any_name(tmp_path, name):
 def test_what_no_dump_holds_is_said(tmp_path):
     notes = " ".join(convert([DUMP], tmp_path).notes)
     assert all(f"`{column}`" in notes for column in ("rack", "racks", "registrar"))
+
+
+@pytest.mark.parametrize("version", ["ccb0fa1a2252", "0123456789ab"])
+def test_it_says_at_once_if_no_repair_will_be_written(tmp_path, version):
+    (tmp_path / "dump.sql").write_text(dump_text().replace("ccb0fa1a2252", version))
+    notes = [note for note in convert([tmp_path / "dump.sql"], tmp_path / "out").notes if "no repair" in note]
+    assert ["nova is at 0123456789ab" in note for note in notes] == [True] * (version == "0123456789ab")
+
+
+def test_under_ovn_each_host_of_neutrons_server_needs_an_agent(tmp_path):
+    convert([DUMP.with_name("2025.1-ovn.sql.gz")], tmp_path)
+    hosts = {row["host"]: (row["kind"], row["roles"]) for row in read_table(tmp_path, "hosts")}
+    assert hosts["controller"] == ("switch", "neutron-server")

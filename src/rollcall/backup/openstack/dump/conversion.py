@@ -15,18 +15,19 @@ from typing import NamedTuple
 from rollcall.backup.folder import UNFINISHED_MARK
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, Databases, unpack
+from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.openstack.dump.workers import map_in_processes
 from rollcall.common.disk import sync
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import main_cidr, subnet_id
-from rollcall.model.tables import COLUMNS, RESERVED_CHARACTERS, Key, Row
+from rollcall.model.tables import COLUMNS, KINDS, RESERVED_CHARACTERS, Key, Row
 
 READ = (
     *(schema.Instance, schema.ComputeNode, schema.BlockDevice, schema.Service),
     *(schema.Agent, schema.Subnet, schema.Port, schema.IpAllocation, schema.AddressPair),
     *(schema.Pool, schema.BindingLevel, schema.Volume, schema.Attachment, schema.Version),
-    *(schema.OldVersion, schema.CellMapping, schema.InstanceMapping),
+    *(schema.OldVersion, schema.CellMapping, schema.InstanceMapping, schema.Provider, schema.Server),
 )
 ATTRIBUTES = {
     "hosts": ("openstack_host", "roles"),
@@ -39,7 +40,8 @@ L3_AGENT = "L3 agent"
 NETWORK_NODE_AGENTS = ("DHCP agent", L3_AGENT)
 OVS_AGENT = "Open vSwitch agent"
 SWITCH_AGENTS = (OVS_AGENT, "Linux bridge agent")
-ROLES = ("hypervisor", "storage", "switch", "ovn")  # A machine's kind is the first that it has.
+SERVER_ROLE = "neutron-server"  # Under OVN it changes every host's network by itself, with no agent to hold there.
+ROLES = ("hypervisor", "storage", "switch", "ovn", SERVER_ROLE)  # A machine's kind is the first that it has.
 OVN_HOST = "ovn"  # neutron stores no agent of OVN's, so the one who reads its database needs a name from us.
 OUTSIDE_NOVA = "outside-nova"  # Stands for the user of an attachment that names no VM.
 NOT_IN_A_DUMP = (
@@ -100,9 +102,21 @@ def convert(
         raise
     sync(out)
     (out / UNFINISHED_MARK).unlink()
-    return Converted(
-        rows, [f"The dumps hold no {service} database." for service in missing] + cloud.notes + [*NOT_IN_A_DUMP]
-    )
+    notes = [f"The dumps hold no {service} database." for service in missing] + cloud.notes
+    return Converted(rows, [*notes, *NOT_IN_A_DUMP, *_why_no_repair(databases)])
+
+
+def _why_no_repair(databases: Databases) -> list[str]:
+    """An operator should know before starting an agent on every host."""
+    try:
+        release_of(databases)
+    except BadInput as error:
+        return [f"A rebuild will work, but `export --format openstack` will write no repair of these dumps: {error}."]
+    return []
+
+
+def uses_ovn(neutron: Database) -> bool:
+    return "ovn" in neutron.column(schema.BindingLevel, "driver") or any(neutron.rows(schema.Server))
 
 
 def storage_host(backend: str) -> str:
@@ -196,6 +210,11 @@ class _Cloud:
                 f"This cloud uses OVN, so an agent with an `ovn` source is expected as {self.agents[OVN_HOST]}: only "
                 "OVN knows the addresses of newer routers and floating IPs."
             )
+        if servers := [agent for host, agent in self.agents.items() if SERVER_ROLE in self.roles[host]]:
+            self.notes.append(
+                f"neutron's server runs on {', '.join(servers)}. Each needs an agent, which holds it: it would change "
+                "OVN by the dump's word. It must stay stopped after the repair too; see docs/openstack.md."
+            )
         computes = Counter(agent for host, agent in self.agents.items() if "hypervisor" in self.roles[host])
         if shared := [agent for agent, count in computes.items() if count > 1]:
             raise BadInput(f"two hypervisors would both be {shared[0]}", next_step="Give each an agent of its own.")
@@ -215,10 +234,17 @@ class _Cloud:
         computes |= {*self.nodes, *with_vms}
         switches = {agent.host for agent in agents if agent.agent_type in SWITCH_AGENTS} - computes
         switches |= {agent.host for agent in agents if agent.agent_type in NETWORK_NODE_AGENTS}
-        ovn = {OVN_HOST} if "ovn" in self.neutron.column(schema.BindingLevel, "driver") else set()
+        ovn = {OVN_HOST} if uses_ovn(self.neutron) else set()
+        holders = (
+            computes,
+            set(map(storage_host, backends)),
+            switches,
+            ovn,
+            self.neutron.column(schema.Server, "hostname"),
+        )
         roles = defaultdict(set)
-        for role, hosts in zip(ROLES, (computes, set(map(storage_host, backends)), switches, ovn), strict=True):
-            for host in hosts - {""}:
+        for role, hosts in zip(ROLES, holders, strict=True):
+            for host in set(hosts) - {""}:
                 roles[host].add(role)
         return dict(roles)
 
@@ -234,7 +260,7 @@ class _Cloud:
             if node := self.nodes.get(host):
                 vcpus = _overcommitted(node.vcpus, node.cpu_allocation_ratio)
                 ram_mb = _overcommitted(node.memory_mb, node.ram_allocation_ratio)
-            kind = "switch" if roles[0] == "ovn" else roles[0]
+            kind = roles[0] if roles[0] in KINDS else "switch"
             yield agent, kind, "", vcpus, ram_mb, "" if agent == host else host, " ".join(roles) * (roles != [kind])
 
     def _spaces(self) -> dict[str, list[schema.Subnet]]:

@@ -9,6 +9,7 @@ import msgspec
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Databases
+from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.openstack.repair import safeguards, sql
 from rollcall.backup.openstack.repair.addresses import Addresses
 from rollcall.backup.openstack.repair.dhcp import compare_dhcp
@@ -60,7 +61,7 @@ def write_repair(
         )
     gone = Gone(delete)
     work = Work(evidence, Databases(dumps, schema.TABLES), gone)
-    release = safeguards.check_versions(work.databases)
+    release = release_of(work.databases)
     safeguards.require_the_dumped_database(work)
     safeguards.advance_row_ids(work)
     hypervisors = Hypervisors(work)  # First, since it completes the list of what nobody sees.
