@@ -14,6 +14,17 @@ Why = Literal["", "migrated", "deleted", "detached"]
 UNCOUNTED = "(uncounted)"
 
 
+# An agent puts this in its `hosts` row, as `report_format`. It rises when a row's silence on something comes to mean
+# that the machine lacks it. 0.4.0 and earlier give none.
+REPORT_FORMAT = "2"
+# The processes of neutron's server. Under OVN they change every host's network, with no agent in between.
+NEUTRON_API = "neutron-api"
+NEUTRON_SERVERS = (
+    *("neutron-server", NEUTRON_API, "neutron-rpc-server", "neutron-periodic-workers"),
+    *("neutron-ovn-maintenance-worker", "neutron-ovn-db-sync-util"),
+)
+
+
 class Change(msgspec.Struct, frozen=True):
     """One atomic step of the data plane. `removed` applies before `added`."""
 

@@ -54,6 +54,7 @@ class Service(SoftDeleted, frozen=True):
     availability_zone: str = ""
     forced_down: str = ""
     cluster_name: str = ""
+    version: str = ""
 
 
 # A nova cell.
@@ -272,6 +273,14 @@ class SubnetRoute(Record, frozen=True):
     table = "subnetroutes"
     subnet_id: str
     nexthop: str
+    destination: str = ""
+
+
+class NameServer(Record, frozen=True):
+    table = "dnsnameservers"
+    subnet_id: str
+    address: str
+    order: str
 
 
 class Pool(Record, frozen=True):

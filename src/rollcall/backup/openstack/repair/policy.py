@@ -232,6 +232,7 @@ _NEUTRON: _Tables = {
         UNUSED: "in_use",
     },
     "subnetroutes": {DHCP: "subnet_id destination nexthop"},
+    "dnsnameservers": {DHCP: "subnet_id address order"},
     "ipallocationpools": {FOR_LATER: "subnet_id first_ip last_ip"},
     "ipamallocationpools": {FOR_LATER: "ipam_subnet_id first_ip last_ip"},
     "ipamsubnets": {FIXED: "neutron_subnet_id"},
