@@ -19,13 +19,13 @@ import msgspec
 
 from rollcall.model import requests, views
 from rollcall.model.protocol import agent, gateway, log
+from rollcall.model.rows import HostRow, SubnetRow
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import Row
 from rollcall.replica.control.node import Node
 from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.facts import entries
-from rollcall.replica.facts.fleet.rows import HostRow, SubnetRow
 from rollcall.replica.facts.rows.summary import Summary
 from rollcall.replica.ledger import prefetch, reports
 from rollcall.replica.queries import status

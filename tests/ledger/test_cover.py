@@ -8,11 +8,11 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
+from rollcall.model.rows import SubnetRow
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import KINDS
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet.catalogue import Subnet
-from rollcall.replica.facts.fleet.rows import SubnetRow
 from rollcall.replica.queries import status
 from rollcall.replica.rules.cover import cover as cover_module
 from rollcall.replica.rules.cover import roll

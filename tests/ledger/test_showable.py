@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.conflicts import latest
 

@@ -14,7 +14,7 @@ from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.operator import Release
 from rollcall.replica.facts.proofs import Proof
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.cover import absences
 from tests.ledger.desk import Desk, merged, rows, vm

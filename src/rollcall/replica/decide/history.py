@@ -6,11 +6,13 @@ from itertools import islice, takewhile
 from math import ceil, inf
 from operator import attrgetter
 
+from rollcall.model.rows import ExportRow
 from rollcall.model.tables import COLUMNS, Key, row_key
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.rows import dropped
+from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.claims import Claims
-from rollcall.replica.facts.rows.reported import JUDGED, Claim, last_mention
+from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.moves import flights, traces
@@ -120,12 +122,12 @@ def _forget_rows(world: World, table: str, old: list[int], before: int) -> None:
             claims.forget(table, claim)
 
 
-def _names_a_silent_client(world: World, export: Claim) -> bool:
+def _names_a_silent_client(world: World, export: Claim[ExportRow]) -> bool:
     """Its client's last one of a volume that is still served. `verdicts.former_clients` may wait for that host."""
     claims, (volume, _, client, *_), ended = world.claims, export.row, last_mention([export])
     if all(traces.last_call(world, host) > ended for host in world.topology.hosts_named(client)):
         return False
-    own = [claim for claim in claims.find("exports", (volume,)) if claim.row[2] == client]
+    own = [claim for claim in claims.find("exports", (volume,)) if claim.row.client == client]
     return bool(claims.current("volumes", (volume,))) and last_mention(own) == ended
 
 

@@ -7,7 +7,8 @@ from rollcall.model.requests import Like
 from rollcall.model.tables import Key
 from rollcall.replica.facts import clock
 from rollcall.replica.facts.rows import cards
-from rollcall.replica.facts.rows.reported import JUDGED, Claim
+from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
@@ -57,19 +58,19 @@ def sides(rows: Lookups, table: str, key: Key) -> Sides:
     """The claims in a conflict, by the name that `--keep` gives them."""
     if table == "volumes" and not is_on_several_nodes(rows, table, key):
         claims = rows.current("attachments", key)
-        column = 1 if len({claim.row[1] for claim in claims}) > 1 else 2
+        column = 1 if len({claim.row.vm for claim in claims}) > 1 else 2
     elif table == "ips":
         claims = [claim for claim in rows.current(table, key) if claim.role != "witness"] + rows.world.spaces.rivals(
             key
         )
         strange = cards.strange(rows.world.claims, rows.current(table, key))
-        claims = [claim for claim in claims if claim.role == "claim" or claim.row[2] or claim in strange]
-        column = 2 if strange or len({claim.row[2] for claim in claims}) > 1 else HOST_COLUMN[table]
+        claims = [claim for claim in claims if claim.role == "claim" or claim.row.port or claim in strange]
+        column = 2 if strange or len({claim.row.port for claim in claims}) > 1 else HOST_COLUMN[table]
     else:
         claims, column = rows.current(table, key), HOST_COLUMN[table]
     found: Sides = {}
     for claim in claims:
-        card = cards.named(claim.row[-1]) if claim.role == "binding" else ""
+        card = cards.named(claim.row.attributes) if claim.role == "binding" else ""
         found.setdefault(claim.row[column] or card, []).append(claim)
     return dict(sorted(found.items()))
 
@@ -108,7 +109,7 @@ def _last_arrival(rows: Lookups, claims: list[tuple[str, Claim]]) -> int:
             came[side] = origin.log_index
         if not claim.ending:
             latest = max(latest, came[side])
-        elif not (table == "vms" and claim.row[6].startswith("migrating")):
+        elif not (table == "vms" and claim.row.power.startswith("migrating")):
             replaced[side] = claim.ending.log_index
     return latest
 
@@ -119,7 +120,7 @@ def _where(found: Sides, test: Callable[[Claim], bool]) -> list[str]:
 
 def _like(rows: Lookups, table: str, key: Key, found: Sides) -> Like:
     if table == "vms":
-        powers = [claim.row[6] for claims in found.values() for claim in claims if claim.row[6] != "stopped"]
+        powers = [claim.row.power for claims in found.values() for claim in claims if claim.row.power != "stopped"]
         return "stopped-duplicates" if powers == ["running"] and len(found) > 1 else "duplicate-vms"
     if table == "ips":
         held = _where(found, lambda claim: claim.role == "claim")
@@ -161,7 +162,7 @@ def kept_by(world: World, cause: Cause, rule: str) -> str | None:
         listed = _in_the_backup(world, cause)
         named = listed if rule == "backup" or not listed else [side for side in cause.sides if side not in listed]
     elif rule == "running":
-        named = _where(cause.sides, lambda claim: claim.row[6] == "running")
+        named = _where(cause.sides, lambda claim: claim.row.power == "running")
     else:  # A binding alone is nothing to keep.
         named = _where(cause.sides, lambda claim: claim.role == "claim")
         if rule == "registrar":

@@ -4,7 +4,7 @@ from rollcall.model.requests import Ref
 from rollcall.model.tables import Key, Row, row_fields
 from rollcall.model.views import ClaimView, Explanation
 from rollcall.replica.columns.hashing import hash_text
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries import readings, related
 from rollcall.replica.queries.scopes import Scopes, tainted_by, troubles
 from rollcall.replica.rules.grants import proofs
@@ -58,7 +58,7 @@ def hint(world: World, table: str, key: Key, verdict: verdicts.Verdict) -> str:
         return ""
     vm = key[0] if table == "vms" else ""
     silent = set(verdict.waiting_for)
-    ports = [row[0] for row in world.backup.children("ports", vm)] if vm else [key[0]]
+    ports = [row.port for row in world.backup.children("ports", vm)] if vm else [key[0]]
     for volume, *_ in world.backup.children("attachments", vm) if vm else ():
         for export in world.claims.current("exports", (volume,)):
             if not silent.isdisjoint(world.topology.hosts_named(export.row[2])):
@@ -67,7 +67,7 @@ def hint(world: World, table: str, key: Key, verdict: verdicts.Verdict) -> str:
     for port in ports:
         for subnet, ip, *_ in world.backup.children("ips", port):
             for record in world.claims.current("ips", (subnet, ip)):
-                if record.role != "claim" and record.row[2] == port:
+                if record.role != "claim" and record.row.port == port:
                     return f"probably there: {record.source.host} still has {ip} bound to its port {port}"
             asked |= bool(world.topology.registrars.get(subnet))
     return "probably deleted: its addresses are no longer bound to it" if asked else "no witness can tell"

@@ -6,11 +6,13 @@ from functools import cache, partial
 import numpy as np
 from numpy.typing import NDArray
 
+from rollcall.model.rows import ExportRow, IpRow
 from rollcall.model.tables import Row
 from rollcall.replica.columns.column import Numbers, view
 from rollcall.replica.columns.hashing import BLANK, hash_keys, hash_texts
 from rollcall.replica.facts.rows.chains import within
-from rollcall.replica.facts.rows.reported import BINDING, CURRENT, Claim, last_mention
+from rollcall.replica.facts.rows.claim import Claim, last_mention
+from rollcall.replica.facts.rows.reported import BINDING, CURRENT
 from rollcall.replica.queries import census
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.rules.addresses import unbinding, unplaced
@@ -39,7 +41,7 @@ def releasable(world: World, addresses: census.Census) -> int:
     return int(np.count_nonzero(~_records(world, addresses)[1])) - kept
 
 
-def bindings(world: World, addresses: census.Census) -> list[Claim]:
+def bindings(world: World, addresses: census.Census) -> list[Claim[IpRow]]:
     """Those to a port that no longer exists. A reservation, or a binding to a live port, is somebody's intent."""
     claims, rows, promised = world.claims, _records(world, addresses)[0], Promised(world)
     rows = rows[(view(claims.role)[rows] == BINDING) & (view(claims.parent["ips"])[rows] != np.uint64(BLANK))]
@@ -54,7 +56,7 @@ def bindings(world: World, addresses: census.Census) -> list[Claim]:
         ]
 
 
-def _is_held(world: World, binding: Claim) -> bool:
+def _is_held(world: World, binding: Claim[IpRow]) -> bool:
     """As a virtual IP is, with no port, under this subnet's id or another."""
     return unbinding.must_stay(world, binding.row)
 
@@ -73,19 +75,19 @@ def _to_absent_ports(world: World, bindings: Numbers) -> Numbers:
     return bindings[absent]
 
 
-def exports(rows: Lookups) -> list[Claim]:
+def exports(rows: Lookups) -> list[Claim[ExportRow]]:
     """Those to a client that has answered a roll call since, without the volume attached."""
     world, by_volume = rows.world, dict[str, list[Claim]]()
     by_client, by_all = cache(partial(_answered, world)), cache(partial(_all_answered, world))
 
-    def answered(export: Claim, after: int = 0) -> bool:
-        return by_all(after) if is_open_to_all(world, export.row) else by_client(export.row[2], after)
+    def answered(export: Claim[ExportRow], after: int = 0) -> bool:
+        return by_all(after) if is_open_to_all(world, export.row) else by_client(export.row.client, after)
 
     absent = cache(lambda: set(census.take(world, "attachments", census.ABSENT).hashes(world, (0, 1)).tolist()))
     promised = Promised(world)
     for export in world.claims.unused_exports():
-        if export.source.reachable and answered(export) and not promised.volume(export.row[0]):
-            by_volume.setdefault(export.row[0], []).append(export)
+        if export.source.reachable and answered(export) and not promised.volume(export.row.volume):
+            by_volume.setdefault(export.row.volume, []).append(export)
     for table in ("attachments", "volumes"):
         rows.fetch(table, ((volume,) for volume in by_volume))
     found, travelling = [], {*traced.find(world).vms, *(vm for (vm,) in world.troubles.flying["vms"])}
@@ -95,7 +97,7 @@ def exports(rows: Lookups) -> list[Claim]:
             users = {claim.source.host for claim in attachments if not claim.ending}
             since = last_mention(attachments)
             for export in unused:
-                clients = users if is_open_to_all(world, export.row) else world.topology.hosts_named(export.row[2])
+                clients = users if is_open_to_all(world, export.row) else world.topology.hosts_named(export.row.client)
                 if users.isdisjoint(clients) and answered(export, since):
                     found.append(export)
     return found
@@ -125,7 +127,7 @@ def _is_at_rest(rows: Lookups, volume: str, travelling: set[str], absent: Callab
     if follows_clients(rows, volume) or unsure.hosts_resting_on(world, volume):
         return False
     (volume,) = world.claims.names.own("volumes", (volume,))
-    if any((volume, claim.row[1]) in world.troubles.found["attachments"] for claim in attachments):
+    if any((volume, claim.row.vm) in world.troubles.found["attachments"] for claim in attachments):
         return False
     holders = {row[:2] for row in [claim.row for claim in attachments] + world.backup.find("attachments", (volume,))}
     if any(vm in travelling for _, vm in holders):
@@ -152,7 +154,7 @@ def removable_traces(rows: Lookups) -> Iterator[tuple[Claim, str]]:
     """Each once, with its VM. An export that a latecomer uses is not among them."""
     world, seen, volumes = rows.world, set[Row](), set[str]()
 
-    def once(volume: str, _: object) -> list[Claim]:
+    def once(volume: str, _: object) -> list[Claim[ExportRow]]:
         found = [] if volume in volumes else traces.unexplained_exports(world, volume)
         volumes.add(volume)
         return found
@@ -160,7 +162,7 @@ def removable_traces(rows: Lookups) -> Iterator[tuple[Claim, str]]:
     def is_removable(trace: Claim) -> bool:
         if trace.role == "binding":
             return not (blind or _is_held(world, trace) or unsure.unseen_users(world, "ips", trace.row))
-        return not (follows_clients(rows, trace.row[0]) or unsure.unseen_users(world, "exports", trace.row))
+        return not (follows_clients(rows, trace.row.volume) or unsure.unseen_users(world, "exports", trace.row))
 
     blind = unsure.blind_to(world, "ports")
     for vm in nowhere(world):

@@ -170,7 +170,7 @@ class Likeness:
         self._traits.add(at[left], unused)
         left = left[within(volumes, suspects.attached(self._world, volumes)) & ~unused]
         found = claims.at("attachments", rows[left].tolist())
-        self._traits.add(at[left], _numbered(verdicts.may_be_awaited(self._world, c.row[0], [c]) for c in found))
+        self._traits.add(at[left], _numbered(verdicts.may_be_awaited(self._world, c.row.volume, [c]) for c in found))
 
     def _endings(self, table: str, rows: Numbers, *fields: str) -> list[Numbers]:
         """0 for a row that is current."""
@@ -277,7 +277,7 @@ class Likeness:
             heard = np.array([self._last_call(client) for client in clients], np.int64)[which]
             unheard = heard <= self._endings("exports", rows, "log_index")[0]
             found = claims.at("exports", rows[unheard].tolist())
-            awaited = (frozenset(map(self._node, verdicts.former_clients(world, c.row[0], [c]))) for c in found)
+            awaited = (frozenset(map(self._node, verdicts.former_clients(world, c.row.volume, [c]))) for c in found)
             self._traits.add(at[places[unheard]], _numbered(awaited))
 
     def _last_call(self, client: str) -> int:

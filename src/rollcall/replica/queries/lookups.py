@@ -8,7 +8,7 @@ from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.shelves import INDEXED
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.rows.chains import layers
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.state import Provenance
 from rollcall.replica.rules.world import World
 

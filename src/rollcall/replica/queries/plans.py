@@ -9,7 +9,7 @@ from rollcall.model.requests import Goal
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, unpack_attributes
 from rollcall.model.views import Plan, Step
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries import census, conflicts, readings
 from rollcall.replica.queries import leftovers as left
 from rollcall.replica.queries.lookups import Lookups
@@ -54,7 +54,7 @@ def _of_one(world: World, goal: Goal) -> Plan:
     if sides:
         moves = steps.removals(table, key, sides, goal.keep)
     elif goal.goal == "stop":
-        moves = [("stop", claim) for claim in claims if claim.row[6] != "stopped"]
+        moves = [("stop", claim) for claim in claims if claim.row.power != "stopped"]
     else:
         moves = [("delete" if goal.goal == "delete" else "detach", claim) for claim in claims]
     if not moves and not sides:
@@ -114,7 +114,7 @@ def _obstacle(world: World, steps: Steps, cause: conflicts.Cause, keep: str | No
     if keep is None:
         return "the rule names no single side"
     if cause.table == "ips":
-        bare = (claims[0].row[2] for claims in cause.sides.values() if all(c.role != "claim" for c in claims))
+        bare = (claims[0].row.port for claims in cause.sides.values() if all(c.role != "claim" for c in claims))
         if any(verdicts.judge(world, "ports", (port,)).state == "unknown" for port in bare):
             return "the port that the registrar binds it to is unknown"
     if refusal := steps.why_not(cause.table, cause.key, cause.sides, keep):

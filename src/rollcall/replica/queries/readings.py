@@ -1,15 +1,17 @@
 """One resource as the API shows it."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.requests import Kind, Ref
+from rollcall.model.rows import IpRow
 from rollcall.model.tables import KINDS, Key, Row, first_part, row_fields, unpack_attributes
 from rollcall.model.views import Reading, ScopeView, State
 from rollcall.replica.columns.tables import hash_key
 from rollcall.replica.facts.rows import dropped
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.volume_names import BY_VOLUME
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.queries.status import host_view
@@ -72,10 +74,12 @@ def header(attribute: str) -> str:
     return f"attribute_{attribute}" if attribute in EXPORT_COLUMNS else attribute
 
 
-def counterpart(table: str, row: Row, listed: list[Row]) -> Row | None:
+def counterpart(table: str, row: Row, listed: Sequence[Row]) -> Row | None:
     """Which of the backup's rows for a resource goes with this row. A shared address has one for each holder."""
-    if table == "ips" and row[2] and any(old[4] == "true" for old in listed):
-        listed = rows_for_holder(row, listed)
+    if table == "ips" and listed:
+        address, holders = IpRow._make(row), list(map(IpRow._make, listed))
+        if address.port and any(old.shared == "true" for old in holders):
+            listed = rows_for_holder(address, holders)
     return next(iter(listed), None)
 
 

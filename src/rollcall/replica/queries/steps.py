@@ -5,12 +5,13 @@ from functools import cached_property
 
 from rollcall.model.actions import subject
 from rollcall.model.errors import Refused
+from rollcall.model.rows import AttachmentRow
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.model.views import Step
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries import conflicts, leftovers
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.rules.addresses import unbinding
@@ -34,7 +35,9 @@ _ACTIONS = {
 
 def is_beyond(action: Changing, claim: Claim) -> bool:
     """Whether its agent says that it cannot do that to this row, although it may to others."""
-    return "cannot" in claim.row[-1] and action in unpack_attributes(claim.row[-1]).get("cannot", "").split()
+    return (
+        "cannot" in claim.row.attributes and action in unpack_attributes(claim.row.attributes).get("cannot", "").split()
+    )
 
 
 class Steps:
@@ -44,7 +47,11 @@ class Steps:
     @cached_property
     def _cannot(self) -> dict[int, list[str]]:
         hosts = self._world.state.map.reported_hosts.items()
-        return {source: unpack_attributes(row[-1]).get("cannot", "").split() for source, row in hosts if row[-1]}
+        return {
+            source: unpack_attributes(row.attributes).get("cannot", "").split()
+            for source, row in hosts
+            if row.attributes
+        }
 
     @cached_property
     def _all_can_unexport(self) -> bool:
@@ -81,7 +88,7 @@ class Steps:
     def step(self, action: Changing, claim: Claim) -> Step:
         source, (table, column, summary) = claim.source, _ACTIONS[action]
         self._check_move(action, claim)
-        if action == "unplug" and "trunk" in unpack_attributes(claim.row[-1]).get("features", "").split():
+        if action == "unplug" and "trunk" in unpack_attributes(claim.row.attributes).get("features", "").split():
             summary += ", with its trunk's subports,"
 
         def find(table: str, column: int, value: str) -> Iterable[Row]:
@@ -99,16 +106,16 @@ class Steps:
 
     def unexports(self, steps: list[Step]) -> list[Move]:
         """End the exports that only the attachments removed by these steps were using."""
-        leaving: dict[str, set[Row]] = {}
-        for row in (row for step in steps for row in step.rows.get("attachments", ())):
-            leaving.setdefault(row[0], set()).add(row)
+        leaving: dict[str, set[AttachmentRow]] = {}
+        for row in (AttachmentRow._make(row) for step in steps for row in step.rows.get("attachments", ())):
+            leaving.setdefault(row.volume, set()).add(row)
         found, named = list[Move](), self._world.topology.hosts_named
         for volume, rows in sorted(leaving.items()):
-            staying = {c.row[2] for c in self._rows.current("attachments", (volume,)) if c.row not in rows}
-            freed = {row[2] for row in rows} - staying
+            staying = {c.row.host for c in self._rows.current("attachments", (volume,)) if c.row not in rows}
+            freed = {row.host for row in rows} - staying
             if freed and not leftovers.follows_clients(self._rows, volume):
                 exports = [export for export in self._rows.current("exports", (volume,)) if export.source.reachable]
-                exports = [export for export in exports if not freed.isdisjoint(named(export.row[2]))]
+                exports = [export for export in exports if not freed.isdisjoint(named(export.row.client))]
                 exports = [export for export in exports if not unsure.unseen_users(self._world, "exports", export.row)]
                 exports = [export for export in exports if not is_beyond("unexport", export)]
                 found += [("unexport", export) for export in sorted(exports, key=lambda export: export.row)]
@@ -127,14 +134,14 @@ class Steps:
             once = {(claim.source.id, row_key(_ACTIONS[_REMOVAL[table]][0], claim.row)): claim for claim in losers}
             return [(_REMOVAL[table], claim) for claim in once.values()]
         for side, (claim, *_) in sides.items():
-            if claim.role == "binding" and not claim.row[2]:
+            if claim.role == "binding" and not claim.row.port:
                 message = f"{claim.source.host} binds it to the card {side}, and no plan removes such an entry."
                 next_step = "Restore any host that may have that card. If none has, delete its port in neutron."
                 raise Refused(message, code="by-hand", next_step=next_step)
-        ports = {claim.row[2] for claim in sides[keep]}
-        losers = [claim for claim in losers if claim.role == "claim" or claim.row[2] not in ports]
-        holders = {claim.row[2] for claim in losers if claim.role == "claim"}
-        for port in sorted({claim.row[2] for claim in losers} - holders):
+        ports = {claim.row.port for claim in sides[keep]}
+        losers = [claim for claim in losers if claim.role == "claim" or claim.row.port not in ports]
+        holders = {claim.row.port for claim in losers if claim.role == "claim"}
+        for port in sorted({claim.row.port for claim in losers} - holders):
             if hosts := verdicts.judge(self._world, "ports", (port,)).waiting_for:
                 message = f"The registrar binds it to port {port}, which may have it on {hosts[0]}."
                 raise Refused(message, code="host-unreachable", next_step="See what `rollcall queue` says of that.")
@@ -142,7 +149,7 @@ class Steps:
         for row in (claim.row for claim in losers if claim.role == "binding"):
             if reason := unbinding.against_duplicate(self._world, row, kept, unassigned):
                 next_step = "Clear that up first. If two guests have the address, change it in one, or delete one."
-                message = f"The binding to port {row[2]} may be in use: {reason}."
+                message = f"The binding to port {row.port} may be in use: {reason}."
                 raise Refused(message, code="may-be-held", next_step=next_step)
         losers.sort(key=lambda claim: claim.role != "claim")  # A port is unbound only once it has lost the address.
         return [("unassign" if claim.role == "claim" else "unbind", claim) for claim in losers]
@@ -165,7 +172,7 @@ class Steps:
             message = f"{silent[0]} has not said whether volume {volume} is multi-attach, so its VMs may all need it."
             next_step = "Restore that host, or retire it if it is gone for good."
             raise Refused(message, code="host-unreachable", next_step=next_step)
-        vms = {claim.row[1] for claims in sides.values() for claim in claims}
+        vms = {claim.row.vm for claims in sides.values() for claim in claims}
         if len(vms) > 1 and not grounds.is_shown_single(self._world, volume):
             message = f"No machine shows that volume {volume} is single-attach, so its VMs may all need it."
             next_step = (
@@ -174,7 +181,7 @@ class Steps:
             )
             raise Refused(message, code="may-be-shared", next_step=next_step)
 
-    def can_detach(self, attachments: list[Claim]) -> bool:
+    def can_detach(self, attachments: list[Claim[AttachmentRow]]) -> bool:
         """Whether `plan detach` would draft a plan for them."""
         try:
             self.of(self.unexports(self.of(("detach", claim) for claim in attachments)))

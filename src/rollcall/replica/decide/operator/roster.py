@@ -7,10 +7,10 @@ import msgspec
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
+from rollcall.model.rows import HostRow
 from rollcall.model.tables import make_row
 from rollcall.replica.decide.operator import order
 from rollcall.replica.decide.operator.common import Result
-from rollcall.replica.facts.fleet.rows import HostRow
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.rules.world import World
 

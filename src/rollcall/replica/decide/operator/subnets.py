@@ -3,11 +3,11 @@
 from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput, Refused
-from rollcall.model.tables import Row, make_row
+from rollcall.model.rows import SubnetRow
+from rollcall.model.tables import make_row
 from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
-from rollcall.replica.facts.fleet.rows import SubnetRow
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.world import World
@@ -49,35 +49,34 @@ def _summary(names: list[str]) -> Result:
     return f"Sealed {len(names)} subnets: {name_some(names)}", len(names)
 
 
-def _check_within(row: Row) -> None:
+def _check_within(row: SubnetRow) -> None:
     for word in ranges.listed(row, "gateway_ip"):
         canonical_ip(word)
     for word in ranges.listed(row, "allocation_pools"):
         if not (pool := ranges.pool(word)) or ranges.without([pool], ranges.extent(row)):
-            raise BadInput(f"{word!r} is not a pool of {row[2]}.", next_step="Write it as FIRST-LAST.")
+            raise BadInput(f"{word!r} is not a pool of {row.cidr}.", next_step="Write it as FIRST-LAST.")
 
 
 def add_subnet(world: World, what: requests.AddSubnet) -> Result:
     need_rebuild(world)
     topology = world.topology
     fields = {"subnet": what.subnet, "network": what.network, "cidr": what.cidr, "racks": " ".join(what.racks)}
-    row = make_row(
-        "subnets", fields | {"gateway_ip": " ".join(what.gateways), "allocation_pools": " ".join(what.pools)}
-    )
+    attributes = {"gateway_ip": " ".join(what.gateways), "allocation_pools": " ".join(what.pools)}
+    row = SubnetRow._make(make_row("subnets", fields | attributes))
     if topology.subnet(what.subnet) or what.subnet in world.claims.notes.subnet_numbers:
         raise Refused(f"Subnet id {what.subnet} is in use.", code="subnet-exists", next_step="Choose another id.")
     if unknown := [rack for rack in what.racks if rack not in topology.racks]:
         raise Refused(f"No agent is known in rack {unknown[0]}.", code="no-such-host")
-    new = ranges.parse_range(row[2])
-    if world.claims.notes.thorough and not ranges.without([ranges.span(row[2])], [ranges.MAPPED]):
+    new = ranges.parse_range(row.cidr)
+    if world.claims.notes.thorough and not ranges.without([ranges.span(row.cidr)], [ranges.MAPPED]):
         raise BadInput(f"{what.cidr} holds only IPv4-mapped addresses.", next_step="Write it as an IPv4 range.")
     _check_within(row)
     for other in filter(None, map(topology.subnet, topology.subnet_names())):
-        if other.row[1] == what.network and ranges.common(ranges.extent(other.row), ranges.extent(row)):
-            old = " ".join(ranges.listed(other.row, "cidrs")) or other.row[2]
+        if other.row.network == what.network and ranges.common(ranges.extent(other.row), ranges.extent(row)):
+            old = " ".join(ranges.listed(other.row, "cidrs")) or other.row.cidr
             message = f"{new} overlaps {old}, subnet {other.name} of the same network."
             raise Refused(message, code="subnet-overlaps", next_step="Choose another range.")
-    topology.map.added_subnets[what.subnet] = SubnetRow._make(row)
+    topology.map.added_subnets[what.subnet] = row
     topology.forget_subnet(what.subnet)
     world.claims.redescribed.add(what.subnet)
     world.state.sealed[what.subnet] = world.state.index

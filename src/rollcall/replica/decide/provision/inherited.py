@@ -56,7 +56,7 @@ def _has_foreign_binding(world: World, vm: str, own_after: int = 0) -> bool:
     """One that this history has not ordered in vain. It needs no old row, so history may drop any but the last."""
     claims, ordered_at = world.claims, world.state.own_bindings.get(vm, {})
     return not all(
-        own_after < ordered_at.get(each.row[1], inf) < claims.provenance("ips", each).log_index
+        own_after < ordered_at.get(each.row.ip, inf) < claims.provenance("ips", each).log_index
         for each in claims.bindings_to(proofs.port_id(vm), since=0, changed=True)
     )
 

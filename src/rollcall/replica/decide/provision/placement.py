@@ -287,7 +287,7 @@ class Placement:
         if job.request.ip:
             return job.request.ip
         subnet, spans = grant.subnet, grant.supply.spans
-        left = [binding.row[1] for binding in world.claims.bindings_to(proofs.port_id(job.request.vm))]
+        left = [binding.row.ip for binding in world.claims.bindings_to(proofs.port_id(job.request.vm))]
         for ip in filter(None, (job.ip, *left)):  # An earlier try or request may have bound one already.
             if ranges.holds(spans, ip) and not proofs.check_address(world, subnet, ip, job):
                 return ip

@@ -1,8 +1,8 @@
 """Two rows of the backup for one host or subnet become one that claims no more than both do, in any order."""
 
+from rollcall.model.rows import HostRow, SubnetRow
 from rollcall.model.tables import pack_attributes, unpack_attributes
 from rollcall.replica.facts.fleet import ranges
-from rollcall.replica.facts.fleet.rows import HostRow, SubnetRow
 
 NO_POOL = "none"  # It holds no address, whereas no value would allow any.
 

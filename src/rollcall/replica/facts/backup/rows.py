@@ -4,18 +4,20 @@ Its parts are indexed as they come, but no row of it can be read until all are i
 """
 
 from itertools import chain
+from typing import Any
 
 import msgspec
 import numpy as np
 
-from rollcall.model.tables import COLUMNS, Key, Row
+from rollcall.model.rows import TYPED, HostRow, SubnetRow
+from rollcall.model.tables import COLUMNS, Key
 from rollcall.replica import native
 from rollcall.replica.columns.column import Numbers
 from rollcall.replica.columns.index import Index
 from rollcall.replica.columns.intake import DISTINCT, ROWS_WITH, Intake, Parcel, Pick
 from rollcall.replica.columns.tables import Columns
-from rollcall.replica.facts.fleet.rows import HostRow, SubnetRow
 from rollcall.replica.facts.fleet.topology import Topology
+from rollcall.replica.facts.rows.claim import rows_by_table
 
 _HOLDERS = [Pick(DISTINCT, table, COLUMNS[table].index("host")) for table in ("vms", "ports", "volumes", "attachments")]
 _PICKS = Pick(ROWS_WITH, "hosts"), Pick(ROWS_WITH, "subnets"), *_HOLDERS
@@ -97,17 +99,19 @@ class Backup:
         """From a snapshot."""
         self.columns, self.telling, self.parts = columns, telling, parts
 
-    def find(self, table: str, key: Key) -> list[Row]:
+    @rows_by_table
+    def find(self, table: str, key: Key) -> list[Any]:
         """Sorted, because the backup's parts may arrive in any order. A volume's safer row comes first."""
-        found = sorted(set(self.columns.find(table, key)))
-        return sorted(found, key=lambda row: row[4] == "true") if table == "volumes" else found
+        found = sorted(map(TYPED[table], set(self.columns.find(table, key))))
+        return sorted(found, key=lambda row: row.multiattach == "true") if table == "volumes" else found
 
     def by_parent(self, table: str) -> Index:
         return self.columns.children[table]
 
-    def children(self, table: str, parent: str) -> list[Row]:
+    @rows_by_table
+    def children(self, table: str, parent: str) -> list[Any]:
         """A VM's ports or attachments, or a port's addresses."""
-        return sorted(found[1] for found in self.columns.look_up(table, (parent,), by_parent=True))
+        return sorted(TYPED[table](found[1]) for found in self.columns.look_up(table, (parent,), by_parent=True))
 
     def clear(self) -> None:
         known = self._topology.map

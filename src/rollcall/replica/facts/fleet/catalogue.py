@@ -4,8 +4,8 @@ from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable
 from typing import NamedTuple
 
+from rollcall.model.rows import SubnetRow
 from rollcall.replica.facts.fleet.names import take_some
-from rollcall.replica.facts.fleet.rows import SubnetRow
 from rollcall.replica.facts.fleet.state import Map
 
 

@@ -9,8 +9,8 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from rollcall.model.rows import HostRow
 from rollcall.replica.facts.fleet.names import Pairs
-from rollcall.replica.facts.fleet.rows import HostRow
 from rollcall.replica.facts.fleet.state import Source
 
 Fact = tuple[Pairs, str, str]

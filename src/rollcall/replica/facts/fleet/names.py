@@ -3,8 +3,8 @@
 from collections.abc import Iterator, Mapping
 from typing import TypeVar
 
+from rollcall.model.rows import HostRow
 from rollcall.model.tables import unpack_attributes
-from rollcall.replica.facts.fleet.rows import HostRow
 
 _NOTHING: Mapping[str, int] = {}
 T = TypeVar("T")

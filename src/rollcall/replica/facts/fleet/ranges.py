@@ -7,6 +7,7 @@ from functools import lru_cache
 
 from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip, pool_ends
 from rollcall.model.errors import BadInput
+from rollcall.model.rows import SubnetRow
 from rollcall.model.tables import Row, unpack_attributes
 
 Network = ipaddress.IPv4Network | ipaddress.IPv6Network
@@ -57,9 +58,9 @@ def _addresses(row: Row, *names: str) -> list[str]:
     return address_words(" ".join(listed(row, *names)))
 
 
-def extent(row: Row) -> list[range]:
+def extent(row: SubnetRow) -> list[range]:
     """Its range, and the further ones that a real network lists in `cidrs`."""
-    spans = [span(row[2])]
+    spans = [span(row.cidr)]
     for cidr in _addresses(row, "cidrs"):
         with suppress(ValueError):
             spans.append(span(cidr))
@@ -75,12 +76,12 @@ def pool(word: str) -> range:
     return range(first, last + 1)
 
 
-def pools(row: Row) -> list[range] | None:
+def pools(row: SubnetRow) -> list[range] | None:
     """None if the row names no pool."""
     return united(map(pool, words)) if (words := _addresses(row, "allocation_pools")) else None
 
 
-def gateways(row: Row) -> Iterator[str]:
+def gateways(row: SubnetRow) -> Iterator[str]:
     for word in _addresses(row, *GATEWAYS):
         with suppress(BadInput):
             yield canonical_ip(word.partition("/")[0])

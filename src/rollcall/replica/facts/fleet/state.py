@@ -5,9 +5,8 @@ from typing import Literal
 import msgspec
 
 from rollcall.model.protocol.agent import Hello, Order, Report
-from rollcall.model.tables import Row
+from rollcall.model.rows import HostRow, SubnetRow, VmRow
 from rollcall.model.travellers import Traveller
-from rollcall.replica.facts.fleet.rows import HostRow, SubnetRow
 from rollcall.replica.facts.rows.state import Provenance
 
 
@@ -165,7 +164,7 @@ class Map(msgspec.Struct):
     backup_subnets: dict[str, SubnetRow] = {}
     usage: dict[int, tuple[int, int, int]] = {}  # source -> VMs, vcpus, RAM
     backup_holders: dict[str, None] = {}  # Hosts of the backup's VMs that its list of hosts lacked when they came.
-    unsure_vms: dict[str, list[Row]] = {}  # By VM: its current rows that say `unsure`.
+    unsure_vms: dict[str, list[VmRow]] = {}  # By VM: its current rows that say `unsure`.
     displaced: dict[str, list[Displaced]] = {}  # By host.
     stand_ins: dict[int, None] = {}  # Sources that began while another machine of their host was silent.
     volume_hosts: dict[str, None] = {}  # Those that have ever reported a volume,

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import chain, filterfalse
 
+from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
 from rollcall.model.tables import KINDS, MAX_RENUMBERED, Row, gathered, make_row, row_fields, unpack_attributes
 from rollcall.replica.facts.backup.contradictions import safer_host, safer_subnet
 from rollcall.replica.facts.bounded import remember
@@ -17,7 +18,6 @@ from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Catalogue, Subnet, describe
 from rollcall.replica.facts.fleet.host import Host, KnownFrom, take_first
 from rollcall.replica.facts.fleet.names import Names, Pairs
-from rollcall.replica.facts.fleet.rows import HostRow, LinkRow, SubnetRow
 from rollcall.replica.facts.fleet.state import Map, Source
 from rollcall.replica.facts.rows.summary import Summary, decode_subnets
 from rollcall.replica.facts.state import State
@@ -194,7 +194,7 @@ class Topology:
             *_, vcpus, ram_mb, _power, _attributes = row
             self._use(source, -1, -int(vcpus or 0), -int(ram_mb or 0))
             if unsure_of(row):
-                self._doubt_vm(row, -1)
+                self._doubt_vm(VmRow._make(row), -1)
 
     def take_backup(self, hosts: list[HostRow], holders: list[str], subnets: list[SubnetRow]) -> None:
         """What some of the backup's parts say. `holders` are the hosts that its other rows name."""
@@ -443,9 +443,9 @@ class Topology:
         earlier = self.map.pulled_before_roster.get(name)
         return earlier is not None and not self.cables(name) and not set(self.pulled_from(name)) <= set(earlier)
 
-    def _doubt_vm(self, row: Row, change: int) -> None:
+    def _doubt_vm(self, row: VmRow, change: int) -> None:
         """A row of vms that is unsure of something has come (1) or ended (-1)."""
-        rows = self.map.unsure_vms.setdefault(row[0], [])
+        rows = self.map.unsure_vms.setdefault(row.vm, [])
         if change > 0:
             rows.append(row)
         elif row in rows:
@@ -453,14 +453,14 @@ class Topology:
         else:
             change = 0
         if not rows:
-            del self.map.unsure_vms[row[0]]
+            del self.map.unsure_vms[row.vm]
         self._count_guest(row, change)
-        self.touch(row[1])
-        self.dirty_racks.add(self.record(row[1]).rack)
+        self.touch(row.host)
+        self.dirty_racks.add(self.record(row.host).rack)
 
-    def _count_guest(self, row: Row, change: int) -> None:
+    def _count_guest(self, row: VmRow, change: int) -> None:
         for table in unsure_of(row):
-            self.unsure_guests.count(row[1], table, change)
+            self.unsure_guests.count(row.host, table, change)
 
     def _report_subnets(self, source: Source, packed: bytes) -> list[SubnetRow]:
         """A rack's hypervisors all say the same, so what they say is read once."""

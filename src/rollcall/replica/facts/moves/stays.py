@@ -15,7 +15,7 @@ from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.moves.state import Itinerary, Stay
 from rollcall.replica.facts.proofs import NO_PROOF
 from rollcall.replica.facts.requests import terms
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.state import Provenance
 from rollcall.replica.rules.moves import flights
 
@@ -301,7 +301,7 @@ def retired_holders(facts: Facts, vm: str) -> dict[str, int]:
     if not (retired := facts.state.map.retired):
         return {}
     hosts = [c.source.host for c in facts.claims.find("vms", (vm,)) if c.ending and c.ending.why == "retired"]
-    listed = (row[1] for row in facts.backup.find("vms", (vm,)) if row[1] in retired)
+    listed = (row.host for row in facts.backup.find("vms", (vm,)) if row.host in retired)
     hosts += [host for host in listed if not has_reported(facts, host)]
     return {host: retired[host] for host in hosts if host in retired}
 

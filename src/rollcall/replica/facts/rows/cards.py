@@ -4,13 +4,15 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from rollcall.model.rows import IpRow
 from rollcall.model.tables import COLUMNS, unpack_attributes
 from rollcall.replica.columns.column import Numbers, view
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.rows.chains import Flags
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
-from rollcall.replica.facts.rows.reported import BINDING, CURRENT, Claim
+from rollcall.replica.facts.rows.reported import BINDING, CURRENT
 
 _MAC, _ATTRIBUTES = COLUMNS["ports"].index("mac"), len(COLUMNS["ips"])
 
@@ -20,16 +22,16 @@ def named(attributes: str) -> str:
     return unpack_attributes(attributes).get("mac", "").lower()
 
 
-def strange(claims: Claims, rows: list[Claim]) -> list[Claim]:
+def strange(claims: Claims, rows: list[Claim[IpRow]]) -> list[Claim[IpRow]]:
     """Of an address's rows, the bindings to a card that is known to be none of its holders'."""
     current = [claim for claim in rows if not claim.ending]
-    if not (bound := [c for c in current if c.role == "binding" and not c.row[2] and named(c.row[-1])]):
+    if not (bound := [c for c in current if c.role == "binding" and not c.row.port and named(c.row.attributes)]):
         return []
     own = {mac for claim in current if claim.role == "claim" for mac in _macs(claims, claim)}
-    return [binding for binding in bound if named(binding.row[-1]) not in own] if own and "" not in own else []
+    return [binding for binding in bound if named(binding.row.attributes) not in own] if own and "" not in own else []
 
 
-def _macs(claims: Claims, holder: Claim) -> list[str]:
+def _macs(claims: Claims, holder: Claim[IpRow]) -> list[str]:
     ports = claims.current("ports", holder.row[2:3])
     return [port.row[_MAC].lower() for port in ports if port.source is holder.source] or [""]
 

@@ -73,7 +73,7 @@ def _end_guests_claims(facts: Facts, source: Source, saved: SavedReport) -> None
     ended: dict[Ending, list[Row]] = {}
     for port in dict.fromkeys(row[0] for row in blocks.decode(left, ("ports",)).get("ports", ())):
         own = [claim for claim in claims.find("ports", (port,)) if claim.source is source]
-        endings = [c.ending for c in own if c.row[2] and c.ending and c.ending.log_index == index]
+        endings = [c.ending for c in own if c.row.vm and c.ending and c.ending.log_index == index]
         if endings and all(claim.ending for claim in own):
             rows = dict.fromkeys(c.row for c in claims.bindings_to(port, since=index - 1) if c.source is source)
             ended.setdefault(endings[-1], []).extend(rows)

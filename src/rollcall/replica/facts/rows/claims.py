@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence, Set
 
 import numpy as np
 
+from rollcall.model.rows import IpRow
 from rollcall.model.tables import COLUMNS, Key, Row, Tables
 from rollcall.replica import native
 from rollcall.replica.columns.column import Column, Numbers, view
@@ -21,6 +22,7 @@ from rollcall.replica.columns.watch import Watch
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.rows import summary
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.compaction import Compaction
 from rollcall.replica.facts.rows.reported import (
     BINDING,
@@ -31,7 +33,6 @@ from rollcall.replica.facts.rows.reported import (
     JUDGED,
     SUBNET_CELLS,
     UNBOUND,
-    Claim,
     Notes,
     Reported,
 )
@@ -235,8 +236,8 @@ class Claims(Reported):
             self._after(table, ending).add(row[: len(INDEXED[table])])
         self._topology.take_back(source, table, row)
         if table == "subnets":
-            self.redescribed.add(row[0])
-            self._register(row[0])
+            self.redescribed.add(row.subnet)
+            self._register(row.subnet)
         elif table == "ips" and claim.role == "claim":
             self.unclaimed.add((self.subnet[claim.number], source.id))
 
@@ -300,7 +301,7 @@ class Claims(Reported):
         for hashed in names.hashes:  # A row's company may have the other id.
             self.watched_keys.sift(("volumes", "attachments"), hashed)
 
-    def await_registrar(self, claims: list[Claim], waiting: bool) -> None:
+    def await_registrar(self, claims: list[Claim[IpRow]], waiting: bool) -> None:
         """Only a claim that still waits for its registrar's report may be matched with a binding unseen."""
         for claim in claims:
             self.role[claim.number] = UNBOUND if waiting else CLAIM

@@ -13,7 +13,8 @@ from rollcall.model.tables import COLUMNS, Key, row_key
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.proofs import NO_PROOF
-from rollcall.replica.facts.rows.reported import JUDGED, Claim, Reported, last_mention
+from rollcall.replica.facts.rows.claim import Claim, last_mention
+from rollcall.replica.facts.rows.reported import JUDGED, Reported
 
 
 def _name(table: str, key: Key) -> int:

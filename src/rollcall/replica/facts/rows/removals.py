@@ -12,8 +12,8 @@ from rollcall.replica.columns.index import Index
 from rollcall.replica.columns.intake import Intake
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
-from rollcall.replica.facts.rows.reported import Claim
 from rollcall.replica.facts.rows.state import Ending
 
 BULK_BYTES = 100_000  # Uncompressed. Columns cost about as much to set up as 2,000 rows do to decode.

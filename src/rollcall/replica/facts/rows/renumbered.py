@@ -6,16 +6,18 @@ a hold. Earlier agents list nothing as `renumbered`, so their reports in a log m
 
 from collections.abc import Collection
 
+from rollcall.model.rows import IpRow
 from rollcall.model.tables import row_fields, unpack_attributes
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows import cards
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
-from rollcall.replica.facts.rows.reported import CLAIM, WITNESS, Claim
+from rollcall.replica.facts.rows.reported import CLAIM, WITNESS
 
 
-def is_outdated(claim: Claim) -> bool:
+def is_outdated(claim: Claim[IpRow]) -> bool:
     """Whether its host claims the address, though the row counts only as a hold."""
-    return claim.role == "witness" and "witness" not in unpack_attributes(claim.row[-1])
+    return claim.role == "witness" and "witness" not in unpack_attributes(claim.row.attributes)
 
 
 def recast(facts: Facts) -> None:

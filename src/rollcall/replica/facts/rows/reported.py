@@ -3,17 +3,19 @@
 from collections.abc import Iterable
 from itertools import chain
 from math import inf
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 import numpy as np
 
-from rollcall.model.tables import COLUMNS, Key, Row, Tables
+from rollcall.model.rows import TYPED, ExportRow, IpRow
+from rollcall.model.tables import COLUMNS, Key, Tables
 from rollcall.replica import native
 from rollcall.replica.columns.column import Column, Numbers, view
 from rollcall.replica.columns.index import Index
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.rows.claim import Claim, claims_by_table
 from rollcall.replica.facts.rows.origins import Origins
 from rollcall.replica.facts.rows.state import Ending, Provenance
 from rollcall.replica.facts.rows.volume_names import BY_VOLUME, VolumeNames
@@ -26,19 +28,6 @@ JUDGED = ("vms", "ports", "ips", "volumes", "attachments")
 CLAIM, UNBOUND, BINDING, WITNESS = 0, 1, 2, 3
 SUBNET_CELLS = 4  # Of the kernel's `Subnet`.
 _ROLE_NAMES: tuple[Literal["claim", "binding", "witness"], ...] = ("claim", "claim", "binding", "witness")
-
-
-class Claim(NamedTuple):
-    number: int
-    row: Row
-    source: Source
-    role: Literal["claim", "binding", "witness"]
-    ending: Ending | None
-
-
-def last_mention(rows: list[Claim]) -> int:
-    """The log position at which the last of these ended, or 0."""
-    return max((claim.ending.log_index for claim in rows if claim.ending), default=0)
 
 
 class Notes(msgspec.Struct):
@@ -79,6 +68,7 @@ class Reported:
         self._not_current = {table: int(np.count_nonzero(view(status))) for table, status in self.status.items()}
         self.subnet, self.role = columns.stamps["ips"]["subnet"], columns.stamps["ips"]["role"]
 
+    @claims_by_table
     def find(self, table: str, key: Key) -> list[Claim]:
         """Current and ended rows that begin with `key`, oldest first. For a volume, those under any of its ids."""
         if key[0] in self.names.groups and table in BY_VOLUME:
@@ -87,30 +77,32 @@ class Reported:
         return self._find(table, key)
 
     def _find(self, table: str, key: Key, by_parent: bool = False) -> list[Claim]:
-        sources, ending = self._state.sources, self.notes.endings[table].get
+        sources, ending, typed = self._state.sources, self.notes.endings[table].get, TYPED[table]
         return [
-            Claim(number, row, sources[source], _ROLE_NAMES[role], ending(number))
+            Claim(number, typed(row), sources[source], _ROLE_NAMES[role], ending(number))
             for number, row, source, role in self.columns.look_up(table, key, by_parent)
         ]
 
+    @claims_by_table
     def current(self, table: str, key: Key) -> list[Claim]:
         return [claim for claim in self.find(table, key) if not claim.ending]
 
+    @claims_by_table
     def children_of(self, table: str, parent: str) -> list[Claim]:
         """A VM's ports or attachments, or a port's claims on addresses; ended ones too."""
         return [claim for claim in self._find(table, (parent,), by_parent=True) if claim.role == "claim"]
 
-    def held_for(self, port: str) -> list[Claim]:
+    def held_for(self, port: str) -> list[Claim[IpRow]]:
         """The addresses that it may have, by a witness's word; ended ones too."""
         return [claim for claim in self._find("ips", (port,), by_parent=True) if claim.role == "witness"]
 
-    def bindings_to(self, port: str, since: float = inf, *, changed: bool = False) -> list[Claim]:
+    def bindings_to(self, port: str, since: float = inf, *, changed: bool = False) -> list[Claim[IpRow]]:
         """The current ones, and those that were removed after this log position, or on request `changed` after it."""
         rows = (claim for claim in self._find("ips", (port,), by_parent=True) if claim.role == "binding")
         recent = (c for c in rows if not c.ending or c.ending.log_index > since)
         return [c for c in recent if changed or not c.ending or c.ending.why != "changed"]
 
-    def unused_exports(self) -> list[Claim]:
+    def unused_exports(self) -> list[Claim[ExportRow]]:
         """Current ones whose client reports no attachment of the volume. This scans both tables."""
         attached, exports = (
             np.flatnonzero(view(self.status[table]) == CURRENT) for table in ("attachments", "exports")
@@ -118,6 +110,7 @@ class Reported:
         used = Index.of(self.columns.hashes("attachments", (0, 2), attached))
         return self.at("exports", exports[used.newest(self.columns.hashes("exports", (0, 2), exports)) < 0].tolist())
 
+    @claims_by_table
     def at(self, table: str, numbers: Iterable[int]) -> list[Claim]:
         """Forgotten rows are left out."""
         status, endings, sources = self.status[table].cells, self.notes.endings[table], self._state.sources
@@ -125,9 +118,10 @@ class Reported:
         kept = [number for number in numbers if status[number] != FORGOTTEN]
         return [
             Claim(n, row, sources[source[n]], _ROLE_NAMES[role[n]] if cast else "claim", endings.get(n))
-            for n, row in zip(kept, self.columns.rows(table, kept), strict=True)
+            for n, row in zip(kept, map(TYPED[table], self.columns.rows(table, kept)), strict=True)
         ]
 
+    @claims_by_table
     def alike(self, table: str, numbers: Iterable[int]) -> list[Claim]:
         """These rows and all others with the same first column or address, and perhaps more. Oldest first for each."""
         index = self.columns.index[table]

@@ -2,9 +2,9 @@
 
 import msgspec
 
+from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
 from rollcall.model.tables import VALUE_SEPARATOR, Row
 from rollcall.replica.columns.intake import COUNT, DISTINCT, ROWS_WITH, SUM, TALLY, Pick
-from rollcall.replica.facts.fleet.rows import HostRow, LinkRow, SubnetRow
 
 _NO_ROWS = msgspec.Raw(msgspec.msgpack.encode([]))
 
@@ -17,7 +17,7 @@ class Summary(msgspec.Struct, array_like=True, gc=False):
     vms: int = 0
     vcpus: int = 0
     ram_mb: int = 0
-    unsure_vms: tuple[Row, ...] = ()  # And any others that have that word among their attributes.
+    unsure_vms: tuple[VmRow, ...] = ()  # And any others that have that word among their attributes.
     migrating: tuple[Row, ...] = ()
     tallies: bytes = b""  # The kernel's `SubnetTally` for each subnet in which it has addresses.
 

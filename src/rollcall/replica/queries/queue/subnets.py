@@ -19,7 +19,7 @@ def subnet_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueIt
             orphans.setdefault(subnet.registrar, []).append(subnet.name)
         if subnet.contradicted:
             rows = sorted(world.state.map.reported_subnets[subnet.name])
-            evidence = [f"network {row[1]}, range {row[2]}, registrar {row[4] or 'none'}" for row in rows]
+            evidence = [f"network {row.network}, range {row.cidr}, registrar {row.registrar or 'none'}" for row in rows]
             title = f"Agents describe subnet {subnet.name} differently"
             item = make_item(
                 "subnet-conflict", subnet.name, title, evidence, [command("explain", "subnet", subnet.name)]

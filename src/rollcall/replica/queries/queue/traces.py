@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import islice
 
 from rollcall.model.views import QueueItem, ScopeView
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries import leftovers, plans
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
 from rollcall.replica.rules.moves import traced, traces
@@ -44,8 +44,8 @@ def _describe(world: World, trace: Claim) -> str:
     if trace.ending:
         return f"{trace.source.host} has only just unbound {trace.row[1]}, and a roll call is under way"
     if trace.role == "binding":
-        return f"{trace.source.host} binds {trace.row[1]} to its port {trace.row[2]}"
-    served = f"{trace.source.host} serves its volume {trace.row[0]} to {trace.row[2]}"
+        return f"{trace.source.host} binds {trace.row.ip} to its port {trace.row.port}"
+    served = f"{trace.source.host} serves its volume {trace.row.volume} to {trace.row.client}"
     if traces.is_unexplained(world, trace):
         return f"{served}, which has not attached it"
     return f"{served}. Another VM has attached it there since, so no plan removes that export: use `abandon`"

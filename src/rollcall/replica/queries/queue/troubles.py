@@ -9,7 +9,8 @@ from rollcall.model.tables import Key, Row
 from rollcall.model.views import QueueItem, ScopeView
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.rows import cards
-from rollcall.replica.facts.rows.reported import JUDGED, Claim
+from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import conflicts, plans, readings
 from rollcall.replica.queries.conflicts import Cause
 from rollcall.replica.queries.lookups import Lookups
@@ -143,7 +144,9 @@ def _first_sides(world: World, cause: Cause) -> list[str]:
     sides = list(dict.fromkeys([*filter(None, likely), *cause.sides]))
     if cause.table == "vms":
         sides.sort(
-            key=lambda side: min((each.row[6] == "stopped", each.row[6] != "running") for each in cause.sides[side])
+            key=lambda side: min(
+                (each.row.power == "stopped", each.row.power != "running") for each in cause.sides[side]
+            )
         )
     return sides[:MOST_SIDES]
 
@@ -179,7 +182,7 @@ def _between_hosts(world: World, table: str, key: Key) -> list[str]:
 
 
 def _vm(rows: Lookups, vm: str) -> str:
-    name = next((claim.row[2] for claim in rows.current("vms", (vm,))), "")
+    name = next((claim.row.name for claim in rows.current("vms", (vm,))), "")
     return f"VM {vm} ({name})" if name else f"VM {vm}"
 
 
@@ -196,23 +199,24 @@ def _conflict_title(rows: Lookups, table: str, key: Key, sides: int) -> str:
 def _describe(rows: Lookups, table: str, claim: Claim) -> str:
     row, host = claim.row, claim.source.host + ("" if claim.source.reachable else ", which does not answer,")
     if table == "vms":
-        return f"{host} has it, {row[6] or 'in an unknown state'}."
+        return f"{host} has it, {row.power or 'in an unknown state'}."
     if table == "ips" and claim.role == "binding":
-        return f"The registrar {host} binds it to {f'port {row[2]}' if row[2] else f'card {cards.named(row[-1])}'}."
+        holder = f"port {row.port}" if row.port else f"card {cards.named(row.attributes)}"
+        return f"The registrar {host} binds it to {holder}."
     if table == "ips":
-        vm = next((port.row[2] for port in rows.current("ports", (row[2],))), "")
-        return f"{host} has it on port {row[2]}" + (f", of {_vm(rows, vm)}." if vm else ".")
+        vm = next((port.row.vm for port in rows.current("ports", (row.port,))), "")
+        return f"{host} has it on port {row.port}" + (f", of {_vm(rows, vm)}." if vm else ".")
     if table == "volumes" and len(rows.current(table, row[:1])) < 2:
-        return f"{host} has it attached to {_vm(rows, row[1])}."
+        return f"{host} has it attached to {_vm(rows, row.vm)}."
     return f"{host} has it."
 
 
 def _in_the_backup(world: World, table: str, key: Key) -> list[str]:
     """It decides nothing, but says which side is the older one."""
     if table == "volumes":
-        places = [f"attached to VM {row[1]}" for row in world.backup.find("attachments", key)]
+        places = [f"attached to VM {row.vm}" for row in world.backup.find("attachments", key)]
     elif table == "ips":
-        places = [f"on port {row[2]}" for row in world.backup.find(table, key) if row[2]]
+        places = [f"on port {row.port}" for row in world.backup.find(table, key) if row.port]
     else:
         places = [f"on {row[HOST_COLUMN[table]]}" for row in world.backup.find(table, key)]
     return [f"The backup has it {some(places)}."] if places else []

@@ -24,9 +24,11 @@ def leftover_items(world: World) -> Iterator[QueueItem]:
     bindings, exports = leftovers.bindings(world, addresses), leftovers.exports(rows)
     if bindings or exports:
         evidence = [
-            f"{claim.source.host} binds {claim.row[1]} to the absent port {claim.row[2]}" for claim in bindings[:3]
+            f"{claim.source.host} binds {claim.row.ip} to the absent port {claim.row.port}" for claim in bindings[:3]
         ]
-        evidence += [f"{claim.source.host} serves {claim.row[0]} to {claim.row[2]}, unused" for claim in exports[:3]]
+        evidence += [
+            f"{claim.source.host} serves {claim.row.volume} to {claim.row.client}, unused" for claim in exports[:3]
+        ]
         fixed = sum(not steps.can_make("unbind", each) for each in bindings)
         fixed += sum(not steps.can_make("unexport", each) for each in exports)
         advice, commands = "The plan removes these records.", [command("plan", "leftovers", "--out", "leftovers.json")]
@@ -38,6 +40,6 @@ def leftover_items(world: World) -> Iterator[QueueItem]:
         else:
             advice += f"{' The plan removes the rest.' * bool(fixed)} It touches no VM and no data."
         evidence = [f"{line}." for line in evidence] + [advice]
-        kinds = {"address bindings": bindings, "volume exports": exports}
-        title = "Left over: " + ", ".join(f"{kind} ({len(found):,})" for kind, found in kinds.items() if found)
+        kinds = {"address bindings": len(bindings), "volume exports": len(exports)}
+        title = "Left over: " + ", ".join(f"{kind} ({found:,})" for kind, found in kinds.items() if found)
         yield make_item("leftovers", "", title, evidence, commands)

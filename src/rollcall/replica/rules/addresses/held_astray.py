@@ -6,10 +6,11 @@ They are taken on the port's network too, and their subnet is a neighbour there.
 from collections import defaultdict
 from collections.abc import Iterable
 
+from rollcall.model.rows import IpRow
 from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.replica.facts.fleet.topology import Topology
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
-from rollcall.replica.facts.rows.reported import Claim
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses import crossings
 
@@ -24,7 +25,7 @@ class HeldAstray:
         self._old_rows = claims.numbering, claims.made_holds  # and what would make it look again.
         self._basis: object = None
 
-    def find(self, networks: Iterable[str], ip: str) -> list[Claim]:
+    def find(self, networks: Iterable[str], ip: str) -> list[Claim[IpRow]]:
         """Ended ones too. It is exact, although what is kept only grows: replicas ask at different times."""
         claims, found = self._claims, list[Claim]()
         if not claims.notes.across:
@@ -34,7 +35,7 @@ class HeldAstray:
             if names := self._strays_on(network):
                 for name in crossings.subnets_with([claims.columns], names, ip):
                     held = (each for each in claims.find("ips", (name, ip)) if each.role == "witness")
-                    found += [each for each in held if self._is_on(network, each.row[2])]
+                    found += [each for each in held if self._is_on(network, each.row.port)]
         return found
 
     def candidates(self, network: str) -> set[str]:
@@ -46,14 +47,14 @@ class HeldAstray:
         """Whether a port there holds an address under this subnet now. It is exact as well."""
         claims, example = self._claims, self._examples.pop((name, place), None)
         held = (each.row[2:3] for each in claims.current("ips", example) if each.role == "witness") if example else ()
-        if not any(port.row[3] == place[0] for key in held if key[0] for port in claims.current("ports", key)):
+        if not any(port.row.network == place[0] for key in held if key[0] for port in claims.current("ports", key)):
             example = crossings.held_on(claims, name, place)
         if example:
             self._examples[name, place] = example
         return bool(example)
 
     def _is_on(self, network: str, port: str) -> bool:
-        return bool(port) and any(each.row[3] == network for each in self._claims.find("ports", (port,)))
+        return bool(port) and any(each.row.network == network for each in self._claims.find("ports", (port,)))
 
     def _refresh(self) -> None:
         claims = self._claims

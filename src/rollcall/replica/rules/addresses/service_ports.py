@@ -16,7 +16,7 @@ def may_be_unseen(world: World, registrar: str) -> bool:
 
 def _runs_dnsmasq(world: World, name: str) -> bool:
     row = world.topology.hosts[name].row
-    return "omits" in row[-1] and unpack_attributes(row[-1]).get("omits") == "service-ports"
+    return "omits" in row.attributes and unpack_attributes(row.attributes).get("omits") == "service-ports"
 
 
 def _may_have_some(world: World, name: str) -> bool:

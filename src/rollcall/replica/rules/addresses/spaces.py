@@ -13,14 +13,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from rollcall.model.tables import ANY_SUBNET, Key, Row
+from rollcall.model.rows import IpRow, SubnetRow
+from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.replica.facts.backup.rows import Backup
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
-from rollcall.replica.facts.fleet.rows import SubnetRow
 from rollcall.replica.facts.fleet.topology import Topology
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
-from rollcall.replica.facts.rows.reported import Claim
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses import crossings
 from rollcall.replica.rules.addresses.crossings import Place
@@ -71,7 +71,7 @@ class Spaces:
         self._start()
 
     def _start(self) -> None:
-        self._rows: dict[str, Row] = {}  # Of the subnets that are not loose.
+        self._rows: dict[str, SubnetRow] = {}  # Of the subnets that are not loose.
         self._on = defaultdict[str, set[str]](set)  # Those, by network.
         self._loose: set[str] = set()
         self._pairs: dict[str, set[tuple[str, str]]] = {}  # By network.
@@ -121,14 +121,14 @@ class Spaces:
             keys = claims.touched["ips"] | claims.calmed["ips"]
             claims.touched["ips"].update(other for key in keys for other in self._twins(key))
 
-    def _stated(self, name: str) -> Row | None:
+    def _stated(self, name: str) -> SubnetRow | None:
         subnet = self._topology.subnet(name)
-        return subnet.row if subnet and subnet.row[1] else None
+        return subnet.row if subnet and subnet.row.network else None
 
-    def _describe(self, name: str, new: Row | None) -> list[str]:
+    def _describe(self, name: str, new: SubnetRow | None) -> list[str]:
         """Returns the networks whose pairs may have changed."""
         old = self._rows.get(name)
-        networks = [row[1] for row in (old, new) if row]
+        networks = [row.network for row in (old, new) if row]
         for key in (("", name), *((network, "") for network in networks)):
             self._gateways.pop(key, None)
         if not new:
@@ -139,9 +139,9 @@ class Spaces:
         if old == new:
             return []
         if old:
-            self._on[old[1]].discard(name)
+            self._on[old.network].discard(name)
         self._rows[name] = new
-        self._on[new[1]].add(name)
+        self._on[new.network].add(name)
         self._mates.clear()
         self._loose.discard(name)
         return networks
@@ -208,14 +208,17 @@ class Spaces:
         whole = [ranges.WHOLE[ranges.version(key[1])]]
         return bool(ranges.common(*[*stated, whole, whole][:2]))
 
-    def _port_networks(self, claim: Claim) -> set[str]:
-        ports = self._claims.current("ports", (claim.row[2],)) if claim.role == "claim" else ()
-        return {port.row[3] for port in ports if port.row[3]}
+    def _port_networks(self, claim: Claim[IpRow]) -> set[str]:
+        ports = self._claims.current("ports", (claim.row.port,)) if claim.role == "claim" else ()
+        return {port.row.network for port in ports if port.row.network}
 
-    def _networks(self, name: str, claims: Iterable[Claim]) -> set[str]:
+    def _networks(self, name: str, claims: Iterable[Claim[IpRow]]) -> set[str]:
         """Where a port and its subnet's row disagree, the address is on both networks."""
         stated = self._rows.get(name)
-        return {stated[1] if stated else "", *(each for claim in claims for each in self._port_networks(claim))} - {""}
+        return {
+            stated.network if stated else "",
+            *(each for claim in claims for each in self._port_networks(claim)),
+        } - {""}
 
     def named(self) -> set[str]:
         """Every subnet that a row of ips has, in a report or in the backup."""
@@ -236,15 +239,15 @@ class Spaces:
             else set()
         )
 
-    def rivals(self, key: Key) -> list[Claim]:
+    def rivals(self, key: Key) -> list[Claim[IpRow]]:
         """The current claims and bindings of this same address, on its network, under other subnets' ids."""
         return [claim for claim in self._in_partners(key) if claim.role != "witness"]
 
-    def elsewhere(self, key: Key) -> list[Claim]:
+    def elsewhere(self, key: Key) -> list[Claim[IpRow]]:
         """Every current row that may be of this same address under another id: witnesses and `ANY_SUBNET` too."""
         return self._in_partners(key) + self._claims.current("ips", (ANY_SUBNET, key[1]))
 
-    def _in_partners(self, key: Key) -> list[Claim]:
+    def _in_partners(self, key: Key) -> list[Claim[IpRow]]:
         if key[0] not in self._partners:
             return []
         networks = self._networks(key[0], self._claims.current("ips", key))
@@ -252,18 +255,21 @@ class Spaces:
         return [
             claim
             for claim in found
-            if any(self._must_pair(key, claim.row[0], on) for on in self._networks(claim.row[0], [claim]) & networks)
+            if any(
+                self._must_pair(key, claim.row.subnet, on)
+                for on in self._networks(claim.row.subnet, [claim]) & networks
+            )
         ]
 
-    def clash(self, key: Key, claims: list[Claim]) -> Key | None:
+    def clash(self, key: Key, claims: list[Claim[IpRow]]) -> Key | None:
         """The root of the conflict, if a rival gives the address of these current claims to another port."""
         rivals = self.rivals(key)
         (self._met.add if rivals else self._met.discard)(key)
         if not (rivals and claims):
             return None
         holders = claims + [claim for claim in rivals if claim.role == "claim"]
-        ports = {claim.row[2] for claim in holders} | {claim.row[2] for claim in rivals if claim.row[2]}
-        if len(ports) < 2 or all(claim.row[4] == "true" for claim in holders):
+        ports = {claim.row.port for claim in holders} | {claim.row.port for claim in rivals if claim.row.port}
+        if len(ports) < 2 or all(claim.row.shared == "true" for claim in holders):
             return None
         return min(claim.row[:2] for claim in holders)
 
@@ -380,7 +386,7 @@ class Spaces:
 
     def _neighbours_on(self, network: str, subnet: Subnet, others: Iterable[str]) -> list[Neighbour]:
         """Among these, and those that only the backup's ports put there."""
-        place = network, version = network, ranges.version(subnet.row[2])
+        place = network, version = network, ranges.version(subnet.row.cidr)
         listed = {name for name, each in self._listed.get(network, ()) if each == version} - self._on[network]
         found = []
         for name in sorted(listed.union(others)):
@@ -451,20 +457,20 @@ class Spaces:
         finally:
             self._holders = None
 
-    def may_share(self, subnet: Subnet, name: str, reported: list[Claim], listed: list[Row]) -> bool:
+    def may_share(self, subnet: Subnet, name: str, reported: list[Claim[IpRow]], listed: list[IpRow]) -> bool:
         """For one address's rows under the id of one of the subnet's `namers`."""
         networks = self.networks(subnet)
         return not networks or any(self._may_be_on(network, name, reported, listed) for network in networks)
 
-    def _may_be_on(self, network: str, name: str, reported: list[Claim], listed: list[Row]) -> bool:
+    def _may_be_on(self, network: str, name: str, reported: list[Claim[IpRow]], listed: list[IpRow]) -> bool:
         claims, backup = self._claims, self._backup
         if name == ANY_SUBNET:
             return True
         if stated := self._rows.get(name):
             ports = [p.row for each in reported if each.role == "claim" for p in claims.find("ports", each.row[2:3])]
-            if any((name, ranges.version(row[1])) in self._listed.get(network, ()) for row in listed):
+            if any((name, ranges.version(row.ip)) in self._listed.get(network, ()) for row in listed):
                 ports += [port for row in listed for port in backup.find("ports", row[2:3])]
-            return stated[1] == network or any(port[3] == network for port in ports)
+            return stated.network == network or any(port.network == network for port in ports)
         # Only its port can show that a loose subnet's address is elsewhere.
         found = [
             [each.row for each in claims.find("ports", c.row[2:3])] or backup.find("ports", c.row[2:3])
@@ -473,7 +479,7 @@ class Spaces:
         found += [
             backup.find("ports", row[2:3]) + [each.row for each in claims.find("ports", row[2:3])] for row in listed
         ]
-        return any(not ports or any(port[3] in ("", network) for port in ports) for ports in found)
+        return any(not ports or any(port.network in ("", network) for port in ports) for ports in found)
 
     def descriptions(self, name: str) -> list[list[SubnetRow]]:
         """Every row of the subnet, by kind of source, the most trusted first."""
@@ -483,11 +489,11 @@ class Spaces:
 
     def allocatable(self, subnet: Subnet) -> list[range]:
         """Its range, within its allocation pools if any source states some. Most agents cannot see those."""
-        spans = [ranges.usable(subnet.row[2])]
-        if ranges.version(subnet.row[2]) == 6:
+        spans = [ranges.usable(subnet.row.cidr)]
+        if ranges.version(subnet.row.cidr) == 6:
             spans = ranges.without(spans, [ranges.MAPPED])
         for rows in self.descriptions(subnet.name):
-            if stated := [pools for row in rows if row[-1] and (pools := ranges.pools(row)) is not None]:
+            if stated := [pools for row in rows if row.attributes and (pools := ranges.pools(row)) is not None]:
                 for pools in stated:
                     spans = ranges.common(spans, pools)
                 break
@@ -496,10 +502,10 @@ class Spaces:
     def gateways(self, name: str) -> frozenset[str]:
         """All that any source has named as a gateway on this subnet's network."""
         stated = self._rows.get(name)
-        key = (stated[1], "") if stated else ("", name)
+        key = (stated.network, "") if stated else ("", name)
         if (found := self._gateways.get(key)) is None:
-            names, former = self._on[stated[1]] if stated else (name,), self._state.map.former_gateways
-            rows = (row for each in names for kind in self.descriptions(each) for row in kind if row[-1])
+            names, former = self._on[stated.network] if stated else (name,), self._state.map.former_gateways
+            rows = (row for each in names for kind in self.descriptions(each) for row in kind if row.attributes)
             found = frozenset[str]().union(*map(ranges.gateways, rows), *(former.get(each, ()) for each in names))
             if stated or name in self._loose:
                 self._gateways[key] = found

@@ -5,21 +5,20 @@ Every plan asks it at the draft, and again before the step. So its answer must n
 
 from collections.abc import Iterable, Iterator
 
-from rollcall.model.tables import Row
+from rollcall.model.rows import IpRow, SubnetRow
 from rollcall.replica.facts.fleet.catalogue import Subnet
-from rollcall.replica.facts.fleet.rows import SubnetRow
 from rollcall.replica.facts.fleet.topology import unsure_of
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.moves import flights
 from rollcall.replica.rules.world import World
 
 
-def against_leftover(world: World, binding: Row) -> str:
+def against_leftover(world: World, binding: IpRow) -> str:
     """Why the binding must stay, if it must."""
     return _objection(world, binding, mentions(world, binding))
 
 
-def must_stay(world: World, binding: Row) -> bool:
+def must_stay(world: World, binding: IpRow) -> bool:
     """Whether there is anything `against_leftover`. One holder of thousands is enough."""
     rows = []
     for claim in _mentioned(world, binding):
@@ -30,29 +29,31 @@ def must_stay(world: World, binding: Row) -> bool:
     return bool(_objection(world, binding, _in_order(rows)))
 
 
-def against_duplicate(world: World, binding: Row, kept: Iterable[Row], unassigned: Iterable[Claim] = ()) -> str:
+def against_duplicate(
+    world: World, binding: IpRow, kept: Iterable[IpRow], unassigned: Iterable[Claim[IpRow]] = ()
+) -> str:
     """The same in a conflict. The side that is `kept` has the address, and earlier steps take it from the others."""
-    staying = {row[2] for row in kept} - {binding[2]}
+    staying = {row.port for row in kept} - {binding.port}
     going = {(claim.source.id, claim.row[:3]) for claim in unassigned}
 
-    def is_excused(claim: Claim) -> bool:
-        is_kept = claim.row[2] in staying and (claim.role == "claim" or bool(claim.row[2]))
+    def is_excused(claim: Claim[IpRow]) -> bool:
+        is_kept = claim.row.port in staying and (claim.role == "claim" or bool(claim.row.port))
         return is_kept or (claim.source.id, claim.row[:3]) in going or _is_hearsay(world, claim)
 
     return _objection(world, binding, [claim for claim in mentions(world, binding) if not is_excused(claim)])
 
 
-def mentions(world: World, binding: Row) -> list[Claim]:
+def mentions(world: World, binding: IpRow) -> list[Claim[IpRow]]:
     """The claims and witnesses that may be of its address, ended ones too. Its own port's count on any network."""
     return _in_order(claim for claim in _mentioned(world, binding) if claim.role != "binding")
 
 
-def _in_order(rows: Iterable[Claim]) -> list[Claim]:
+def _in_order(rows: Iterable[Claim[IpRow]]) -> list[Claim[IpRow]]:
     by_number = {claim.number: claim for claim in rows}
     return [by_number[number] for number in sorted(by_number)]
 
 
-def _mentioned(world: World, binding: Row) -> Iterator[Claim]:
+def _mentioned(world: World, binding: IpRow) -> Iterator[Claim[IpRow]]:
     claims, spaces, (name, ip, port) = world.claims, world.spaces, binding[:3]
     subnet = _subnet(world, binding)
     yield from claims.find("ips", (name, ip)) + spaces.elsewhere((name, ip))
@@ -61,18 +62,18 @@ def _mentioned(world: World, binding: Row) -> Iterator[Claim]:
         yield from (claim for claim in rows if spaces.may_share(subnet, other, [claim], []))
     yield from world.held_astray.find(spaces.networks(subnet), ip)
     if port:
-        yield from (claim for claim in claims.children_of("ips", port) + claims.held_for(port) if claim.row[1] == ip)
+        yield from (claim for claim in claims.children_of("ips", port) + claims.held_for(port) if claim.row.ip == ip)
 
 
-def _objection(world: World, binding: Row, rows: list[Claim]) -> str:
+def _objection(world: World, binding: IpRow, rows: list[Claim[IpRow]]) -> str:
     ip, port = binding[1:3]
     for claim in rows:
         if not claim.ending:
-            where = f" on port {claim.row[2]}" * bool(claim.row[2]) + f" under subnet {claim.row[0]}"
+            where = f" on port {claim.row.port}" * bool(claim.row.port) + f" under subnet {claim.row.subnet}"
             return f"{claim.source.host} {'has' if claim.role == 'claim' else 'may have'} {ip}{where}"
     for claim in rows:
         if _is_in_flight(world, claim, rows):
-            return f"port {claim.row[2]} left {claim.source.host} with {ip}, and is on its way to a host"
+            return f"port {claim.row.port} left {claim.source.host} with {ip}, and is on its way to a host"
     if (port,) in world.troubles_of("ports", (port,)).found["ports"]:
         return f"port {port} is in conflict, or may be on its way to a host"
     if hosts := _blind_hosts(world, binding):
@@ -80,13 +81,13 @@ def _objection(world: World, binding: Row, rows: list[Claim]) -> str:
     return ""
 
 
-def _subnet(world: World, binding: Row) -> Subnet:
+def _subnet(world: World, binding: IpRow) -> Subnet:
     """One that nobody describes may be on any network."""
-    name, anything = binding[0], "::/0" if ":" in binding[1] else "0.0.0.0/0"
+    name, anything = binding.subnet, "::/0" if ":" in binding.ip else "0.0.0.0/0"
     return world.topology.subnet(name) or Subnet(SubnetRow(name, "", anything, "", "", ""), "", (), "", False)
 
 
-def _is_hearsay(world: World, claim: Claim) -> bool:
+def _is_hearsay(world: World, claim: Claim[IpRow]) -> bool:
     """A second DHCP server's copy of a record is a witness too. Its host runs no VM, and lacks the port."""
     host = world.topology.hosts.get(claim.source.host)
     if claim.role != "witness" or not host or host.kind != "switch":
@@ -94,7 +95,7 @@ def _is_hearsay(world: World, claim: Claim) -> bool:
     return all(port.source is not claim.source for port in world.claims.find("ports", claim.row[2:3]))
 
 
-def _is_in_flight(world: World, claim: Claim, rows: list[Claim]) -> bool:
+def _is_in_flight(world: World, claim: Claim[IpRow], rows: list[Claim[IpRow]]) -> bool:
     port = claim.row[2:3]
     if claim not in flights.went_along([each for each in rows if each.row[:3] == claim.row[:3]]):
         troubles = world.troubles_of("ips", key := claim.row[:2])  # It may have been detached only from a copy.
@@ -103,14 +104,14 @@ def _is_in_flight(world: World, claim: Claim, rows: list[Claim]) -> bool:
     return port in troubles.flying["ports"] or getattr(troubles.found["ports"].get(port), "reason", "") == "moving"
 
 
-def _blind_hosts(world: World, binding: Row) -> set[str]:
+def _blind_hosts(world: World, binding: IpRow) -> set[str]:
     """Those that may have the address and not report it: the port's own, or with no such port, any in reach."""
     topology = world.topology
     if not (topology.unsure or world.state.map.unsure_vms):
         return set()
     blind = {host for host, tables in topology.unsure.items() if "ips" in tables}
     if ports := world.claims.current("ports", binding[2:3]):
-        vms = (row for port in ports for row in world.state.map.unsure_vms.get(port.row[2], ()))
+        vms = (row for port in ports for row in world.state.map.unsure_vms.get(port.row.vm, ()))
         return {port.source.host for port in ports} & blind | {row[1] for row in vms if "ips" in unsure_of(row)}
     blind = {host for host in blind if topology.hosts[host].kind == "hypervisor" and topology.answers(host)}
     if blind and (subnet := _subnet(world, binding)).row.network:

@@ -5,18 +5,19 @@ Those of the backup whose own port still has them there stay reserved, whatever 
 
 import numpy as np
 
-from rollcall.model.tables import ANY_SUBNET, Key, Row
+from rollcall.model.rows import IpRow
+from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.replica.columns.column import Hashes, view
 from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.rules.world import World
 
 
-def is_unplaced(world: World, key: Key, backup: list[Row]) -> bool:
+def is_unplaced(world: World, key: Key, backup: list[IpRow]) -> bool:
     if not backup or ANY_SUBNET not in world.claims.notes.subnet_numbers:
         return False
-    ports = {claim.row[2] for claim in world.claims.current("ips", (ANY_SUBNET, key[1]))}
-    return any(row[2] and row[2] in ports for row in backup)
+    ports = {claim.row.port for claim in world.claims.current("ips", (ANY_SUBNET, key[1]))}
+    return any(row.port and row.port in ports for row in backup)
 
 
 def addresses(world: World) -> Hashes:
@@ -42,4 +43,4 @@ def unplaced_keys(world: World) -> set[Key]:
     claims = world.claims
     rows = claims.at("ips", claims.addresses_in([ANY_SUBNET]).tolist())
     held = (claim.row for claim in rows if not claim.ending)
-    return {row[:2] for _, ip, port, *_ in held for row in world.backup.children("ips", port) if row[1] == ip}
+    return {row[:2] for _, ip, port, *_ in held for row in world.backup.children("ips", port) if row.ip == ip}

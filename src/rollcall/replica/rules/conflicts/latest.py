@@ -8,7 +8,8 @@ from itertools import groupby
 from math import inf
 from typing import NamedTuple
 
-from rollcall.replica.facts.rows.reported import Claim, Reported
+from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.facts.rows.reported import Reported
 
 _Place = tuple[int, int]  # In the log: an entry's index, then a row's number, since one entry can hold many reports.
 
@@ -33,7 +34,7 @@ class _Latest:
 
 def overtaken(reported: Reported, table: str, rows: list[Claim]) -> list[tuple[Claim, int]]:
     """Current claims whose host has answered no call since another host's claim ended, with the index of that."""
-    claims = [claim for claim in rows if claim.role == "claim" and not (table == "ips" and claim.row[4] == "true")]
+    claims = [claim for claim in rows if claim.role == "claim" and not (table == "ips" and claim.row.shared == "true")]
     ends = _Latest()
     for claim in claims:
         if claim.ending and claim.ending.why != "changed":

@@ -11,6 +11,7 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
+from rollcall.model.rows import AttachmentRow, IpRow, VmRow, VolumeRow
 from rollcall.model.tables import COLUMNS, Key, Row, unpack_attributes
 from rollcall.replica.columns.column import Numbers
 from rollcall.replica.columns.shelves import PARENT_COLUMN
@@ -20,8 +21,9 @@ from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.moves.state import Stay
 from rollcall.replica.facts.rows import cards
 from rollcall.replica.facts.rows.chains import Flags
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
-from rollcall.replica.facts.rows.reported import JUDGED, Claim
+from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses.spaces import Spaces
 from rollcall.replica.rules.conflicts import latest
@@ -55,8 +57,11 @@ def unseen_columns(row: Row) -> list[str]:
     return unpack_attributes(row[-1]).get("unseen", "").split()
 
 
-def is_multiattach(volume: Row, backup: list[Row]) -> bool:
-    return all(row[4] == "true" for row in (backup if backup and "multiattach" in unseen_columns(volume) else [volume]))
+def is_multiattach(volume: VolumeRow, backup: list[VolumeRow]) -> bool:
+    return all(
+        row.multiattach == "true"
+        for row in (backup if backup and "multiattach" in unseen_columns(volume) else [volume])
+    )
 
 
 def hides_sharing(address: Row) -> bool:
@@ -69,26 +74,28 @@ def hiding_sharing(columns: Columns, addresses: Numbers) -> Flags:
     return np.array([hides_sharing((text,)) for text in texts], np.bool_)[places]
 
 
-def rows_for_holder(address: Row, backup: list[Row]) -> list[Row]:
+def rows_for_holder(address: IpRow, backup: list[IpRow]) -> list[IpRow]:
     """Those of its own port. Or else one that calls the address shared and names no port, and so speaks for any.
 
     Earlier agents do not ask for that with `sharers`, so their reports in a log mean what they did.
     """
-    own = [row for row in backup if row[2] == address[2]]
+    own = [row for row in backup if row.port == address.port]
     if own or "sharers" not in unseen_columns(address):
         return own
     return [row for row in backup if not row[2] and row[4] == "true"]
 
 
-def is_shared(address: Row, backup: list[Row]) -> bool:
+def is_shared(address: IpRow, backup: list[IpRow]) -> bool:
     """If its source cannot see that, the backup must say so."""
     listed = rows_for_holder(address, backup) if hides_sharing(address) else []
-    return all(row[4] == "true" for row in listed or [address])
+    return all(row.shared == "true" for row in listed or [address])
 
 
-def _migration_pair(claims: list[Claim]) -> bool:
+def _migration_pair(claims: list[Claim[VmRow]]) -> bool:
     """A definition that a finished migration left behind is a stopped copy like any other."""
-    powers = {"stopped" if unpack_attributes(claim.row[-1]).get("leftover") else claim.row[6] for claim in claims}
+    powers = {
+        "stopped" if unpack_attributes(claim.row.attributes).get("leftover") else claim.row.power for claim in claims
+    }
     moving = any(power.startswith("migrating") for power in powers)
     return len(claims) == len(powers) == len({c.source.id for c in claims}) == 2 and moving and "stopped" not in powers
 
@@ -162,7 +169,7 @@ class Troubles:
             reason = "moving" if flying else ""
         elif self._is_overtaken("vms", [key], rows):
             reason = "overtaken"
-        elif claims[0].row[6].startswith("migrating"):
+        elif claims[0].row.power.startswith("migrating"):
             reason = "half-moving"
         changed = self._note_flight("vms", key, ("vms", key) if flying else None)
         if self._record("vms", [key], claims, (reason, ("vms", key))) or changed:
@@ -175,7 +182,7 @@ class Troubles:
         alone = flights.is_open(self._state, "ports", key[0], rows)
         flight = ("ports", key) if alone else self._flight("ports", rows)
         changed = sum(self._note_flight("ports", each, flight) for each in keys)
-        verdict = self._inherit("ports", keys, rows, claims, clash=len({claim.row[2] for claim in claims}) > 1)
+        verdict = self._inherit("ports", keys, rows, claims, clash=len({claim.row.vm for claim in claims}) > 1)
         if alone and not claims:
             verdict = "moving", ("ports", key)
         if self._record("ports", keys, claims, verdict) or changed:
@@ -222,18 +229,18 @@ class Troubles:
         rows = [claim for claim in everything if claim.role == "claim"]
         claims = [claim for claim in rows if not claim.ending]
         bindings = [claim for claim in everything if claim.role == "binding"]
-        ports = {claim.row[2] for claim in claims}
-        named = ports | {binding.row[2] for binding in bindings if binding.row[2] and not binding.ending}
+        ports = {claim.row.port for claim in claims}
+        named = ports | {binding.row.port for binding in bindings if binding.row.port and not binding.ending}
         several = len(named) > 1 or bool(cards.strange(self._claims, everything))
         listed = self._listed_holders(key, everything)
         shared = all(is_shared(claim.row, listed) for claim in claims)
         clash = several and not shared
         held = [claim for claim in everything if claim.role == "witness" and claim.ending]
         verdict = self._inherit("ips", keys, rows if claims else rows + held, claims, clash=clash)
-        if any(claim.role == "witness" and (claim.row[2],) in self.flying["ports"] for claim in everything):
+        if any(claim.role == "witness" and (claim.row.port,) in self.flying["ports"] for claim in everything):
             self.carried["ips"].update(keys)  # Or the end of that row would not be judged.
         if claims and verdict[0] in _FAINT:
-            others = [c for c in rows if c.row[2] not in ports and not (shared and is_shared(c.row, listed))]
+            others = [c for c in rows if c.row.port not in ports and not (shared and is_shared(c.row, listed))]
             verdict = ("moving", traveller) if (traveller := self._between_hosts("ips", others)) else verdict
         if root := self._spaces.clash(key, claims):
             verdict = "conflict", ("ips", root)
@@ -245,9 +252,9 @@ class Troubles:
             for each in keys:
                 self.shared_addresses.pop(each, None)
 
-    def _listed_holders(self, key: Key, rows: list[Claim]) -> list[Row]:
+    def _listed_holders(self, key: Key, rows: list[Claim[IpRow]]) -> list[IpRow]:
         """The backup's rows for an address, if they matter."""
-        if len({claim.row[2] for claim in rows}) > 1 and any(hides_sharing(claim.row) for claim in rows):
+        if len({claim.row.port for claim in rows}) > 1 and any(hides_sharing(claim.row) for claim in rows):
             self.shared_on_record.add(key)
             return [] if self._state.backup_missing else self._backup.find("ips", key)
         self.shared_on_record.discard(key)
@@ -259,7 +266,7 @@ class Troubles:
         claims = [claim for claim in rows if claim.role == "claim" and not claim.ending]
         self._note_unbound([key], claims, rows)
 
-    def _note_unbound(self, keys: list[Key], claims: list[Claim], rows: list[Claim]) -> None:
+    def _note_unbound(self, keys: list[Key], claims: list[Claim[IpRow]], rows: list[Claim[IpRow]]) -> None:
         subnet, addresses = keys[0][0], map(itemgetter(1), keys)
         reported = self._topology.registrars.get(subnet, ())
         held = any(row.role == "binding" or (row.role == "claim" and row.source.id in reported) for row in rows)
@@ -276,21 +283,21 @@ class Troubles:
         if (volume := self._claims.names.own("volumes", key)) != key:  # It is only a backend's id for that one.
             self.shared_volumes.discard(key[0])
             self._record("volumes", [key], [], ("", ("volumes", key)))
-            for vm in {claim.row[1] for claim in self._claims.find("attachments", key)}:
+            for vm in {claim.row.vm for claim in self._claims.find("attachments", key)}:
                 self._record("attachments", [(*key, vm)], [], ("", ("volumes", key)))
             key = volume
         claims = self._claims.current("volumes", key)
         rows = self._find("attachments", key)
         attached = [claim for claim in rows if not claim.ending]
-        users = {claim.row[1] for claim in attached}
-        away = self._between_hosts("attachments", [row for row in rows if row.row[1] not in users]) if users else None
+        users = {claim.row.vm for claim in attached}
+        away = self._between_hosts("attachments", [row for row in rows if row.row.vm not in users]) if users else None
         doubled: tuple[Reason, Name] | None = None
         if len(attached) > 1 or away:
             self.shared_volumes.add(key[0])
             self._claims.watched_keys.switch("volumes", key[0], True)
             listed = [] if self._state.backup_missing else self._backup.find("volumes", key)
             known = [claim.row for claim in claims] or listed
-            shareable = all(unpack_attributes(claim.row[-1]).get("shareable") == "true" for claim in attached)
+            shareable = all(unpack_attributes(claim.row.attributes).get("shareable") == "true" for claim in attached)
             if not shareable and not (known and all(is_multiattach(row, listed) for row in known)):
                 root = self._second_attachment(key, attached) if len(attached) > 1 else None
                 doubled = ("conflict", root) if root else ("moving", away) if away else None
@@ -305,7 +312,7 @@ class Troubles:
         self._record("volumes", [key], claims, (reason, root))
         by_vm: dict[str, list[Claim]] = {}
         for claim in rows:
-            by_vm.setdefault(claim.row[1], []).append(claim)
+            by_vm.setdefault(claim.row.vm, []).append(claim)
         for vm, own in by_vm.items():
             current = [claim for claim in own if not claim.ending]
             verdict = self._inherit("attachments", [(key[0], vm)], own, current, clash=False)
@@ -313,9 +320,9 @@ class Troubles:
                 verdict = doubled
             self._record("attachments", [(key[0], vm)], current, verdict)
 
-    def _second_attachment(self, key: Key, attached: list[Claim]) -> Name | None:
+    def _second_attachment(self, key: Key, attached: list[Claim[AttachmentRow]]) -> Name | None:
         """The root of the conflict, unless these are the two sides of one VM's migration."""
-        vms = {claim.row[1] for claim in attached}
+        vms = {claim.row.vm for claim in attached}
         if len(vms) == 1 and (trouble := self.found["vms"].get((*vms,))) and trouble.reason != "half-moving":
             return trouble.root if trouble.reason == "conflict" else None
         return "volumes", key

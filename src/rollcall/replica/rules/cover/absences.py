@@ -3,6 +3,7 @@
 Only a host's own answer counts here. One that is attested as off may still hold anything: off is not empty.
 """
 
+from collections.abc import Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ import numpy as np
 
 from rollcall.model.protocol.agent import Report
 from rollcall.model.protocol.gateway import Answered, Batch, Said
+from rollcall.model.rows import IpRow
 from rollcall.model.tables import KINDS, Key, Row
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.shelves import PARENT_COLUMN
@@ -17,7 +19,8 @@ from rollcall.replica.facts import entries
 from rollcall.replica.facts.operator import Release
 from rollcall.replica.facts.proofs import NO_PROOF, Proof
 from rollcall.replica.facts.rows.chains import under
-from rollcall.replica.facts.rows.reported import CURRENT, JUDGED, Claim, last_mention
+from rollcall.replica.facts.rows.claim import Claim, last_mention
+from rollcall.replica.facts.rows.reported import CURRENT, JUDGED
 from rollcall.replica.rules.cover.cover import Windows
 from rollcall.replica.rules.moves import flights
 from rollcall.replica.rules.verdicts import whereabouts
@@ -61,7 +64,7 @@ def _mention(rows: list[Claim], listed_at: int = 0) -> Mention:
     return Mention(_last_claim(rows), max(last_mention(records), listed_at))
 
 
-def _listed_at(world: World, backup: list[Row]) -> int:
+def _listed_at(world: World, backup: Sequence[Row]) -> int:
     """When the last of these rows of ips came. One that a replacement only repeats is no news."""
     state = world.state
     return max((state.listed_since.get(row[:3], state.backup_index) for row in backup), default=0)
@@ -148,7 +151,7 @@ def has_answered(world: World, host: str) -> bool:
     return host not in world.topology.hosts or any(source.round for source in world.topology.sources.get(host, ()))
 
 
-def unheard_holders(world: World, table: str, backup: list[Row]) -> tuple[str, ...]:
+def unheard_holders(world: World, table: str, backup: Sequence[Row]) -> tuple[str, ...]:
     """The hosts on which the backup puts a thing, and which have never answered. They may lie outside its reach."""
     return tuple(host for host in whereabouts.hosts(world, table, backup) if not has_answered(world, host))
 
@@ -188,29 +191,29 @@ def forget_proofs(world: World) -> None:
         source.windows = []
 
 
-def proven(world: World, proof: Proof, rows: list[Claim], backup: list[Row]) -> Proof | None:
+def proven(world: World, proof: Proof, rows: list[Claim], backup: Sequence[Row]) -> Proof | None:
     """This proof, if it showed something that is in doubt now to be nowhere, and that has not been heard of since."""
     known = (rows or backup) and not any(not claim.ending and claim.row[2] for claim in rows)
     mention = _mention(rows, world.state.backup_index if backup else 0)
     return proof if known and proof.index and mention.settled_by(proof) else None
 
 
-def _loose_rows(world: World, rows: list[Claim], backup: list[Row]) -> tuple[list[Claim], list[Row]]:
+def _loose_rows(world: World, rows: list[Claim[IpRow]], backup: list[IpRow]) -> tuple[list[Claim], list[IpRow]]:
     """The ended rows that gave an address to a port which was not then seen deleted; and the backup's that do.
     What was deleted after a migration may have been a copy, while the port itself went to a host that is silent."""
-    deleted = {claim.row[2]: _end(claim) for claim in rows if claim.role == "claim" and _why(claim) == "deleted"}
+    deleted = {claim.row.port: _end(claim) for claim in rows if claim.role == "claim" and _why(claim) == "deleted"}
 
-    def is_loose(claim: Claim) -> bool:
-        port = claim.row[2]
+    def is_loose(claim: Claim[IpRow]) -> bool:
+        port = claim.row.port
         if claim.role != "claim":
             return bool(port) and world.claims.provenance("ips", claim).log_index > deleted.get(port, 0)
         return port not in deleted or _why(claim) not in ("deleted", "changed")
 
-    listed = [row for row in backup if row[2] and row[2] not in deleted]
+    listed = [row for row in backup if row.port and row.port not in deleted]
     return [claim for claim in rows if claim.ending and is_loose(claim)], listed
 
 
-def loose_ends(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> Mention:
+def loose_ends(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow]) -> Mention:
     """When a port that may still exist last had this address. Such a port may be on any host in the reach, whatever
     the registrar says by now."""
     if not (rows or backup):
@@ -220,7 +223,7 @@ def loose_ends(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> 
     return _mention([row for row in loose if _end(row) > freed], listed_at if listed_at > freed else 0)
 
 
-def last_left(world: World, key: Key, rows: list[Claim]) -> int:
+def last_left(world: World, key: Key, rows: list[Claim[IpRow]]) -> int:
     """When the address last left a host, or 0 if it was released after a roll call since. Even a deleted port may have
     a copy that another host has yet to report."""
     state, left = world.state, _last_claim(rows)
@@ -234,7 +237,7 @@ def accounted_after(world: World, host: str) -> int:
     return max(world.state.map.retired.get(host, 0), world.state.unheard_at_release.get(host, 0))
 
 
-def is_unreleased(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> bool:
+def is_unreleased(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow]) -> bool:
     """A subnet's release frees just what could be released at that moment."""
     state = world.state
     if key[1] in state.spared.get(key[0], ()):
@@ -252,7 +255,7 @@ def _freed(world: World, key: Key) -> int:
     return max(state.releases.get(key[0], _NO_RELEASE).index, state.released.get((key[0], key[1]), 0))
 
 
-def _frees(world: World, release: int, backup: list[Row]) -> bool:
+def _frees(world: World, release: int, backup: Sequence[Row]) -> bool:
     """Whether the release at this index came after these rows, and after their hosts were accounted for."""
     if _listed_at(world, backup) > release:
         return False
@@ -306,7 +309,7 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
     if len(ended) == len(rows) and is_unreleased(world, key, rows, []):
         kept += {claim.role: claim for claim in ended}.values()  # It stays reserved.
     # A deletion accounts for its port in whatever else remains.
-    named = {claim.row[2] for claim in rows if claim in kept or not claim.ending}
-    named.update(row[2] for row in backup if world.state.backup_index > max(release.index, freed))
-    deletions = {claim.row[2]: claim for claim in ended if claim.role == "claim" and _why(claim) == "deleted"}
+    named = {claim.row.port for claim in rows if claim in kept or not claim.ending}
+    named.update(row.port for row in backup if world.state.backup_index > max(release.index, freed))
+    deletions = {claim.row.port: claim for claim in ended if claim.role == "claim" and _why(claim) == "deleted"}
     return kept + [claim for port, claim in deletions.items() if port in named]

@@ -6,12 +6,14 @@ so it cannot tell that the duplicate has become the last copy, or that the lefto
 
 from collections.abc import Iterable
 from functools import cached_property
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+from rollcall.model.rows import TYPED, AttachmentRow, ExportRow, IpRow
 from rollcall.model.signed import Approval, contents
 from rollcall.model.tables import COLUMNS, Key, Row, row_key, unpack_attributes
 from rollcall.replica.facts.requests.state import Job
-from rollcall.replica.facts.rows.reported import JUDGED, Claim
+from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.rules.addresses import unbinding
 from rollcall.replica.rules.conflicts.troubles import is_multiattach, unseen_columns
 from rollcall.replica.rules.cover import absences
@@ -51,8 +53,8 @@ class Promised:
         names = self._world.claims.names
         return {name for job in self._jobs for name in names.all(job.request.volume)}
 
-    def binding(self, row: Row) -> bool:
-        return row[2] in self._ports or row[:2] in self._world.reserved.addresses
+    def binding(self, row: IpRow) -> bool:
+        return row.port in self._ports or row[:2] in self._world.reserved.addresses
 
     def volume(self, volume: str) -> bool:
         return volume in self._volumes
@@ -66,10 +68,10 @@ def needs_proof(step: Approval) -> bool:
     return bool(step.kept) or is_leftover(step)
 
 
-def is_open_to_all(world: World, export: Row) -> bool:
+def is_open_to_all(world: World, export: ExportRow) -> bool:
     """An iSCSI target that anyone may use, and nobody is logged in to, has its own node for a client."""
-    volumes = world.claims.current("volumes", export[:1]) if export[1] == export[2] else []
-    return any(unpack_attributes(claim.row[-1]).get("exports") == "volatile" for claim in volumes)
+    volumes = world.claims.current("volumes", export[:1]) if export.host == export.client else []
+    return any(unpack_attributes(claim.row.attributes).get("exports") == "volatile" for claim in volumes)
 
 
 def blind_to_guests(world: World) -> list[str]:
@@ -94,10 +96,10 @@ def is_shown_single(world: World, volume: str, former: Iterable[Row] = ()) -> bo
     key = world.claims.names.own("volumes", (volume,))
     served = [claim.row for claim in world.claims.current("volumes", key)]
     if told := [row for row in served if "multiattach" not in unseen_columns(row)]:
-        if all(row[4] == "true" for row in told):
+        if all(row.multiattach == "true" for row in told):
             return False
         # A script that leaves the kind out gives the same row, so it does not outweigh a backup that says otherwise.
-        if not any(row[4] == "true" for row in world.backup.find("volumes", key)):
+        if not any(row.multiattach == "true" for row in world.backup.find("volumes", key)):
             return True
     attached = [*former, *(claim.row for claim in world.claims.current("attachments", key))]
     return {_is_shareable(row) for row in attached} - {None} == {False}
@@ -114,8 +116,8 @@ def _is_shareable(attachment: Row) -> bool | None:
     return False if about.keys() >= {"device", "bus", "protocol"} and about.get("readonly") != "true" else None
 
 
-def _rows(tables: dict[str, list[Row]], table: str) -> list[Row]:
-    return [row for row in tables.get(table, ()) if len(row) > len(COLUMNS[table])]
+def _rows(tables: dict[str, list[Row]], table: str) -> list[Any]:
+    return [TYPED[table](row) for row in tables.get(table, ()) if len(row) > len(COLUMNS[table])]
 
 
 def _kept(step: Approval) -> list[tuple[str, Row]]:
@@ -212,17 +214,18 @@ class Grounds:
                 return f"no machine shows any longer that volume {volume} is single-attach"
         for row in _rows(step.rows, "ips") if step.action == "unbind" else ():
             claims, port = world.claims.current("ips", row[:2]), row[2]
-            if any(c.role == "claim" and c.row[2] == port for c in claims) or self._trouble("ports", (port,)):
+            if any(c.role == "claim" and c.row.port == port for c in claims) or self._trouble("ports", (port,)):
                 return f"port {port} has the address, or may be on its way to a host with it"
             if reason := self._to_any_unbind(step, row):
                 return reason
         return ""
 
-    def _to_any_unbind(self, step: Approval, row: Row) -> str:
+    def _to_any_unbind(self, step: Approval, row: IpRow) -> str:
         """A log from before `across` knows only the other checks."""
         world = self._world
         if not world.claims.notes.across:
             return ""
+        former: list[Claim]
         if step.kept:
             reason, port = unbinding.against_duplicate(world, row, _rows(step.kept, "ips")), row[2:3]
             former = [] if world.claims.current("ports", port) else world.claims.find("ports", port)
@@ -240,7 +243,7 @@ class Grounds:
         steps = (contents(signed, Approval) for run in runs for signed in run.uncertain)
         return any(_among(row, step.rows.get(table, [])) for step in steps)
 
-    def _to_unbind(self, step: Approval, row: Row) -> str:
+    def _to_unbind(self, step: Approval, row: IpRow) -> str:
         claims, port = self._world.claims, row[2]
         addresses, ports = claims.find("ips", row[:2]), claims.find("ports", (port,))
         addresses = addresses + self._world.spaces.elsewhere(row[:2])
@@ -253,13 +256,13 @@ class Grounds:
             return f"port {port} is on its way to a host, and needs"
         return "a provision under way needs" * self._promised.binding(row)
 
-    def _to_unexport(self, step: Approval, row: Row) -> str:
+    def _to_unexport(self, step: Approval, row: ExportRow) -> str:
         world = self._world
         clients, (volume,) = world.topology.hosts_named(row[2]), world.claims.names.own("volumes", row[:1])
         if (is_open := is_open_to_all(world, row)) and (blind := blind_to_guests(world)):
             return f"{blind[0]} cannot see whether it uses"
         for claim in self._attachments(row):
-            vm, host = claim.row[1], claim.source.host
+            vm, host = claim.row.vm, claim.source.host
             if not claim.ending and (host in clients or is_open):
                 return f"VM {vm} on {host} uses"
             if self._trouble("attachments", (volume, vm)) in ("moving", "half-moving"):
@@ -274,7 +277,7 @@ class Grounds:
     def _has_left_since(self, step: Approval, claim: Claim) -> bool:
         return self._tidies and _is_lost_since(step, claim)
 
-    def _attachments(self, export: Row) -> list[Claim]:
+    def _attachments(self, export: ExportRow) -> list[Claim[AttachmentRow]]:
         return self._world.claims.find("attachments", export[:1])
 
     def _trouble(self, table: str, key: Key) -> str:

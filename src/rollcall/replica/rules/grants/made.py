@@ -4,7 +4,8 @@ from collections.abc import Collection, Iterable
 from typing import Literal
 
 from rollcall.model.machine import UNSTARTED
-from rollcall.model.tables import Row, row_key, unpack_attributes
+from rollcall.model.rows import AttachmentRow, VmRow
+from rollcall.model.tables import row_key, unpack_attributes
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import terms
@@ -57,7 +58,7 @@ def _has_unordered_port(world: World, job: Job) -> bool:
     if not has_trace(world, job):
         return False
     port = proofs.port_id(job.request.vm)
-    ips = [claim.row[1] for claim in world.claims.children_of("ips", port) if claim.role == "claim"]
+    ips = [claim.row.ip for claim in world.claims.children_of("ips", port) if claim.role == "claim"]
     return not (_has_ordered_a_create(job) and (job.ip in ips or not ips))
 
 
@@ -78,9 +79,9 @@ def _is_anothers(world: World, job: Job) -> bool:
     return _has_other_terms(world, job) or _has_other_volumes(world, job)
 
 
-def _comes_with_another(attachment: Row) -> bool:
+def _comes_with_another(attachment: AttachmentRow) -> bool:
     """A volume's other id, or an image that it rests on."""
-    about = unpack_attributes(attachment[-1])
+    about = unpack_attributes(attachment.attributes)
     return "alias_of" in about or "backing-store" in about.get("features", "").split()
 
 
@@ -89,9 +90,9 @@ def _has_other_volumes(world: World, job: Job) -> bool:
     request, claims = job.request, world.claims
     asked = claims.names.all(request.volume) if request.volume else ()
     had = [claim.row for claim in claims.children_of("attachments", request.vm)]
-    if any(row[0] not in asked and not _comes_with_another(row) for row in had):
+    if any(row.volume not in asked and not _comes_with_another(row) for row in had):
         return True
-    if any(row[0] in asked for row in had):
+    if any(row.volume in asked for row in had):
         return False
     return bool(asked and claims.find("vms", (request.vm,)) and claims.children_of("ips", proofs.port_id(request.vm)))
 
@@ -100,7 +101,7 @@ def _is_any_unheard_since(world: World, cold: int) -> bool:
     """Whether a hypervisor has not reported since this cold start. `apply` reads this, so it uses no planner's note."""
     state, kinds = world.state, world.state.map.reported_hosts
     return any(index <= cold and _is_never_heard(world, name) for name, index in state.never_heard.items()) or any(
-        last.log_index < cold and last.generation and (row := kinds.get(source.id)) and row[1] == "hypervisor"
+        last.log_index < cold and last.generation and (row := kinds.get(source.id)) and row.kind == "hypervisor"
         for source in state.sources.values()
         if (last := source.last_report) and not source.retired
     )
@@ -131,7 +132,7 @@ def _may_have_met_a_lost_vm(world: World, job: Job) -> bool:
     # Whenever a host is named, it may have been put in during a lost history. A store's first cold start loses nothing.
     if cold > state.terms[0][0] and any(_is_never_heard(world, name) for name in world.topology.hosts):
         return True
-    bound = (each.row[1] for each in world.claims.bindings_to(proofs.port_id(vm), since=0, changed=True))
+    bound = (each.row.ip for each in world.claims.bindings_to(proofs.port_id(vm), since=0, changed=True))
     return (_has_unordered_port(world, job) or any(ip != job.ip for ip in bound)) and not terms.is_spent_vm_id(
         state, vm
     )
@@ -195,7 +196,7 @@ def unheard_since_a_loss(world: World, among: Collection[str] | None = None, *, 
         for source in (state.sources.values() if among is None else theirs)
         if (last := source.last_report) and last.log_index < cold and last.generation
         if not source.retired
-        if (row := kinds.get(source.id)) and row[1] == "hypervisor"
+        if (row := kinds.get(source.id)) and row.kind == "hypervisor"
     ]
 
 
@@ -228,8 +229,8 @@ def may_begin(world: World, job: Job) -> bool:
     return proofs.still_holds(world, job, host_is_asking=True) or (is_again and _awaits_start(world, job))
 
 
-def _is_unstarted(vm: Row) -> bool:
-    return UNSTARTED in unpack_attributes(vm[-1])
+def _is_unstarted(vm: VmRow) -> bool:
+    return UNSTARTED in unpack_attributes(vm.attributes)
 
 
 def _awaits_start(world: World, job: Job) -> bool:
@@ -273,10 +274,10 @@ def whole(world: World, job: Job) -> tuple[str, str] | None:
     """
     request, claims, port = job.request, world.claims, proofs.port_id(job.request.vm)
     seen = [each for each in claims.find("vms", (request.vm,)) if not _is_unstarted(each.row)]
-    ran = [each.source.host for each in seen if each.row[6] != "stopped" or (job.create_unheard and not each.ending)]
+    ran = [each.source.host for each in seen if each.row.power != "stopped" or (job.create_unheard and not each.ending)]
     # What a lost history chose is known only from the reports.
     host, wanted = (request.host, request.ip) if job.revived else (job.host, job.ip)
-    ips = [claim.row[1] for claim in claims.children_of("ips", port) if wanted in ("", claim.row[1])]
+    ips = [claim.row.ip for claim in claims.children_of("ips", port) if wanted in ("", claim.row.ip)]
     attached = not request.volume or claims.find("attachments", (request.volume, request.vm))
     if not (ran and ips and attached and has_trace(world, job)):
         return None

@@ -7,15 +7,15 @@ from xxhash import xxh3_128_hexdigest
 
 from rollcall.model.commands import command
 from rollcall.model.requests import Provision
-from rollcall.model.tables import ANY_SUBNET, Key, Row, unpack_attributes
+from rollcall.model.rows import AttachmentRow, IpRow, SubnetRow
+from rollcall.model.tables import ANY_SUBNET, Key, unpack_attributes
 from rollcall.model.views import Problem
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
-from rollcall.replica.facts.fleet.rows import SubnetRow
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import terms
 from rollcall.replica.facts.requests.state import Job
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts.troubles import is_multiattach, unseen_columns
 from rollcall.replica.rules.moves import former_holders
@@ -243,7 +243,7 @@ def _kin(world: World, subnet: Subnet) -> set[str]:
     return {subnet.name, *world.spaces.mates(subnet), *(each.name for each in world.spaces.neighbours(subnet))}
 
 
-def _is_held(world: World, key: Key, rows: list[Claim], listed: list[Row], job: Job) -> bool:
+def _is_held(world: World, key: Key, rows: list[Claim[IpRow]], listed: list[IpRow], job: Job) -> bool:
     """The job's own export looks like a trace of a VM that the grant found gone, so from then on only news counts."""
     if not (job.exported and job.orders and key[1] == job.ip):
         return verdicts.is_held(world, key, rows, listed)
@@ -258,10 +258,10 @@ def _namer(world: World, subnet: Subnet, ip: str, job: Job) -> str:
     for name in sorted(world.reserved.subnets.get(ip, ())):
         if world.reserved.addresses[name, ip] != vm and name in _kin(world, subnet):
             return name
-    astray = [claim.row[0] for claim in world.held_astray.find(spaces.networks(subnet), ip)]
+    astray = [claim.row.subnet for claim in world.held_astray.find(spaces.networks(subnet), ip)]
     for name in (subnet.name, *spaces.namers(subnet, ip), *astray):
         key = name, ip
-        rows = [row for row in world.claims.find("ips", key) if row.role != "binding" or row.row[2] != port]
+        rows = [row for row in world.claims.find("ips", key) if row.role != "binding" or row.row.port != port]
         listed = world.backup.find("ips", key)
         here = name == subnet.name or name in astray or spaces.may_share(subnet, name, rows, listed)
         if here and (key in world.troubles_of("ips", key).found["ips"] or _is_held(world, key, rows, listed, job)):
@@ -335,7 +335,7 @@ def storage_node(world: World, job: Job) -> str | Obstacle:
     row = verdict.shown[0].row
     if hosts := hosts_resting_on(world, volume):
         return Obstacle("volume-taken", f"A disk of a VM on {min(hosts)} rests on volume {volume}", next_step)
-    return (not is_multiattach(row, verdict.backup) and _other_holder(world, job, volume, verdict)) or row[1]
+    return (not is_multiattach(row, verdict.backup) and _other_holder(world, job, volume, verdict)) or row.host
 
 
 def _another_volume(volume: str) -> str:
@@ -353,8 +353,8 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
         return Obstacle("volume-taken", f"Volume {volume} is being given to another VM", next_step, passing=True)
     granted = 0
     for export in world.claims.current("exports", (volume,)):
-        if not (job.exported and export.row[2] == job.host):
-            return Obstacle("volume-taken", f"Volume {volume} is exported to {export.row[2]}", next_step)
+        if not (job.exported and export.row.client == job.host):
+            return Obstacle("volume-taken", f"Volume {volume} is exported to {export.row.client}", next_step)
         granted = world.claims.provenance("exports", export).after
     for holder in former_holders.to_judge(world, volume, granted):
         attachment = verdicts.judge(world, "attachments", (volume, holder))
@@ -362,8 +362,8 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
             message = f"The attachment of volume {volume} to VM {holder} is {attachment.state}: {attachment.because}"
             passing = attachment.reason == "unconfirmed" and not attachment.waiting_for
             return Obstacle("volume-taken", message, next_step, attachment.waiting_for, passing)
-    if verdicts.may_hide_clients(row) or "attachments" in world.topology.unsure.get(row[1], ()):
-        message = f"{row[1]} does not see every client, so a VM on a silent host could have volume {volume}"
+    if verdicts.may_hide_clients(row) or "attachments" in world.topology.unsure.get(row.host, ()):
+        message = f"{row.host} does not see every client, so a VM on a silent host could have volume {volume}"
         if silent := _silent_hypervisors(world, "attachments"):
             return Obstacle("volume-unknown", message, next_step, silent)
         if not (windows := world.cover.anywhere("hypervisor", table="attachments")).answered(job.asked):
@@ -385,14 +385,14 @@ def may_no_longer_be_shared(world: World, request: Provision) -> bool:
     return not any(_shares(world, claim) for claim in world.claims.current("attachments", key))
 
 
-def _shares(world: World, attachment: Claim) -> bool:
+def _shares(world: World, attachment: Claim[AttachmentRow]) -> bool:
     if not attachment.source.reachable:
         return False
-    about = unpack_attributes(attachment.row[-1])
+    about = unpack_attributes(attachment.row.attributes)
     if "shareable" in about or "protocol" in about:  # Its host describes the disk. A base is shared only for reading.
         return about.get("shareable") == "true" and "backing-store" not in about.get("features", "").split()
     volume, vm = attachment.row[:2]
-    return vm in world.state.created or any(row[1] == vm for row in world.backup.find("attachments", (volume,)))
+    return vm in world.state.created or any(row.vm == vm for row in world.backup.find("attachments", (volume,)))
 
 
 def doubt_of_sharing(world: World, job: Job) -> Obstacle | None:
@@ -508,4 +508,4 @@ def check_request(world: World, job: Job, *, wary: bool = True) -> Grant | list[
         return Grant(free, subnet, "", "", False)
     volume = verdicts.judge(world, "volumes", (request.volume,))
     row = volume.shown[0].row
-    return Grant(free, subnet, str(storage), row[0], is_multiattach(row, volume.backup))
+    return Grant(free, subnet, str(storage), row.volume, is_multiattach(row, volume.backup))

@@ -7,8 +7,9 @@ leave that behind too. But a volume that only one VM can have is exported only t
 
 from math import inf
 
+from rollcall.model.rows import ExportRow
 from rollcall.replica.facts.moves import stays
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.moves import flights, latecomers
 from rollcall.replica.rules.world import World
 
@@ -19,22 +20,22 @@ def presumed_gone(world: World, vm: str) -> int:
     """For a VM on no host: the last log position at which it may have got away unnoticed, or 0."""
     found = flights.stays_of(world.state, "vms", vm)
     counted = [stay.left for stay in found if stay.why != "deleted" and not stay.left_by]
-    listed = {row[1] for row in world.backup.find("vms", (vm,))} if found else set()
+    listed = {row.host for row in world.backup.find("vms", (vm,))} if found else set()
     unseen = [_BEFORE_ANY_CALL] if listed - {stay.host for stay in found} else []
     last = max([0, *counted, *unseen, *stays.retired_holders(world, vm).values()])
     return last if last > world.state.abandoned.get(vm, 0) else 0
 
 
-def exports(world: World, vm: str, volume: str, left: int) -> list[Claim]:
+def exports(world: World, vm: str, volume: str, left: int) -> list[Claim[ExportRow]]:
     """Those that may have stood when it left, to a host on which it has not been since they were made."""
     if latecomers.is_shared(world, volume):
         return []
     itinerary = world.state.itineraries["vms"].get(vm)
-    last_on: dict[str, float] = {row[1]: 0 for row in world.backup.find("vms", (vm,))}
+    last_on: dict[str, float] = {row.host: 0 for row in world.backup.find("vms", (vm,))}
     last_on |= {stay.host: stay.left or inf for stay in (itinerary.stays if itinerary else ())}
 
-    def leads_on(export: Claim) -> bool:
-        made, hosts = world.claims.provenance("exports", export).after, world.topology.hosts_named(export.row[2])
+    def leads_on(export: Claim[ExportRow]) -> bool:
+        made, hosts = world.claims.provenance("exports", export).after, world.topology.hosts_named(export.row.client)
         return bool(hosts) and made <= left and all(last_on.get(host, -1) < made for host in hosts)
 
     return list(filter(leads_on, world.claims.current("exports", (volume,))))

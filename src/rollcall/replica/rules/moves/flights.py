@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from rollcall.model.travellers import POWER
 from rollcall.replica.facts.moves.state import Stay
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.state import State
 
 _MOST_TRIES = 2000  # Past this the best order so far stands, which leaves too many flights open but never too few.

@@ -19,9 +19,9 @@ def to_judge(world: World, volume: str, granted: int) -> list[str]:
     every holder that the grant found gone, so only news counts.
     """
     rows, listed = world.claims.find("attachments", (volume,)), world.backup.find("attachments", (volume,))
-    vms = {claim.row[1] for claim in rows} | {row[1] for row in listed}
+    vms = {claim.row.vm for claim in rows} | {row.vm for row in listed}
     troubled = world.troubles_of("volumes", (volume,)).found["attachments"]
-    wanted = {claim.row[1] for claim in rows if not claim.ending} | {vm for vm in vms if (volume, vm) in troubled}
+    wanted = {claim.row.vm for claim in rows if not claim.ending} | {vm for vm in vms if (volume, vm) in troubled}
     wanted.update(vms & world.state.map.unsure_vms.keys())
     if granted:
         return sorted(
@@ -29,8 +29,8 @@ def to_judge(world: World, volume: str, granted: int) -> list[str]:
         )
     if len(vms) <= _FEW:
         return sorted(vms)
-    ended = sorted((claim.ending.log_index, claim.row[1], claim.ending.why) for claim in rows if claim.ending)
+    ended = sorted((claim.ending.log_index, claim.row.vm, claim.ending.why) for claim in rows if claim.ending)
     wanted.update({why: vm for _, vm, why in ended}.values(), (row[1] for row in listed))
     found, keys = traced.find(world), np.array([hash_texts(claim.row[:2]) for claim in rows], np.uint64)
     doubted = found.holds("attachments", keys) | found.awaits("attachments", keys)
-    return sorted(wanted.union(rows[place].row[1] for place in np.flatnonzero(doubted)))
+    return sorted(wanted.union(rows[place].row.vm for place in np.flatnonzero(doubted)))

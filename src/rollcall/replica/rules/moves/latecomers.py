@@ -7,8 +7,9 @@ VM has attached the volume there since. journal/flights.md has the reasons for e
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from rollcall.model.rows import AttachmentRow, ExportRow
 from rollcall.replica.facts.moves.state import Stay
-from rollcall.replica.facts.rows.reported import Claim
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.conflicts.troubles import is_multiattach
 from rollcall.replica.rules.world import World
 
@@ -28,16 +29,16 @@ def leaving(stays: Iterable[Stay]) -> Leaving:
     return Leaving(min(stay.after for stay in found), max(stay.left for stay in found), host)
 
 
-def exports(world: World, volume: str, left: Leaving) -> list[Claim]:
+def exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:
     """Those that may have been made for the VM, and whose client has the volume attached for latecomers only."""
     found = _old_exports(world, volume, left)
     rows = world.claims.find("attachments", (volume,)) if found else []
-    if not (users := {claim.row[2] for claim in rows if not claim.ending}):
+    if not (users := {claim.row.host for claim in rows if not claim.ending}):
         return []
     if (earlier := _earlier(world, volume, rows, left)) and not is_shared(world, volume):
         return []  # Another VM has had it meanwhile, so it did not go along.
-    explained = {claim.row[2] for claim in earlier}
-    clients = ((export, world.topology.hosts_named(export.row[2])) for export in found)
+    explained = {claim.row.host for claim in earlier}
+    clients = ((export, world.topology.hosts_named(export.row.client)) for export in found)
     return [export for export, hosts in clients if not users.isdisjoint(hosts) and explained.isdisjoint(hosts)]
 
 
@@ -47,7 +48,7 @@ def needed(world: World, volume: str, left: Leaving) -> list[Claim]:
     return _earlier(world, volume, rows, left)
 
 
-def _old_exports(world: World, volume: str, left: Leaving) -> list[Claim]:
+def _old_exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:
     """A volume is exported before its VM leaves. So not those that a node lacked at a call after that."""
     found = world.claims.current("exports", (volume,))
     return [export for export in found if world.claims.provenance("exports", export).after <= left.told]
@@ -60,12 +61,12 @@ def is_shared(world: World, volume: str) -> bool:
     return not known or any(is_multiattach(row, listed) for row in known) or volume in shared
 
 
-def _earlier(world: World, volume: str, rows: list[Claim], left: Leaving) -> list[Claim]:
+def _earlier(world: World, volume: str, rows: list[Claim[AttachmentRow]], left: Leaving) -> list[Claim[AttachmentRow]]:
     """The attachments that came before the VM left, and last until now or until it was proven to be on no host."""
     current = {claim.row[1:3] for claim in rows if not claim.ending}
     shared = is_shared(world, volume)
 
-    def lasts(claim: Claim) -> bool:
+    def lasts(claim: Claim[AttachmentRow]) -> bool:
         if not claim.ending or (claim.ending.why == "changed" and claim.row[1:3] in current):
             return True
         return (claim.ending.proven if shared else claim.ending.after) > left.told
@@ -73,7 +74,7 @@ def _earlier(world: World, volume: str, rows: list[Claim], left: Leaving) -> lis
     return [claim for claim in rows if lasts(claim) and _came_before(world, claim, left)]
 
 
-def _came_before(world: World, attachment: Claim, left: Leaving) -> bool:
+def _came_before(world: World, attachment: Claim[AttachmentRow], left: Leaving) -> bool:
     """Nobody saw those in a host's first report begin. They count, unless that report came only afterwards."""
     origin = world.claims.provenance("attachments", attachment)
     if not left.told:

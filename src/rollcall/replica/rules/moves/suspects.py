@@ -62,7 +62,7 @@ def unexplained(world: World, volumes: Hashes) -> Hashes:
 
 def _are_unexplained(world: World, exports: Numbers, users: Callable[[str], set[str]]) -> Flags:
     found = world.claims.at("exports", exports.tolist())
-    return np.array([traces.is_unexplained(world, export, users(export.row[0])) for export in found], np.bool_)
+    return np.array([traces.is_unexplained(world, export, users(export.row.volume)) for export in found], np.bool_)
 
 
 def attached(world: World, volumes: Hashes) -> Hashes:
@@ -106,7 +106,7 @@ def vanished_lately(world: World) -> set[str]:
     heard, endings = traces.heard_until(world), world.claims.notes.endings["vms"]
     late = takewhile(lambda each: each[1].log_index >= heard, reversed(endings.items()))
     numbers = [number for number, ending in late if ending.why in NO_CAUSE]
-    return {claim.row[0] for claim in world.claims.at("vms", numbers)}
+    return {claim.row.vm for claim in world.claims.at("vms", numbers)}
 
 
 def departed(world: World, stretch: slice = ALL) -> Numbers:

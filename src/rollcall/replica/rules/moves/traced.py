@@ -79,4 +79,4 @@ def _left_lately(world: World) -> set[str]:
     """The VMs that left a host, other than by deletion, after some witness last answered."""
     heard, endings = traces.heard_until(world), world.claims.notes.endings["vms"]
     numbers = [n for n, ending in endings.items() if ending.log_index >= heard and traces.is_in_doubt(ending)]
-    return {claim.row[0] for claim in world.claims.at("vms", numbers)}
+    return {claim.row.vm for claim in world.claims.at("vms", numbers)}

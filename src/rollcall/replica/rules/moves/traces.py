@@ -6,14 +6,15 @@ It and all that it had then stay unknown.
 A registrar or storage node that has not answered since the VM left may have such a trace, so the VM waits for it.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 
+from rollcall.model.rows import AttachmentRow, ExportRow, VmRow
 from rollcall.model.tables import Key, Row, row_key
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.moves import stays
 from rollcall.replica.facts.moves.state import Stay
 from rollcall.replica.facts.proofs import NO_PROOF
-from rollcall.replica.facts.rows.reported import Claim, last_mention
+from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import UNLISTED
@@ -24,7 +25,7 @@ from rollcall.replica.rules.world import World
 _NO_VMS = ("switch", "storage")
 
 
-def holder(world: World, table: str, key: Key, rows: list[Claim], backup: list[Row]) -> str:
+def holder(world: World, table: str, key: Key, rows: list[Claim], backup: Sequence[Row]) -> str:
     """The VM that may yet turn up with this unclaimed resource, or that it is. Empty if there is none."""
     suspects = (vm for vm in _users(world, table, key, rows, backup) if of(world, vm) or _goes_along(world, table, vm))
     return next((vm for vm in suspects if key in belongings(world, vm)[table]), "")
@@ -34,12 +35,12 @@ def _goes_along(world: World, table: str, vm: str) -> bool:
     return table != "vms" and is_flying(world, vm)
 
 
-def _users(world: World, table: str, key: Key, rows: list[Claim], backup: list[Row]) -> list[str]:
+def _users(world: World, table: str, key: Key, rows: list[Claim], backup: Sequence[Row]) -> list[str]:
     if table == "vms":
         return [key[0]] if rows or backup else []
     if table not in PARENT_COLUMN:
         return []
-    named = [claim.row for claim in rows if claim.role != "binding" or not claim.ending] + backup
+    named = [claim.row for claim in rows if claim.role != "binding" or not claim.ending] + list(backup)
     parents = {row[PARENT_COLUMN[table]] for row in named} - {""}
     return sorted({vm for port in parents for vm in owners(world, port)} if table == "ips" else parents)
 
@@ -78,7 +79,7 @@ def is_in_doubt(ending: Ending) -> bool:
     return ending.why not in ("deleted", "changed", "retired")
 
 
-def awaited(world: World, table: str, key: Key, rows: list[Claim], backup: list[Row]) -> tuple[str, ...]:
+def awaited(world: World, table: str, key: Key, rows: list[Claim], backup: Sequence[Row]) -> tuple[str, ...]:
     """The hosts that may have a trace of the VM which had this unclaimed resource, and have not answered since."""
     heard = world.cover.kinds("", *_NO_VMS).whole(world.state.removed_index) and not _unsure(world)
     for vm in () if heard and not _is_unlisted(world) else _users(world, table, key, rows, backup):
@@ -141,7 +142,7 @@ def is_flying(world: World, vm: str) -> bool:
 
 def owners(world: World, port: str) -> set[str]:
     rows = [claim.row for claim in world.claims.find("ports", (port,))] + world.backup.find("ports", (port,))
-    return {row[2] for row in rows if row[2]}
+    return {row.vm for row in rows if row.vm}
 
 
 def of(world: World, vm: str, exports: Callable[[str, Leaving], list[Claim]] | None = None) -> list[Claim]:
@@ -150,13 +151,13 @@ def of(world: World, vm: str, exports: Callable[[str, Leaving], list[Claim]] | N
         return _to_destinations(world, vm)
     claims, had = world.claims, _devices(world, vm)
     ports = [port for (port,) in had["ports"] if not claims.current("ports", (port,))]
-    found = [binding for port in ports for binding in claims.bindings_to(port, searched_until(world))]
+    found: list[Claim] = [binding for port in ports for binding in claims.bindings_to(port, searched_until(world))]
     for volume, _ in had["attachments"]:
         found += exports(volume, left) if exports else exports_for(world, volume, left)
     return found
 
 
-def _to_destinations(world: World, vm: str) -> list[Claim]:
+def _to_destinations(world: World, vm: str) -> list[Claim[ExportRow]]:
     left = destinations.presumed_gone(world, vm)
     if not left or world.claims.current("vms", (vm,)) or is_flying(world, vm):
         return []
@@ -171,39 +172,39 @@ def searched_until(world: World) -> int:
     return max(world.state.proofs.get("vms", NO_PROOF).round, world.cover.kinds("", "hypervisor").round)
 
 
-def awaiting_exports(world: World, volume: str, left: Leaving) -> list[Claim]:
+def awaiting_exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:
     return unexplained_exports(world, volume) + latecomers.exports(world, volume, left)
 
 
-def exports_for(world: World, volume: str, left: Leaving) -> list[Claim]:
+def exports_for(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:
     return [export for export in awaiting_exports(world, volume, left) if not is_made_later(world, export, left)]
 
 
-def is_made_later(world: World, export: Claim, left: Leaving) -> bool:
+def is_made_later(world: World, export: Claim[ExportRow], left: Leaving) -> bool:
     """The store made it for another VM, which was asked for only after this one had left."""
-    return left.told < world.state.own_exports.get((export.row[0], export.row[2]), 0)
+    return left.told < world.state.own_exports.get((export.row.volume, export.row.client), 0)
 
 
 def explaining(world: World, volume: str) -> set[int]:
     """The numbers of the attachments without which one of the volume's former VMs could have a trace."""
     rows = [claim.row for claim in world.claims.find("attachments", (volume,)) if claim.ending]
-    vms = {row[1] for row in rows + world.backup.find("attachments", (volume,))}
+    vms = {row.vm for row in rows + world.backup.find("attachments", (volume,))}
     moments = {left for vm in vms if (left := _left_with_no_cause(world, vm))}
     return {claim.number for left in moments for claim in latecomers.needed(world, volume, left)}
 
 
-def unexplained_exports(world: World, volume: str) -> list[Claim]:
+def unexplained_exports(world: World, volume: str) -> list[Claim[ExportRow]]:
     exports = world.claims.current("exports", (volume,))
     users = attached_on(world, volume) if exports else set()
     return [export for export in exports if is_unexplained(world, export, users)]
 
 
-def is_unexplained(world: World, export: Claim, users: set[str] | None = None) -> bool:
+def is_unexplained(world: World, export: Claim[ExportRow], users: set[str] | None = None) -> bool:
     """Whether it may await a VM: its client could hold one, and reports no attachment of the volume."""
-    (volume,), client = world.claims.names.own("volumes", export.row[:1]), export.row[2]
+    (volume,), client = world.claims.names.own("volumes", export.row[:1]), export.row.client
     hosts = world.topology.hosts_named(client)
     if not hosts:  # It is retired, and what it held is written off. That is not so of a VM that it had seen leave.
-        ends = {c.ending.why for c in world.claims.find("attachments", (volume,)) if c.ending and c.row[2] == client}
+        ends = {c.ending.why for c in world.claims.find("attachments", (volume,)) if c.ending and c.row.host == client}
         return "" in ends and "retired" not in ends
     if all(world.topology.hosts[host].kind in _NO_VMS for host in hosts):
         return False
@@ -211,7 +212,7 @@ def is_unexplained(world: World, export: Claim, users: set[str] | None = None) -
 
 
 def attached_on(world: World, volume: str) -> set[str]:
-    return {claim.row[2] for claim in world.claims.current("attachments", (volume,))}
+    return {claim.row.host for claim in world.claims.current("attachments", (volume,))}
 
 
 def has_left(world: World, host: str) -> bool:
@@ -234,13 +235,13 @@ def _left_with_no_cause(world: World, vm: str) -> Leaving | None:
     return left if left and not is_flying(world, vm) and (not holders or _lacks_any(world, vm)) else None
 
 
-def _left_unseen(world: World, vm: str, rows: list[Claim], holders: list[str]) -> bool:
+def _left_unseen(world: World, vm: str, rows: list[Claim[VmRow]], holders: list[str]) -> bool:
     """What a silent host may hold is unknown for that reason, and what a retired one held is written off."""
     if vm in world.state.abandoned or (rows and not holders):
         return False
     if holders and any(world.claims.children_of(table, vm) for table in ("ports", "attachments")):
         return False  # What is reported of it has taken the place of what the backup gives it.
-    return any(row[1] not in holders and has_left(world, row[1]) for row in world.backup.find("vms", (vm,)))
+    return any(row.host not in holders and has_left(world, row.host) for row in world.backup.find("vms", (vm,)))
 
 
 def _lacks_any(world: World, vm: str) -> bool:
@@ -263,7 +264,7 @@ def _devices(world: World, vm: str) -> dict[str, list[Key]]:
 
 
 def _keys(world: World, vm: str, table: str, rows: list[Claim]) -> list[Key]:
-    def departures(_: Claim) -> list[Stay]:
+    def departures(_: Claim[AttachmentRow]) -> list[Stay]:
         return flights.unended(world.state, "vms", vm, world.claims.find("vms", (vm,)))
 
     by_key: dict[Key, list[Claim]] = {}

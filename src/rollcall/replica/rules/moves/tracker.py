@@ -9,8 +9,10 @@ from functools import cache, partial
 from itertools import islice, takewhile
 from weakref import WeakKeyDictionary, proxy
 
+from rollcall.model.rows import ExportRow
 from rollcall.model.tables import COLUMNS
-from rollcall.replica.facts.rows.reported import BINDING, Claim
+from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.facts.rows.reported import BINDING
 from rollcall.replica.rules.moves import latecomers, suspects, traces, unwitnessed
 from rollcall.replica.rules.moves.latecomers import Leaving
 from rollcall.replica.rules.world import World
@@ -137,14 +139,14 @@ class Tracker:
     def _users(self, table: str, claim: Claim) -> list[str]:
         world, row = self._world, claim.row
         if table in ("vms", "ports"):
-            return [row[0]] if table == "vms" else [*traces.owners(world, row[0])]
+            return [row.vm] if table == "vms" else [*traces.owners(world, row.port)]
         if table not in ("ips", "volumes", "attachments", "exports"):
             return []
         table, key = ("ips", row[:2]) if table == "ips" else ("attachments", world.claims.names.own(table, row[:1]))
         rows = [each.row for each in world.claims.find(table, key)] + world.backup.find(table, key)
         if table == "attachments":
-            return [each[1] for each in rows]
-        return [vm for port in {each[2] for each in rows} for vm in traces.owners(world, port)]
+            return [each.vm for each in rows]
+        return [vm for port in {each.port for each in rows} for vm in traces.owners(world, port)]
 
     def _judge(self, vm: str) -> None:
         world = self._world
@@ -172,10 +174,12 @@ class Tracker:
             self.subnets.update(subnets)
 
 
-def _one_export(world: World, unused: Callable[[str], list[Claim]], volume: str, left: Leaving) -> list[Claim]:
+def _one_export(
+    world: World, unused: Callable[[str], list[Claim]], volume: str, left: Leaving
+) -> list[Claim[ExportRow]]:
     """Of `traces.exports_for`. One is enough."""
 
-    def first(exports: list[Claim]) -> list[Claim]:
+    def first(exports: list[Claim[ExportRow]]) -> list[Claim[ExportRow]]:
         return list(islice((export for export in exports if not traces.is_made_later(world, export, left)), 1))
 
     return first(unused(volume)) or first(latecomers.exports(world, volume, left))

@@ -3,6 +3,7 @@
 No roll call can show that such a VM has let go of anything. If it is reported after all, its own rows say what it has.
 """
 
+from collections.abc import Sequence
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -15,7 +16,7 @@ from rollcall.replica.rules.world import World
 _held_addresses = WeakKeyDictionary[Columns, list[Row]]()  # A backup's columns never change.
 
 
-def holder(world: World, listed: list[Row]) -> str:
+def holder(world: World, listed: Sequence[Row]) -> str:
     """A VM for which one of these rows of the backup is held."""
     vms = (vm for row in listed for vm in ranges.listed(row, "held_for"))
     return next((vm for vm in vms if not world.claims.current("vms", (vm,))), "")

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from urllib.parse import quote
 
+from rollcall.model.rows import ExportRow, IpRow
 from rollcall.model.tables import Key, Row, row_key
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.fleet.topology import unsure_of
@@ -17,7 +18,7 @@ def hosts_hiding(world: World, table: str, key: Key) -> tuple[str, ...]:
     if table == "ips":
         return tuple(sorted({host for port in parents - {""} for host in hosts_hiding(world, "ports", (port,))}))
     rows = (row for vm in parents for row in world.state.map.unsure_vms.get(vm, ()))
-    return tuple(sorted({row[1] for row in rows if table in unsure_of(row)}))
+    return tuple(sorted({row.host for row in rows if table in unsure_of(row)}))
 
 
 def hidden_keys(world: World, table: str) -> Iterator[Key]:
@@ -49,9 +50,10 @@ def unseen_users(world: World, table: str, row: Row) -> list[str]:
     """The hosts that may use this export or binding without reporting it, besides those `blind_to` ports."""
     topology = world.topology
     if table == "ips":
-        return list(hosts_hiding(world, "ports", (row[2],)))
-    clients = topology.hosts_named(row[2])
-    return hosts_resting_on(world, row[0]) + [
+        return list(hosts_hiding(world, "ports", (IpRow._make(row).port,)))
+    export = ExportRow._make(row)
+    clients = topology.hosts_named(export.client)
+    return hosts_resting_on(world, export.volume) + [
         host for host in clients if "attachments" in (*topology.unsure.get(host, ()), *topology.unsure_guests[host])
     ]
 

@@ -1,15 +1,16 @@
 """The state of one resource: its claims, joined at the moment of reading with who is reachable and covered."""
 
 from collections.abc import Collection
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from rollcall.model.tables import ANY_SUBNET, KINDS, Key, Row, unpack_attributes
+from rollcall.model.rows import AttachmentRow, ExportRow, IpRow, VolumeRow
+from rollcall.model.tables import ANY_SUBNET, KINDS, Key, unpack_attributes
 from rollcall.model.views import State
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.proofs import Proof
 from rollcall.replica.facts.rows import cards
-from rollcall.replica.facts.rows.reported import Claim, last_mention
+from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.rules.addresses import service_ports, unplaced
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.conflicts.troubles import Trouble, is_shared
@@ -27,12 +28,12 @@ class Verdict(NamedTuple):
     reason: str
     because: str
     shown: list[Claim]  # The reports to show: one for each holder. Empty if no agent ever reported it.
-    backup: list[Row]
+    backup: list[Any]  # Rows of its table, typed.
     waiting_for: tuple[str, ...] = ()
     proven: Proof | None = None  # For `unconfirmed`: when it was last shown to be nowhere.
 
     @property
-    def row(self) -> Row | None:
+    def row(self) -> Any | None:
         return self.shown[0].row if self.shown else self.backup[0] if self.backup else None
 
 
@@ -114,18 +115,18 @@ def _stems(text: str, table: str, key: Key, found: Trouble) -> str:
     return text if found.root == (table, key) else f"{text} for {found.root[0][:-1]} {' '.join(found.root[1])}"
 
 
-def _shown(world: World, table: str, rows: list[Claim], claims: list[Claim], backup: list[Row]) -> list[Claim]:
+def _shown(world: World, table: str, rows: list[Claim], claims: list[Claim], backup: list[Any]) -> list[Claim]:
     """For a shared address, a claim for each port. For an unclaimed one, a current record if it has any."""
     if table == "ips" and len(claims) > 1 and all(is_shared(claim.row, backup) for claim in claims):
         ranked = sorted(claims, key=lambda claim: (claim.source.reachable, claim.number))
-        return list({claim.row[2]: claim for claim in ranked}.values())
+        return list({claim.row.port: claim for claim in ranked}.values())
     if not claims and (records := [claim for claim in rows if not claim.ending]):
         return records[-1:]
     last = latest.latest(world.claims, table, rows)
     return [last] if last else sorted(rows, key=lambda claim: last_mention([claim]))[-1:]
 
 
-def _unconfirmed(windows: Windows, shown: list[Claim], backup: list[Row], proven: Proof | None) -> Verdict:
+def _unconfirmed(windows: Windows, shown: list[Claim], backup: list[Any], proven: Proof | None) -> Verdict:
     because = "a roll call is under way"
     if windows.missing:
         because = "someone who could hold it has not answered"
@@ -135,7 +136,7 @@ def _unconfirmed(windows: Windows, shown: list[Claim], backup: list[Row], proven
     return Verdict("unknown", "unconfirmed", f"no agent reports it, but {because}", shown, backup, silent, proven)
 
 
-def _unclaimed(world: World, table: str, key: Key, rows: list[Claim], shown: list[Claim], backup: list[Row]) -> Verdict:
+def _unclaimed(world: World, table: str, key: Key, rows: list[Claim], shown: list[Claim], backup: list[Any]) -> Verdict:
     narrow = table == "attachments" and not may_be_awaited(world, key[0], rows)
     parties = _parties(world, key[0], backup) if narrow else None
     windows = _clients(world, parties) if parties else absences.anywhere(world, table)
@@ -152,24 +153,24 @@ def _unclaimed(world: World, table: str, key: Key, rows: list[Claim], shown: lis
         because = "no agent reports it, but an old management daemon may be about to put it back"
         return Verdict("unknown", "unconfirmed", because, shown, backup, windows.unfenced)
     for claim in world.claims.current("attachments", key) if table == "volumes" else ():
-        if image := unpack_attributes(claim.row[-1]).get("backend_id"):
+        if image := unpack_attributes(claim.row.attributes).get("backend_id"):
             because = f"no storage node reports this id, but {claim.source.host} has it attached, stored as {image}"
             return Verdict("unknown", "unconfirmed", because, shown, backup)
     return Verdict("absent", "", "everyone who could hold it has answered a roll call without it", shown, backup)
 
 
-def may_be_awaited(world: World, volume: str, rows: list[Claim]) -> bool:
+def may_be_awaited(world: World, volume: str, rows: list[Claim[AttachmentRow]]) -> bool:
     """An attachment left by migration, and an export has no user, or only a latecomer. Any silent host may yet show
     its flight open."""
     ends = {(claim.source.host, claim.ending) for claim in rows if claim.ending and claim.ending.why == "migrated"}
     return any(traces.awaiting_exports(world, volume, Leaving(end.after, end.log_index, host)) for host, end in ends)
 
 
-def former_clients(world: World, volume: str, exports: list[Claim]) -> list[str]:
+def former_clients(world: World, volume: str, exports: list[Claim[ExportRow]]) -> list[str]:
     """Those that have answered no call since they lost their export, while another export may await a VM. Only they
     can tell whether one left them with the volume."""
     ended = sorted((export for export in exports if export.ending), key=lambda export: last_mention([export]))
-    ends = {export.row[2]: export.ending for export in ended if export.ending}
+    ends = {export.row.client: export.ending for export in ended if export.ending}
     return [
         host
         for client, end in ends.items()
@@ -179,13 +180,13 @@ def former_clients(world: World, volume: str, exports: list[Claim]) -> list[str]
     ]
 
 
-def shows_open_clients_only(volume: Row) -> bool:
-    return unpack_attributes(volume[-1]).get("exports") == "open-only"
+def shows_open_clients_only(volume: VolumeRow) -> bool:
+    return unpack_attributes(volume.attributes).get("exports") == "open-only"
 
 
-def may_hide_clients(volume: Row) -> bool:
+def may_hide_clients(volume: VolumeRow) -> bool:
     """Its exports do not show a client that has it closed, or are lost when its server restarts."""
-    return unpack_attributes(volume[-1]).get("exports") in ("open-only", "volatile")
+    return unpack_attributes(volume.attributes).get("exports") in ("open-only", "volatile")
 
 
 class _Parties(NamedTuple):
@@ -194,7 +195,7 @@ class _Parties(NamedTuple):
     changed: int  # A former client may have passed it to a present one after that one last answered.
 
 
-def _parties(world: World, volume: str, backup: list[Row]) -> _Parties | None:
+def _parties(world: World, volume: str, backup: list[AttachmentRow]) -> _Parties | None:
     """A volume is exported before it is attached, so only its clients can have it, if its node knows them all.
     The backup's host counts as one until it has answered. If it names none, that could be any hypervisor."""
     served = world.claims.current("volumes", (volume,))
@@ -203,7 +204,7 @@ def _parties(world: World, volume: str, backup: list[Row]) -> _Parties | None:
     if any(whereabouts.may_be_anywhere(world, row) for row in backup) and not _all_have_answered(world):
         return None
     exports = world.claims.find("exports", (volume,))
-    clients = [host for claim in exports if not claim.ending for host in world.topology.hosts_named(claim.row[2])]
+    clients = [host for claim in exports if not claim.ending for host in world.topology.hosts_named(claim.row.client)]
     clients += [host for host in former_clients(world, volume, exports) if host not in clients]
     clients += [host for host in absences.unheard_holders(world, "attachments", backup) if host not in clients]
     return _Parties([claim.source.host for claim in served], clients, last_mention(exports))
@@ -245,7 +246,7 @@ def yet_to_answer(world: World, subnet: Subnet) -> tuple[str, ...]:
     return (world.cover.racks(("", *subnet.racks)) if subnet.racks else world.cover.kinds("", *KINDS)).fresh
 
 
-def is_held(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> bool:
+def is_held(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow]) -> bool:
     """Whether a record of the address stands, or something once had it and no operator has released it since.
     Nothing releases a gateway."""
     if (gateway := world.spaces.is_gateway(key)) or not (rows or backup):
@@ -256,13 +257,15 @@ def is_held(world: World, key: Key, rows: list[Claim], backup: list[Row]) -> boo
     return bool(unsure.hosts_hiding(world, "ips", key) or traces.holder(*asked) or traces.awaited(*asked))
 
 
-def _unclaimed_address(world: World, key: Key, rows: list[Claim], shown: list[Claim], backup: list[Row]) -> Verdict:
+def _unclaimed_address(
+    world: World, key: Key, rows: list[Claim[IpRow]], shown: list[Claim[IpRow]], backup: list[IpRow]
+) -> Verdict:
     """Two questions: has a port that had it taken it elsewhere, and has anyone taken it anew?"""
     subnet, held = world.topology.subnet(key[0]), is_held(world, key, rows, backup)
     if hosts := absences.unheard_holders(world, "ips", backup):
         because = f"no agent reports it, but the backup puts it on {hosts[0]}, which has not answered"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
-    bound = any(claim.row[2] or cards.named(claim.row[-1]) for claim in rows if not claim.ending)
+    bound = any(claim.row.port or cards.named(claim.row.attributes) for claim in rows if not claim.ending)
     loose = absences.loose_ends(world, key, rows, backup) if held else absences.Mention()
     registrar = subnet and not bound and trusted_registrar(world, subnet)
     because = "its registrar has not bound it to a port"

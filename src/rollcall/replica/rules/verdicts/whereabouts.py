@@ -3,6 +3,9 @@
 `Likeness` must know of all that is read here.
 """
 
+from collections.abc import Sequence
+
+from rollcall.model.rows import AttachmentRow
 from rollcall.model.tables import COLUMNS, Row
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.rules.world import World
@@ -11,7 +14,7 @@ HOST_COLUMN = {table: columns.index("host") for table, columns in COLUMNS.items(
 PARENT_TABLE = {"ips": "ports", "ports": "vms", "attachments": "vms"}
 
 
-def hosts(world: World, table: str, backup: list[Row]) -> list[str]:
+def hosts(world: World, table: str, backup: Sequence[Row]) -> list[str]:
     return [host for row in backup for host in _of_row(world, table, row) if host]
 
 
@@ -27,8 +30,8 @@ def _of_parent(world: World, table: str, row: Row) -> list[str]:
     return hosts(world, parent, world.backup.find(parent, (name,))) if name else []
 
 
-def may_be_anywhere(world: World, attachment: Row) -> bool:
+def may_be_anywhere(world: World, attachment: AttachmentRow) -> bool:
     """Neither the backup nor any report has said where its VM is."""
     if not world.claims.notes.thorough or hosts(world, "attachments", [attachment]):
         return False
-    return not world.claims.find("vms", (attachment[1],))
+    return not world.claims.find("vms", (attachment.vm,))
