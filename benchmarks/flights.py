@@ -18,7 +18,7 @@ def measure(desk: Desk) -> None:
     world = desk.world
     world.judge()
     for name in ("first search for traces", "later search"):
-        world.state.changed_index -= 1
+        world.state.fleet.changed_index -= 1
         timed(f"  {name}", lambda: traced.find(world))
     absent, found = len(census.take(world, "vms", census.ABSENT).label), traced.find(world)
     print(

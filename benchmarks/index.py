@@ -43,7 +43,7 @@ def storm(desk: Desk, share: Share) -> deque[log.Entry]:
     """The reports in any order, with the backup's parts among their first half."""
     hosts, state = Random(1).sample(list(share.reports), len(share.reports)), desk.world.state
     logged: list[entries.Entry] = []
-    for number, first in enumerate(range(0, len(hosts), REPORTS_PER_BATCH), state.gateways["g"].sequence + 1):
+    for number, first in enumerate(range(0, len(hosts), REPORTS_PER_BATCH), state.fleet.gateways["g"].sequence + 1):
         batch = hosts[first : first + REPORTS_PER_BATCH]
         said = {
             host: agent.Report(desk.source(host).session, 1, b"", b"1", added=share.reports[host]) for host in batch

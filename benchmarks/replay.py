@@ -172,12 +172,14 @@ def ask(world: World, clock: Clock, random: Random) -> None:
 
 def turn(node: Node, clock: Clock, at: float, attached: dict[str, int]) -> None:
     world, judged = node.world, False
-    for name in world.state.gateways.keys() - attached.keys():
+    for name in world.state.fleet.gateways.keys() - attached.keys():
         attached[name] = len(attached)
         node.on_gateway(attached[name], gateway.Attach(name, 0))
     while not judged:
         with clock.step("judging"):
-            judged = world.judge(JUDGED_KEYS if world.state.has_settled else 0) or not world.state.has_settled
+            judged = (
+                world.judge(JUDGED_KEYS if world.state.epoch.has_settled else 0) or not world.state.epoch.has_settled
+            )
     with clock.step("feeds"):
         node.advance(at, at)
         for _, feed in node.to_gateways:
@@ -213,7 +215,7 @@ def replay(log_entries: list[log.Entry], described: list[tuple[float, str]], clo
         if at > turned_at + TURN_S:
             turned_at = at
             turn(node, clock, at, attached)
-            if world.state.ordered:
+            if world.state.epoch.ordered:
                 ask(world, clock, random)
                 with clock.step("the leader's planning"):
                     planner.plan(world, at)
@@ -233,17 +235,19 @@ def decide(world: World, clock: Clock) -> None:
                 world.cover.prepare()
 
     topology, racks = world.topology, sorted(filter(None, world.topology.racks))[:10]
-    for source in [source for source in world.state.sources.values() if topology.host_of[source.id].rack in racks]:
-        if known := world.state.gateways.get(source.gateway):
+    for source in [
+        source for source in world.state.fleet.sources.values() if topology.host_of[source.id].rack in racks
+    ]:
+        if known := world.state.fleet.gateways.get(source.gateway):
             commit(
                 "Batch: Closed", gateway.Batch(source.gateway, known.sequence + 1, [gateway.Closed(source.connection)])
             )
     listed = [{"host": host.name, "kind": host.kind, "rack": host.rack} for host in topology.hosts.values()]
     for kind, what in ("a roster", requests.Roster(hosts=listed)), ("retiring", requests.Retire(racks=racks)):
         commit(kind, entries.Decide("", requests.Decision(id=kind, what=what)))
-        while world.state.chores:
+        while world.state.operator.chores:
             commit(kind, entries.Continue())
-        assert world.state.decided[kind][0], world.state.decided[kind][1]
+        assert world.state.operator.decided[kind][0], world.state.operator.decided[kind][1]
 
 
 def answers(world: World) -> dict[str, object]:
@@ -286,7 +290,7 @@ def main() -> None:
     if options.profile:
         profile.dump_stats(options.profile)
     faults = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - faults
-    print(f"{len(log_entries):,} entries, {len(world.state.sources):,} agents, {faults:,} page faults on this thread")
+    print(f"{len(log_entries):,} entries, {len(world.state.fleet.sources):,} agents, {faults:,} page faults here")
     clock.show()
     print("settled" if is_settled(world) else "not settled")
     found = answers(world)

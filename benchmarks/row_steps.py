@@ -66,11 +66,14 @@ def main() -> None:
         desk.cut(host)
     slices = [entries.Decide("", requests.Decision(id="retire", what=requests.Retire(hosts=lost)))]
     state = desk.world.state
-    steps("retiring 200,000 rows", lambda: desk.commit(slices.pop() if slices else entries.Continue()) or state.chores)
+    steps(
+        "retiring 200,000 rows",
+        lambda: desk.commit(slices.pop() if slices else entries.Continue()) or state.operator.chores,
+    )
     steps("  judging", lambda: not desk.world.judge(JUDGED_KEYS))
     desk.settle()
-    steps("the horizon moves", lambda: desk.commit(entries.Forget(history.due(desk.world), short=True)))
-    steps("  sweeping", lambda: desk.commit(entries.Continue(short=True)) or chores.is_due(desk.world))
+    steps("the horizon moves", lambda: desk.commit(entries.Forget(history.due(desk.world))))
+    steps("  sweeping", lambda: desk.commit(entries.Continue()) or chores.is_due(desk.world))
     compaction = Compaction(desk.world.claims)
     steps("compacting", compaction.step)
     judged(desk, "  its end", lambda: desk.world.claims.adopt(compaction))

@@ -112,7 +112,7 @@ class Bench:
     def call(self, shares: list[list[str]]) -> None:
         self.commit(entries.CallRound(None))
         for number, hosts in enumerate(shares):
-            self.send(number, [gateway.Answered(self.node.world.state.round, list(range(1, len(hosts) + 1)))])
+            self.send(number, [gateway.Answered(self.node.world.state.fleet.round, list(range(1, len(hosts) + 1)))])
 
 
 def storm(bench: Bench, shares: list[list[str]], summaries: dict[str, Summary], subnets: list[Row]) -> None:
@@ -173,7 +173,7 @@ def afterwards(bench: Bench, shares: list[list[str]]) -> None:
 
 
 def _take(world: World, saved: reports.SavedReport) -> None:
-    world.topology.take(world.state.sources[saved.origin.source], decode(saved.report.added[0]))
+    world.topology.take(world.state.fleet.sources[saved.origin.source], decode(saved.report.added[0]))
 
 
 def main() -> None:

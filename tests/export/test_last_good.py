@@ -155,6 +155,6 @@ def test_nor_does_a_backup_that_only_its_hosts_names_tie_to_a_small_cloud(tmp_pa
     with pytest.raises(Refused, match="have yet to show") as refusal:
         export(desk, out)
     assert "--trust-backup" in refusal.value.next_step
-    order = requests.Rebuild(generation=desk.world.state.signed, backup="b", parts=1, trust=True)
+    order = requests.Rebuild(generation=desk.world.state.epoch.signed, backup="b", parts=1, trust=True)
     desk.commit(entries.Begin("trust", "operator", order))
     export(desk, out)

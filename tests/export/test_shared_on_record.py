@@ -60,7 +60,7 @@ def test_many_addresses_of_two_ports_follow_a_backup_that_comes_late():
             rows(hosts=[host_row("hv1")], subnets=[SUBNET]), *(addresses(n, shared, shared="true") for n in "ab")
         )
         (part,) = blocks.encode(backup)
-        order = requests.Rebuild(generation=desk.world.state.signed, backup=name, parts=1, replace=True)
+        order = requests.Rebuild(generation=desk.world.state.epoch.signed, backup=name, parts=1, replace=True)
         desk.commit(entries.Begin(name, "operator", order))
         desk.commit(entries.BackupPart(name, 0, part))
         desk.settle()

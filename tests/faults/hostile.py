@@ -139,14 +139,14 @@ def provision(random):
 
 
 def generation(random, state):
-    number = random.choice([state.generation, state.highest_generation + 1, 0, -1, 2**63, 2**64, 10**30])
+    number = random.choice([state.epoch.generation, state.epoch.highest_generation + 1, 0, -1, 2**63, 2**64, 10**30])
     return sign(Generation(number, random.choice([state.store] * 5 + [""]), random.choice([0.0, -1e308])), KEY)
 
 
 def approvals(random, state):
     plan, first = random.choice(NAMES), random.choice([0, 0, -1, 10**30])
-    sources = random.choices(list(state.sources.values()), k=random.randrange(3)) if state.sources else []
-    terms = "delete", "", {"?": [("x",)]}, state.generation, 0
+    sources = random.choices(list(state.fleet.sources.values()), k=random.randrange(3)) if state.fleet.sources else []
+    terms = "delete", "", {"?": [("x",)]}, state.epoch.generation, 0
     return [
         sign(Approval(plan, step, each.host, each.boot, *terms, steps=len(sources)), KEY)
         for step, each in enumerate(sources, first)

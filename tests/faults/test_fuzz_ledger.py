@@ -84,7 +84,7 @@ class Fuzzer:
         return self.desk.world.state
 
     def connection(self):
-        known = list(self.state.gateways["g"].connections.values())
+        known = list(self.state.fleet.gateways["g"].connections.values())
         return self.random.choice(known) if known else None
 
     def connect(self):
@@ -93,16 +93,18 @@ class Fuzzer:
         hello = agent.Hello(random.choice(hostile.HOSTS), random.choice("xxxy"), number, *odd)
         if self.passes(lambda: check_message(hello)):
             self.desk.send(gateway.Opened(number, hello, f"serial-{hello.host}"))
-            source = self.state.sources.get(self.state.last_source)
+            source = self.state.fleet.sources.get(self.state.fleet.last_source)
             if source and source.connection == number and random.random() < 0.7:
                 first = blocks.encode(rows(hosts=[host_row(hello.host)]))
                 self.desk.send(gateway.Said(number, agent.Report(source.session, 1, source.digest, b"d", added=first)))
 
     def report(self):
-        if (connection := self.connection()) and (source := self.state.sources.get(connection.source)):
-            source = self.random.choice([source, *(s for s in self.state.sources.values() if s.tasks and s.gateway)])
+        if (connection := self.connection()) and (source := self.state.fleet.sources.get(connection.source)):
+            source = self.random.choice(
+                [source, *(s for s in self.state.fleet.sources.values() if s.tasks and s.gateway)]
+            )
             held = self.desk.world.claims.rows_of(source)
-            report = hostile.report(self.random, source, held, max(self.state.round, source.called))
+            report = hostile.report(self.random, source, held, max(self.state.fleet.round, source.called))
             if self.passes(lambda: list(check_report(report, source.host))):
                 self.desk.send(gateway.Said(source.connection, report))
 
@@ -110,9 +112,9 @@ class Fuzzer:
         if not (connection := self.connection()):
             return
         random, number = self.random, connection.number
-        session = source.session if (source := self.state.sources.get(connection.source)) else 0
+        session = source.session if (source := self.state.fleet.sources.get(connection.source)) else 0
         code = random.choice(["", "older-generation", "other-store", "continuity"])
-        declined = agent.Declined(session, code, random.choice([*hostile.NUMBERS, self.state.generation]))
+        declined = agent.Declined(session, code, random.choice([*hostile.NUMBERS, self.state.epoch.generation]))
         said = random.choice([agent.Blinded(""), declined, *[agent.Proof(connection.challenge)] * 6])
         item = random.choice([gateway.Closed(number), gateway.Quiet(number, not connection.quiet), None, None])
         if self.passes(lambda: check_message(said)):
@@ -134,7 +136,7 @@ class Fuzzer:
         random = self.random
         signed = hostile.generation(random, self.state) if random.random() < 0.3 else None
         if signed is None and random.random() < 0.9:
-            signed = hostile.sign(Generation(self.state.highest_generation + 1, self.state.store, 0), KEY)
+            signed = hostile.sign(Generation(self.state.epoch.highest_generation + 1, self.state.store, 0), KEY)
         order = requests.Rebuild(generation=signed, backup=random.choice(["", "b", "c"]), parts=random.randrange(3))
         if not signed or self.is_signed(signed):
             self.desk.commit(entries.Begin(str(next(self.numbers)), "operator", order))
@@ -146,14 +148,14 @@ class Fuzzer:
         tables = hostile.tables(random, random.choice(["", *hostile.HOSTS]), junk=0.05)
         block = hostile.block(random, {table: each for table, each in tables.items() if each or random.random() < 0.1})
         if self.passes(lambda: check_part(block)):
-            self.desk.commit(entries.BackupPart(self.state.backup, random.randrange(2), block))
+            self.desk.commit(entries.BackupPart(self.state.backup.id, random.randrange(2), block))
 
     def plan(self):
         for _ in range(3):
             self.desk.run(0.15)
-            for source in self.state.sources.values():
+            for source in self.state.fleet.sources.values():
                 if source.gateway:
-                    self.desk.send(gateway.Answered(max(self.state.round, source.called), [source.connection]))
+                    self.desk.send(gateway.Answered(max(self.state.fleet.round, source.called), [source.connection]))
 
     def forget(self):
         self.desk.commit(entries.Forget(self.random.randrange(self.state.index + 1)))
@@ -236,7 +238,12 @@ def replayed(log, random):
 def compare(fuzzer):
     fuzzer.desk.restart()
     replica = replayed(fuzzer.desk.log, fuzzer.random)
-    for view in (answers, census_of, troubles_of, lambda world: (world.state.vanished, world.state.removed_index)):
+    for view in (
+        answers,
+        census_of,
+        troubles_of,
+        lambda world: (world.state.moves.vanished, world.state.fleet.removed_index),
+    ):
         assert view(replica) == view(fuzzer.desk.world)
 
 

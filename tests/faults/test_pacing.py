@@ -77,7 +77,7 @@ def test_after_a_cold_start_provisions_wait_a_while_for_agents_that_were_reachab
     desk.settle()
     desk.decide(requests.Seal())
     desk._append("cold", b"nonce-2")
-    del desk.world.state.expired["g"]  # The desk has only one name for a gateway.
+    del desk.world.state.fleet.expired["g"]  # The desk has only one name for a gateway.
     desk.commit(Renew("g", 1, Position()))
     desk.connections.clear()
     desk.join("hv")

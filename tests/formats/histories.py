@@ -57,7 +57,7 @@ def _outcome(world, request):
     except RollcallError as error:
         return error.code
     if not answer:
-        return "open" if request.vm in world.state.jobs else "unheard"
+        return "open" if request.vm in world.state.requests.jobs else "unheard"
     return answer.outcome, answer.host, answer.port, answer.ip, answer.proof, answer.problem and answer.problem.code
 
 
@@ -65,7 +65,7 @@ def _agents_return(world):
     """Each from its own machine, with nothing new to tell."""
     desk = Desk(order=False)
     desk.world = world
-    world.state.expired.pop("g", None)
+    world.state.fleet.expired.pop("g", None)
     desk.commit(gateway.Renew("g", 1, agent.Position()))
     for number, (host, sources) in enumerate(sorted(world.topology.sources.items()), 1):
         if sources:
@@ -73,7 +73,7 @@ def _agents_return(world):
             hello = agent.Hello(host, "restarted", 1, 0, 0, max(sources, key=lambda each: each.id).place)
             desk.send(gateway.Opened(number, hello, f"serial-{host}"))
     for host in list(desk.connections):
-        if world.state.gateways["g"].connections[desk.connections[host]].source:
+        if world.state.fleet.gateways["g"].connections[desk.connections[host]].source:
             desk.report(host)
     desk.roll_call()
     desk.roll_call()
@@ -83,10 +83,21 @@ def answers(world, history):
     """What was stored, and then the state of each resource once the agents are back."""
     state, names = world.state, {" ".join(filter(None, (r.kind, r.within, r.id))): r for r in history.refs}
     found = {
-        "store": (state.store, state.generation, state.highest_generation, state.backup, sorted(state.revoked)),
-        "audit": [_some(record, _RECORD) for record in (*state.decisions, *state.refusals, *state.provisions)],
-        "decided": {id: (done and done.summary, why and why.code) for id, (done, why) in state.decided.items()},
-        "plans": {id: (run.progress.state, run.progress.done) for id, run in state.runs.items()},
+        "store": (
+            state.store,
+            state.epoch.generation,
+            state.epoch.highest_generation,
+            state.backup.id,
+            sorted(state.epoch.revoked),
+        ),
+        "audit": [
+            _some(record, _RECORD)
+            for record in (*state.audit.decisions, *state.audit.refusals, *state.audit.provisions)
+        ],
+        "decided": {
+            id: (done and done.summary, why and why.code) for id, (done, why) in state.operator.decided.items()
+        },
+        "plans": {id: (run.progress.state, run.progress.done) for id, run in state.plans.runs.items()},
         "requests": [(request.request, _outcome(world, request)) for request in history.requests],
         "hosts": [_some(host, ("host", "kind", "rack", "attested", "vms")) for host in status.hosts(world)],
         "claims": {name: [_some(c, _CLAIM) for c in explain.explain(world, r).claims] for name, r in names.items()},

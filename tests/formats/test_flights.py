@@ -16,8 +16,22 @@ from tests.formats.test_formats import agents_return, finish
 from tests.ledger.desk import Desk, host_row, rows, vm
 
 
+class Flat:
+    """That version's state had no sections."""
+
+    def __init__(self, state):
+        self._state = state
+
+    def __getattr__(self, name):
+        return self if name in ("fleet", "epoch", "operator") else getattr(self._state, name)
+
+
 class ReleasedDesk(Desk):
     """Writes the log of 0.3.0, and applies it to that version's ledger."""
+
+    @property
+    def state(self):
+        return Flat(self.world.state)
 
     def _append(self, kind, data):
         if not self.log:

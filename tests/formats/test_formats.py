@@ -89,7 +89,7 @@ def agents_return(world):
     desk = Desk(order=False)
     desk.world = world
     sessions.expire(world, "g")
-    del world.state.expired["g"]
+    del world.state.fleet.expired["g"]
     desk.commit(gateway.Renew("g", 1, Position()))
     for host in list(world.topology.sources):
         desk.connect(host, boot="after the upgrade")
@@ -131,21 +131,21 @@ def test_the_ledger_means_what_it_did(files, store):
     assert (web["host"], web["labels"], web["vcpus"]) == ("a", 'naïve "web", <1>', "2")
     assert (read("vm", "gone"), read("ip", "10.0.0.3", "s")) == ("absent", "absent")
     assert (read("volume", "disk"), read("attachment", "web", "disk")) == ("live st", "live a")
-    assert (state.generation, state.store, state.has_settled) == (100, b"nonce-1".hex(), True)
+    assert (state.epoch.generation, state.store, state.epoch.has_settled) == (100, b"nonce-1".hex(), True)
     assert [nonce for _, _, nonce in state.terms] == [b"nonce-1", b"nonce-2", b"nonce-3"]
-    assert state.revoked == revoked.read(files / store) == {"bad1", "bad2"}
-    assert (set(state.sealed), set(state.expired)) == ({"s", "added1", "added2"}, {"dead1", "dead2"})
+    assert state.epoch.revoked == revoked.read(files / store) == {"bad1", "bad2"}
+    assert (set(state.operator.sealed), set(state.fleet.expired)) == ({"s", "added1", "added2"}, {"dead1", "dead2"})
     assert set(state.map.retired) == {"off1", "lost1", "off2", "lost2"}
-    assert [run.progress.state for run in state.runs.values()] == ["done", "done"]
-    assert [problem.code for problem in state.refused.values()] == ["ip-taken", "ip-taken"]
+    assert [run.progress.state for run in state.plans.runs.values()] == ["done", "done"]
+    assert [problem.code for problem in state.requests.refused.values()] == ["ip-taken", "ip-taken"]
     for n in (1, 2):  # The first of each is in the snapshot, and the second follows it.
         vms = [read("vm", f"{name}{n}") for name in ("made", "mended", "split", "left", "refused")]
         assert vms == ["live b", "live a", "unknown conflict", "absent", "absent"]
         assert read("ip", f"10.0.0.{10 + n}", "s") == "live b"
-        assert state.untrusted_reaches[f"added{n}"] == f"a claim from outside {n}"
-        assert ("night-shift", f"leaver {n}") in [(record.who, record.why) for record in state.decisions]
+        assert state.evidence.untrusted_reaches[f"added{n}"] == f"a claim from outside {n}"
+        assert ("night-shift", f"leaver {n}") in [(record.who, record.why) for record in state.audit.decisions]
         for who in (f"zombie{n}", f"agent/stray{n}", f"read/nosy{n}"):
-            assert any(who in record.who for record in state.refusals)
+            assert any(who in record.who for record in state.audit.refusals)
 
 
 def test_what_waited_in_the_lobby_is_there(files, request):

@@ -30,7 +30,7 @@ def upgraded(old):
 def test_a_serial_that_was_called_revoked_is(spelling):
     old = released()
     assert old.decide(requests.Revoke(serials=[spelling, "cert.pem"])).count == 2
-    assert migrated(old).state.revoked == {"ab1"}
+    assert migrated(old).state.epoch.revoked == {"ab1"}
 
 
 def mapped(tables):

@@ -120,7 +120,7 @@ def write_store(data, desk, ledger=None, index=0):
         (data / "ledger").write_bytes(ledger)
         taken = storage.snapshots.adopt(Adopt(index, STAMP, str(data / "ledger")))
         storage.perform(deque([Trim(taken, index, [])]))
-    revoked.add(data, desk.world.state.revoked)
+    revoked.add(data, desk.world.state.epoch.revoked)
 
 
 def write(folder):

@@ -49,10 +49,9 @@ def new_id(name):
 
 
 class Desk:
-    def __init__(self, backup=None, order=True, roster=True, thorough=True, across=True):
-        """Few tests cable their fleet. So with `roster`, the operator confirms a backup's list of hosts.
-        Without `thorough`, the order is as 0.4.0 wrote it, and without `across` so are the decisions."""
-        self._roster, self._thorough, self._across = roster, thorough, across
+    def __init__(self, backup=None, order=True, roster=True):
+        """Few tests cable their fleet. So with `roster`, the operator confirms a backup's list of hosts."""
+        self._roster = roster
         self.world, self.log, self.now = World(), [], 0.0
         self._listed_at = 0.0
         self.connections, self._numbers = {}, count(1)
@@ -62,38 +61,42 @@ class Desk:
         if order:
             self.order(backup or {})
 
+    @property
+    def state(self):
+        return self.world.state
+
     def _append(self, kind, data):
-        self.log.append(log.Entry(self.world.state.index + 1, 1, kind, data))
+        self.log.append(log.Entry(self.state.index + 1, 1, kind, data))
         apply(self.world, self.log[-1])
 
     def commit(self, entry):
         if self.now >= self._listed_at + 1:  # A leader lists the leases each second. The first and the last will do.
             for elapsed_s in (0.0, self.now - self._listed_at):
-                held = dict.fromkeys(self.world.state.gateways, 0.0)
+                held = dict.fromkeys(self.state.fleet.gateways, 0.0)
                 self._append("member", leases.encode(leases.Holders(self.now, None, held, elapsed_s)))
             self._listed_at = self.now
         self._append("data", entries.encode(entry, self.now))
 
     def order(self, backup, observe=False):
         parts = blocks.encode(backup)
-        signed = None if observe else sign(Generation(100, self.world.state.store, 0), KEY)
+        signed = None if observe else sign(Generation(100, self.state.store, 0), KEY)
         order = requests.Rebuild(generation=signed, backup="b" if parts else "", parts=len(parts))
-        self.commit(entries.Begin(f"order-{observe}", "operator", order, thorough=self._thorough))
+        self.commit(entries.Begin(f"order-{observe}", "operator", order))
         for number, part in enumerate(parts):
             self.commit(entries.BackupPart("b", number, part))
         if self._roster and backup.get("hosts"):
             self.decide(requests.Roster())
 
     def send(self, *items):
-        self.commit(gateway.Batch("g", self.world.state.gateways["g"].sequence + 1, list(items)))
+        self.commit(gateway.Batch("g", self.state.fleet.gateways["g"].sequence + 1, list(items)))
 
     def connect(self, host, boot="", name=""):
         number = self.connections[name or host] = next(self._numbers)
         self.send(gateway.Opened(number, agent.Hello(host, boot or f"boot-{host}", number, 0, 0), f"serial-{host}"))
 
     def source(self, name):
-        state = self.world.state
-        return state.sources[state.gateways["g"].connections[self.connections[name]].source]
+        state = self.state
+        return state.fleet.sources[state.fleet.gateways["g"].connections[self.connections[name]].source]
 
     def say(self, name, message):
         self.send(gateway.Said(self.connections[name], message))
@@ -122,16 +125,18 @@ class Desk:
 
     def roll_call(self, *names):
         self.commit(entries.CallRound(None))
-        self.send(gateway.Answered(self.world.state.index, [self.connections[n] for n in names or self.connections]))
+        self.send(gateway.Answered(self.state.index, [self.connections[n] for n in names or self.connections]))
 
     def settle(self):
         self.roll_call()
-        self.commit(entries.Warm(self.world.state.generation))
+        self.commit(entries.Warm(self.state.epoch.generation))
 
     def decide(self, what):
         id = f"decision-{next(self._numbers)}"
-        self.commit(entries.Decide("operator", requests.Decision(id=id, what=what), wary=True, across=self._across))
-        decided, problem = self.world.state.decided[id]
+        self.commit(entries.Decide("operator", requests.Decision(id=id, what=what)))
+        while isinstance(what, requests.Release) and id not in self.state.operator.decided:
+            self.commit(entries.Continue())
+        decided, problem = self.state.operator.decided[id]
         return decided or problem
 
     def read(self, kind, id, within=""):
@@ -147,7 +152,7 @@ class Desk:
                 self.commit(entry)
             for name, number in self.connections.items():
                 source = self.source(name)
-                if (called := max(source.called, self.world.state.round)) > source.round:
+                if (called := max(source.called, self.state.fleet.round)) > source.round:
                     self.send(gateway.Answered(called, [number]))
                 for task in [task for task in source.tasks if obey and task.session == source.session]:
                     added = {table: listed for table, listed in task.order.rows.items() if table != "volumes"}
@@ -156,13 +161,13 @@ class Desk:
     def ask(self, name, **terms):
         fields = {"request": f"request-{next(self._numbers)}", "vcpus": 2, "ram_mb": 1024, "subnet": "s"} | terms
         request = requests.Provision(**{"vm": new_id(name)} | fields)
-        self.commit(entries.Ask(request, wary=True, heedful=True))
+        self.commit(entries.Ask(request))
         return request
 
     def provision(self, name, **terms):
         request = self.ask(name, **terms)
         for _ in range(60):
-            if outcome := jobs.outcome(self.world.state, request):
+            if outcome := jobs.outcome(self.state, request):
                 return outcome
             self.run(0.25)
         raise AssertionError("the request got no answer")

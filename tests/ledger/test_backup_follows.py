@@ -62,7 +62,7 @@ STRAY = blocks.encode(vm("stray", "a", ip="10.0.0.7"))[0]
 
 
 def closing(desk, read_as=EARLY, parts=2):
-    order = requests.Rebuild(generation=desk.world.state.signed, backup="b", parts=parts, read_as=read_as)
+    order = requests.Rebuild(generation=desk.world.state.epoch.signed, backup="b", parts=parts, read_as=read_as)
     return entries.Begin("closing", "operator", order)
 
 
@@ -70,7 +70,7 @@ def lead(desk):
     """Until a leader has proposed the last part, which is then committed."""
     node = Node(0, Random(0))
     node.world, node.status = desk.world, log.LogStatus(0, "leader", desk.world.state.term, 0, True, "")
-    while desk.world.state.backup_missing:
+    while desk.world.state.backup.missing:
         node.advance(0.5, 0)
         for proposal in node.to_log:
             if isinstance(entry := entries.decode(proposal.data)[1], entries.BackupPart):
@@ -85,7 +85,7 @@ def test_parts_may_come_before_and_after_the_order_that_counts_them(steps, resta
     desk = reported()
     sent = [*(entries.BackupPart(EARLY, *part) for part in enumerate(PARTS)), closing(desk)]
     for step in steps:
-        assert desk.read("vm", "gone") == "unknown unconfirmed" and desk.world.state.backup_missing
+        assert desk.read("vm", "gone") == "unknown unconfirmed" and desk.world.state.backup.missing
         desk.commit(entries.BackupPart("b", 2, b""))  # The leader's last part is void until its turn.
         desk.commit(sent[step])
         if restart:
@@ -94,7 +94,7 @@ def test_parts_may_come_before_and_after_the_order_that_counts_them(steps, resta
     assert desk.read("vm", "gone") == "unknown unconfirmed"
     lead(desk)
     assert (desk.read("vm", "gone"), desk.read("ip", "10.0.0.5", "s")) == ("absent", "reserved")
-    assert (desk.world.state.backup, desk.world.state.backup_parts) == ("b", 2)
+    assert (desk.world.state.backup.id, desk.world.state.backup.parts) == ("b", 2)
 
 
 @pytest.mark.parametrize(("read_as", "number"), [("", 0), (requests.BEING_READ + "2", 0), (EARLY, 2)])
@@ -103,7 +103,7 @@ def test_the_parts_of_another_reading_are_dropped(read_as, number):
     desk.commit(entries.BackupPart(EARLY, number, STRAY))
     desk.commit(closing(desk, read_as))
     desk.commit(entries.BackupPart(EARLY, 1, STRAY))
-    assert desk.world.state.backup_missing == {0, 1}
+    assert desk.world.state.backup.missing == {0, 1}
     for part in enumerate(PARTS):
         desk.commit(entries.BackupPart("b", *part))
     assert desk.world.backup.find("vms", ("gone",)) and not desk.world.backup.find("vms", ("stray",))

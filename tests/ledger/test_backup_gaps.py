@@ -14,9 +14,9 @@ NEAR = BARE | {"network": "n", "racks": "r1", "registrar": "sw"}
 VOLUME = {"volume": "d", "host": "st"}
 
 
-def dark_rack(backup, *on_a, thorough=True):
+def dark_rack(backup, *on_a):
     hosts = [host_row("a"), host_row("st"), host_row("sw"), host_row("dark", "r2")]
-    desk = Desk(merged(rows(hosts=hosts, volumes=[VOLUME]), backup), thorough=thorough)
+    desk = Desk(merged(rows(hosts=hosts, volumes=[VOLUME]), backup))
     desk.join("a", *on_a)
     desk.join("sw", rows(subnets=[NEAR]))
     desk.join("st", rows(volumes=[VOLUME]))
@@ -66,10 +66,6 @@ def test_an_address_on_a_dark_host_needs_a_release_after_that_has_answered(backu
     assert desk.read("ip", IP, "s") == "reserved"
     desk.decide(requests.Release())
     assert desk.provision("new", ip=IP).outcome == "created"
-
-
-def test_an_earlier_log_keeps_its_meaning():
-    assert dark_rack(hostless("dark"), thorough=False).provision("new", volume="d").outcome == "created"
 
 
 def on(network, name, host, ip, subnet):

@@ -45,7 +45,7 @@ def retired_and_forgotten(story, first="a"):
 def test_a_retired_host_that_repeats_its_journal_shows_no_old_row(migration):
     racks = retired_and_forgotten(f"a>{migration} +b{migration} call b! call kill:a")
     assert not racks.desk.world.claims.find("vms", ("v",))
-    racks.desk.world.state.itineraries["vms"].clear()  # As when more have ended since than the ledger keeps.
+    racks.desk.world.state.moves.itineraries["vms"].clear()  # As when more have ended since than the ledger keeps.
     assert racks.play("start:a call").readings() == GONE
     assert not racks.desk.world.claims.find("vms", ("v",))
 
@@ -65,7 +65,7 @@ def test_a_store_that_was_rolled_back_relies_on_no_proof_of_absence():
     racks = Racks({}, on("a")).play("kill:b")
     desk = racks.desk
     assert diff.diff(desk.world, "", 0).totals["vm"] == {"gone": 1}
-    desk.say("a", agent.Declined(desk.source("a").session, "continuity", desk.world.state.generation))
+    desk.say("a", agent.Declined(desk.source("a").session, "continuity", desk.world.state.epoch.generation))
     assert diff.diff(desk.world, "", 0).totals["vm"] == {"unknown": 1}
 
 

@@ -5,7 +5,6 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.facts import entries
 from rollcall.replica.queries import queue, status
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.cover.cables import UNLISTED
@@ -448,7 +447,7 @@ def test_a_word_on_a_rack_leaves_out_those_that_have_left_it(act, case):
     cables, dark, options, expected = WORD_ON_A_RACK[case]
     desk = fleet(cables, dark=dark, **options)
     desk.decide(act(racks=["r1"]))
-    assert sorted(desk.world.state.attested | desk.world.state.map.retired) == expected.split()
+    assert sorted(desk.world.state.operator.attested | desk.world.state.map.retired) == expected.split()
 
 
 def test_a_host_that_has_left_its_rack_must_be_named_or_be_in_another_that_is():
@@ -457,12 +456,6 @@ def test_a_host_that_has_left_its_rack_must_be_named_or_be_in_another_that_is():
     assert "rollcall attest --host x" in queue.queue(desk.world)[0].commands
     for what in (requests.Attest(racks=["r1", "r2"]), requests.Attest(racks=["r1"], hosts=["x"])):
         assert desk.decide(what).count == desk.decide(requests.Readmit(racks=["r1"])).count == 1
-
-
-def test_a_stored_word_on_a_rack_keeps_its_meaning():
-    desk = fleet(MOVED)
-    desk.commit(entries.Decide("operator", requests.Decision(id="old", what=requests.Attest(racks=["r1"]))))
-    assert list(desk.world.state.attested) == ["x"]
 
 
 def test_a_roster_places_a_host_until_its_cable_is_pulled():
@@ -474,15 +467,3 @@ def test_a_roster_places_a_host_until_its_cable_is_pulled():
         desk.decide(roster)
         assert awaiting(desk) == "s1"
         desk.report("sw1", links("sw1", "x"))
-
-
-def test_a_roster_that_an_earlier_version_took_lapses_too_from_the_next_roll_call():
-    desk, roster = fleet(WHOLE), requests.Roster(hosts=[host_row("x", "r1")])
-    desk.commit(entries.Decide("operator", requests.Decision(id="old", what=roster)))
-    desk.report("sw1", removed=links("sw1", "x"))
-    assert awaiting(desk) == "s1"
-    desk.commit(entries.CallRound(None, wary=True))
-    assert awaiting(desk) == "s1 s2 s3"
-    desk.decide(roster)
-    desk.commit(entries.CallRound(None, wary=True))
-    assert awaiting(desk) == "s1"

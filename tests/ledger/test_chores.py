@@ -41,18 +41,24 @@ def begin(desk, what, id="slow"):
 
 def advance_epoch(desk):
     state = desk.world.state
-    return desk.decide(requests.Epoch(generation=sign(Generation(state.generation + 1, state.store, 0), KEY)))
+    return desk.decide(requests.Epoch(generation=sign(Generation(state.epoch.generation + 1, state.store, 0), KEY)))
 
 
 @pytest.mark.parametrize(("what", "record"), [(requests.Seal(), "sealed"), (requests.Release(), "releases")])
 def test_a_decision_is_answered_once_after_its_last_slice(desk, what, record):
     begin(desk, what)
     begin(desk, what)
-    assert len(getattr(desk.world.state, record)) == 2 and "slow" not in desk.world.effects.finished
+    if isinstance(what, requests.Release):  # Its first slice waits for the leader.
+        desk.commit(entries.Continue())
+    assert len(getattr(desk.world.state.operator, record)) == 2 and "slow" not in desk.world.effects.finished
     desk.restart()
     desk.run(0.1)
     state = desk.world.state
-    assert list(getattr(state, record)) == SUBNETS and state.decided["slow"][0].count == 5 and not state.chores
+    assert (
+        list(getattr(state.operator, record)) == SUBNETS
+        and state.operator.decided["slow"][0].count == 5
+        and not state.operator.chores
+    )
     assert desk.world.effects.finished.count("slow") == 1
 
 
@@ -60,14 +66,17 @@ def test_each_slice_needs_its_own_evidence(desk):
     begin(desk, requests.Seal())
     desk.cut("hv-0")
     desk.run(0.1)
-    assert list(desk.world.state.sealed) == SUBNETS[:2] and desk.world.state.decided["slow"][0].count == 2
+    assert (
+        list(desk.world.state.operator.sealed) == SUBNETS[:2]
+        and desk.world.state.operator.decided["slow"][0].count == 2
+    )
 
 
 def test_a_seal_that_a_new_generation_undid_is_not_reported(desk):
     begin(desk, requests.Seal())
     advance_epoch(desk)
     desk.run(0.3)
-    assert not desk.world.state.sealed and desk.world.state.decided["slow"][0].count == 0
+    assert not desk.world.state.operator.sealed and desk.world.state.operator.decided["slow"][0].count == 0
 
 
 def test_old_sessions_all_end_with_the_generation_and_new_ones_follow(desk):
@@ -84,12 +93,12 @@ def test_a_host_that_comes_back_between_the_slices_of_a_retirement_is_spared(des
     for host in HOSTS:
         desk.cut(host)
     begin(desk, requests.Retire(hosts=HOSTS))
-    assert list(desk.world.state.map.retired) == HOSTS[:2] and "slow" not in desk.world.state.decided
+    assert list(desk.world.state.map.retired) == HOSTS[:2] and "slow" not in desk.world.state.operator.decided
     desk.restart()
     desk.connect("hv-3")
     desk.run(0.1)
     state = desk.world.state
-    assert list(state.map.retired) == ["hv-0", "hv-1", "hv-2", "hv-4"] and state.decided["slow"][0].count == 4
+    assert list(state.map.retired) == ["hv-0", "hv-1", "hv-2", "hv-4"] and state.operator.decided["slow"][0].count == 4
 
 
 def test_a_rack_is_retired_with_its_last_host(desk):
@@ -106,28 +115,28 @@ def test_a_long_roster_counts_only_once_it_is_all_in_and_a_bad_row_changes_nothi
     monkeypatch.setattr(roster, "HOSTS_PER_PIECE", 2)
     desk, listed = Desk(roster=False), [{"host": f"new-{n}", "rack": "r1"} for n in range(10)]
     begin(desk, requests.Roster(hosts=[*listed, {"host": "last", "kind": last_kind}]))
-    while desk.world.state.chores:
-        assert not desk.world.state.roster and "slow" not in desk.world.state.decided
+    while desk.world.state.operator.chores:
+        assert not desk.world.state.operator.roster and "slow" not in desk.world.state.operator.decided
         desk.restart()
         desk.commit(entries.Continue())
-    decided, problem = desk.world.state.decided["slow"]
+    decided, problem = desk.world.state.operator.decided["slow"]
     if last_kind == "switch":
-        assert desk.world.state.roster and decided.count == len(desk.world.topology.hosts) == 11
+        assert desk.world.state.operator.roster and decided.count == len(desk.world.topology.hosts) == 11
     else:
-        assert "toaster" in problem.message and not desk.world.state.roster and not desk.world.topology.hosts
+        assert "toaster" in problem.message and not desk.world.state.operator.roster and not desk.world.topology.hosts
 
 
 def test_a_release_waits_until_the_traces_have_been_followed(desk, monkeypatch):
     """Or else its first slice would follow them all, in one step."""
     left = [True] * 5
     monkeypatch.setattr(tracker.Tracker, "step", lambda _: bool(left) and left.pop())
-    desk.commit(entries.Decide("operator", requests.Decision(id="slow", what=requests.Release()), deferred=True))
+    desk.commit(entries.Decide("operator", requests.Decision(id="slow", what=requests.Release())))
     desk.restart()
     for _ in range(5):
-        assert not desk.world.state.releases
+        assert not desk.world.state.operator.releases
         desk.run(0.05)
     desk.run(0.2)
-    assert desk.world.state.decided["slow"][0].count == len(SUBNETS)
+    assert desk.world.state.operator.decided["slow"][0].count == len(SUBNETS)
 
 
 def test_status_does_not_follow_all_traces_in_one_step(desk, monkeypatch):
@@ -228,10 +237,3 @@ def test_and_yet_the_sweep_keeps_up_with_churn(far_behind, pace):
         assert max(one_round_trip(far_behind, planner, pace), default=0) <= history._SLICE
         most.append(rows_ended(far_behind))
     assert max(most[30:]) <= max(most[:30]) + pace
-
-
-def test_a_stored_log_is_swept_as_it_was(far_behind):
-    for entry in (entries.Forget(history.due(far_behind.world)), entries.Continue()):
-        before = rows_ended(far_behind)
-        far_behind.commit(entry)
-        assert before - rows_ended(far_behind) == 4 * history._SLICE

@@ -8,7 +8,7 @@ from rollcall.model import requests
 from rollcall.replica.decide import history
 from rollcall.replica.decide.operator import decisions
 from rollcall.replica.decide.provision import jobs
-from rollcall.replica.facts import clock, facts
+from rollcall.replica.facts import audit, clock, facts
 from tests import containers
 from tests.ledger.desk import Desk, rows, vm
 
@@ -64,9 +64,9 @@ class Churn:
 def small_bounds(monkeypatch):
     for module, bound in [(jobs, "MAX_CREATED"), (jobs, "MAX_REFUSED"), (decisions, "MAX_DECIDED")]:
         monkeypatch.setattr(module, bound, 10)
-    monkeypatch.setattr(facts, "MAX_DECISIONS", 10)
+    monkeypatch.setattr(audit, "MAX_DECISIONS", 10)
     monkeypatch.setattr(facts, "MAX_DECISION_TIMES", 10)
-    monkeypatch.setattr(facts, "MAX_PROVISIONS", 10)
+    monkeypatch.setattr(audit, "MAX_PROVISIONS", 10)
     monkeypatch.setattr(history, "KEPT_ROWS", 30)
     monkeypatch.setattr(history, "_STEP", 10)
     monkeypatch.setattr(clock, "KEPT_S", 10)
@@ -82,9 +82,9 @@ def test_no_container_grows(seed):
         if turn % 4 == 0:
             churn.desk.decide(requests.Release())
         samples.append(churn.sample())
-    assert samples[-1]["[].claims.notes.reports._packed"] and samples[-1]["[].state.created"]
-    assert containers.growing(samples).keys() == {"[].state.spent_ids"}
-    assert sum(map(len, churn.desk.world.state.spent_ids.values())) <= 6 * (400 + 200 + 50)  # Six bytes an id.
+    assert samples[-1]["[].claims.notes.reports._packed"] and samples[-1]["[].state.requests.created"]
+    assert containers.growing(samples).keys() == {"[].state.requests.spent_ids"}
+    assert sum(map(len, churn.desk.world.state.requests.spent_ids.values())) <= 6 * (400 + 200 + 50)  # Six bytes an id.
 
 
 def test_rows_that_were_needed_for_a_while_go_without_any_release():

@@ -32,12 +32,12 @@ def disturb(desk, random):
     host, state = random.choice(HOSTS), desk.world.state
     name = random.choice([host, host, host, f"clone of {host}"])
     number = desk.connections.get(name)
-    connection = state.gateways["g"].connections.get(number)
+    connection = state.fleet.gateways["g"].connections.get(number)
     draw = random.random()
     if draw < 0.1:
         desk.decide(random.choice([requests.Attest, requests.Readmit, requests.Retire])(hosts=[host]))
     elif draw < 0.11:
-        desk.decide(requests.Epoch(generation=sign(Generation(state.generation + 1, state.store, 0), KEY)))
+        desk.decide(requests.Epoch(generation=sign(Generation(state.epoch.generation + 1, state.store, 0), KEY)))
     elif draw < 0.25:
         desk.commit(entries.CallRound(random.choice([None, [host]])))
         desk.send(gateway.Answered(state.index, [n for n in desk.connections.values() if random.random() < 0.8]))
@@ -94,7 +94,9 @@ def test_running_counts_equal_a_recount(seed):
         assert cover.progress() == (everyone.baseline, everyone.round, len(everyone.unfenced))
         rack = random.choice(RACKS)
         assert unordered(cover.racks((rack,))) == unordered(cover.hosts(topology.racks.get(rack, ())))
-        assert cover.awaits_reports() == any(source.stage == "owing" for source in desk.world.state.sources.values())
+        assert cover.awaits_reports() == any(
+            source.stage == "owing" for source in desk.world.state.fleet.sources.values()
+        )
         if random.random() < 0.3:
             sources = [topology.sources.get(host, []) for host in topology.hosts]
             assert cover.statuses() == Counter(map(host_status, sources)) + Counter(fenced=sum(map(is_fenced, sources)))
@@ -108,6 +110,6 @@ def test_a_crowd_that_has_yet_to_answer_blocks_without_being_named(monkeypatch):
     desk.commit(entries.CallRound(None))
     fresh = []
     for host in HOSTS[:4]:
-        desk.send(gateway.Answered(desk.world.state.round, [desk.connections[host]]))
+        desk.send(gateway.Answered(desk.world.state.fleet.round, [desk.connections[host]]))
         fresh.append(desk.world.cover.kinds("hypervisor").fresh)
     assert fresh == [(roll.ANSWERING,), ("hv-3", "hv-4"), ("hv-4",), ()]

@@ -24,8 +24,8 @@ def volume(multiattach):
     return rows(volumes=[{"volume": "d", "host": "st", "size_gb": "1", "multiattach": multiattach}])
 
 
-def attached_twice(*served, dark=False, across=True):
-    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "st")]), across=across)
+def attached_twice(*served, dark=False):
+    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "st")]))
     desk.join("a", vm("v", "a", volume="d"))
     desk.join("b", vm("w", "b", volume="d"))
     if not dark:
@@ -38,10 +38,10 @@ def holder(name, host, about):
     return vm(name, host) | rows(attachments=[{"volume": "d", "vm": name, "host": host} | about])
 
 
-def shared(on_a, on_b, served=UNSEEN, *, is_listed=True, across=True):
+def shared(on_a, on_b, served=UNSEEN, *, is_listed=True):
     """If the backup has the volume, it is single-attach there, and VM v has it."""
     backup = volume("false") | vm("v", "a", volume="d") if is_listed else {}
-    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "st")]) | backup, across=across)
+    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "st")]) | backup)
     desk.join("a", holder("v", "a", on_a))
     desk.join("b", holder("w", "b", on_b))
     desk.join("st", served)
@@ -95,14 +95,13 @@ def test_the_step_waits_for_the_node(served):
     assert not sent(desk) and "was not sent" in ending(desk, file)
 
 
-@pytest.mark.parametrize(("across", "steps"), [(True, []), (False, DETACH)])
-def test_the_step_lapses_if_the_node_has_gone_silent_but_an_older_log_keeps_its_meaning(across, steps):
-    desk = attached_twice(volume("false"), across=across)
+def test_the_step_lapses_if_the_node_has_gone_silent():
+    desk = attached_twice(volume("false"))
     file = approved(desk, GOAL)
     desk.cut("st")
     start(desk, file)
     answer(desk)
-    assert sent(desk) == steps
+    assert sent(desk) == []
 
 
 @pytest.mark.parametrize("is_listed", [True, False], ids=["retyped", "newer than the backup"])
@@ -169,15 +168,14 @@ def test_the_queue_names_no_detach_that_would_be_refused():
     assert not conflict(desk).commands[1:]
 
 
-@pytest.mark.parametrize(("across", "steps"), [(True, []), (False, DETACH)])
-def test_the_step_lapses_if_its_kind_has_come_into_doubt_but_an_older_log_keeps_its_meaning(across, steps):
-    desk = shared(DISK, {}, across=across)
+def test_the_step_lapses_if_its_kind_has_come_into_doubt():
+    desk = shared(DISK, {})
     file = approved(desk, GOAL)
     before, after = ({"attachments": holder("v", "a", about)["attachments"]} for about in (DISK, SHAREABLE))
     desk.report("a", after, before)
     start(desk, file)
     answer(desk)
-    assert sent(desk) == steps
+    assert sent(desk) == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/detach-beside-a-dark-node.md")

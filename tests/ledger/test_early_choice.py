@@ -17,10 +17,10 @@ from tests.ledger.test_lost_request import after
 SERVED = WIDE | {"registrar": "sw"}
 
 
-def ask(desk, heedful=True, chosen_in=None, **terms):
+def ask(desk, chosen_in=None, **terms):
     request = requests.Provision(request="r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1, **terms)
     choice = Placement(Random(1)).choose((chosen_in or desk).world, request)
-    desk.commit(entries.Ask(request, choice=choice, wary=True, across=True, heedful=heedful))
+    desk.commit(entries.Ask(request, choice=choice))
     return request
 
 
@@ -61,7 +61,7 @@ def subnet_may_overlap():
     return desk, {"host": "a"}, ("a", described({"subnet": "t", "cidr": WIDE["cidr"]}))
 
 
-@pytest.mark.parametrize("case", ["news", "news and a snapshot", "no news", "an older log"])
+@pytest.mark.parametrize("case", ["news", "news and a snapshot", "no news"])
 @pytest.mark.parametrize(
     ("story", "code"),
     [
@@ -72,15 +72,17 @@ def subnet_may_overlap():
 )
 def test_the_planner_decides_if_an_answer_brings_a_doubt(story, code, case):
     desk, terms, news = story()
-    request = ask(desk, heedful=case != "an older log", **terms)
-    assert request.vm in desk.world.state.choices
+    request = ask(desk, **terms)
+    assert request.vm in desk.world.state.requests.choices
     if case != "no news":
         desk.report(*news)
     if case == "news and a snapshot":
         desk.restart()
     desk.roll_call()
     is_granted = not case.startswith("news")
-    assert bool(desk.world.state.jobs[request.vm].orders) == is_granted and not desk.world.state.choices
+    assert (
+        bool(desk.world.state.requests.jobs[request.vm].orders) == is_granted and not desk.world.state.requests.choices
+    )
     assert ending(desk, request) == ("created" if is_granted else code)
 
 
@@ -97,7 +99,7 @@ def test_after_a_proven_loss_an_answer_may_name_a_host_that_has_the_vm(peers):
 def test_an_advance_may_come_before_the_answers():
     """The cold start proves to have been a restore, and `a` has been silent since."""
     request = ask(desk := after("cold"), host="b")
-    assert request.vm in desk.world.state.choices
+    assert request.vm in desk.world.state.requests.choices
     decline(desk, "b", "continuity", 100)
     advance(desk)
     come_back(desk, "b", "sw")
@@ -110,7 +112,7 @@ def test_or_before_the_request_is_logged():
     decline(desk, "b", "continuity", 100)
     advance(desk)
     request = ask(desk, chosen_in=after("cold"), host="b")
-    assert request.vm in desk.world.state.choices
+    assert request.vm in desk.world.state.requests.choices
     come_back(desk, "b", "sw")
     desk.roll_call()
     assert ending(desk, request) == "history-lost"

@@ -26,7 +26,7 @@ def order(desk, name, tables, generation=100, **terms):
     desk.commit(entries.Begin(id, "operator", wanted))
     for number, part in enumerate(parts):
         desk.commit(entries.BackupPart(name, number, part))
-    return desk.world.state.decided[id][1]
+    return desk.world.state.operator.decided[id][1]
 
 
 def connected():
@@ -49,7 +49,7 @@ def test_it_is_refused_before_anyone_is_fenced_if_it_lists_no_connected_host():
     desk = connected()
     problem = order(desk, "theirs", backup(THEIRS))
     assert problem.code == "foreign-backup" and "p, q, r" in problem.evidence[0] and "a, b, c" in problem.evidence[0]
-    assert not desk.world.state.ordered and not desk.world.state.backup
+    assert not desk.world.state.epoch.ordered and not desk.world.state.backup.id
     assert not order(desk, "ours", backup(["c", *THEIRS])) and desk.world.state.reports_count
 
 
@@ -76,9 +76,9 @@ def test_one_that_shows_only_in_the_reports_is_one_queue_item_until_it_is_replac
 def test_it_can_be_dropped_or_trusted():
     desk = rebuilt(backup(THEIRS, "w"))
     assert not order(desk, "", {}, trust=True) and not foreign.once_reported(desk.world)
-    assert desk.world.state.backup == "first"
+    assert desk.world.state.backup.id == "first"
     assert not order(desk, "", {}, replace=True)
-    assert not desk.world.state.backup and sorted(desk.world.topology.hosts) == OURS
+    assert not desk.world.state.backup.id and sorted(desk.world.topology.hosts) == OURS
 
 
 def test_a_confirmed_list_keeps_its_hosts_when_the_backup_is_replaced():
@@ -96,4 +96,4 @@ def test_a_later_backup_with_a_higher_epoch_needs_a_higher_generation():
     desk = rebuilt(backup(OURS))
     assert order(desk, "second", backup(OURS), replace=True, backup_epoch=500).code == "older-generation"
     assert not order(desk, "second", backup(OURS), 501, replace=True, backup_epoch=500)
-    assert (desk.world.state.generation, desk.world.state.backup) == (501, "second")
+    assert (desk.world.state.epoch.generation, desk.world.state.backup.id) == (501, "second")

@@ -54,7 +54,7 @@ def new_term(desk, kind):
     state = desk.world.state
     apply(desk.world, log.Entry(state.index + 1, state.term + 1, kind, b"nonce-%d" % state.index))
     if kind == "cold":
-        del state.expired["g"]  # The desk has one name for its gateway.
+        del state.fleet.expired["g"]  # The desk has one name for its gateway.
         desk.connections.clear()
         desk.commit(gateway.Renew("g", 1, agent.Position()))
     desk._planner = Planner(Random(1), desk.now)
@@ -89,7 +89,7 @@ def said(desk, request):
 def assert_in_doubt(desk, request):
     desk.restart()
     desk.run(40, obey=False)
-    assert said(desk, request) is None and not any(source.tasks for source in desk.world.state.sources.values())
+    assert said(desk, request) is None and not any(source.tasks for source in desk.world.state.fleet.sources.values())
     (item,) = (item for item in queue(desk.world) if item.cause == "uncertain-provisions")
     assert f"rollcall abandon {request.vm}" in item.commands
 
@@ -358,10 +358,10 @@ def test_a_seal_needs_answers_to_its_own_roll_call():
     desk.send(gateway.Answered(desk.world.state.index, [desk.connections[host] for host in ("a", "sw", "st")]))
     assert desk.decide(requests.Seal(subnets=["s"])).code == "subnet-blocked"
     desk.decide(requests.Seal())
-    assert not desk.world.state.sealed
+    assert not desk.world.state.operator.sealed
     desk.run(0.1)
     desk.decide(requests.Seal(subnets=["s"]))
-    assert "s" in desk.world.state.sealed
+    assert "s" in desk.world.state.operator.sealed
 
 
 @pytest.mark.parametrize(("host", "code"), [("a", "older-generation"), ("newcomer", "continuity")])
@@ -371,13 +371,13 @@ def test_an_agent_that_has_gone_on_to_a_later_generation_stops_provisioning(host
     answer = desk.provision("web", host="b")
     assert (answer.outcome, answer.problem.code) == ("uncertain", "history-lost")
     assert answer.problem.evidence[0].startswith("rolled-back: ")
-    assert not (desk.world.state.jobs or desk.world.state.created)
+    assert not (desk.world.state.requests.jobs or desk.world.state.requests.created)
 
 
 def test_an_agent_that_never_obeyed_and_remembers_another_store_stops_nothing():
     desk = cloud("sw")
     decline(desk, "newcomer", "older-generation", 101)
-    assert not desk.world.state.rolled_back
+    assert not desk.world.state.gaps.rolled_back
 
 
 @pytest.mark.parametrize("reported", [True, False])
@@ -385,7 +385,7 @@ def test_a_request_that_was_open_in_a_restored_copy_is_never_refused(reported):
     desk = cloud("sw")
     request = desk.ask("web", host="a", ip=IP)
     sent(desk, "sw")
-    create = desk.world.state.jobs[request.vm].orders[-1][1]
+    create = desk.world.state.requests.jobs[request.vm].orders[-1][1]
     new_term(desk, "cold")
     decline(desk, "a", "continuity", 100)
     come_back(desk, "b", "sw", "st")
@@ -394,7 +394,7 @@ def test_a_request_that_was_open_in_a_restored_copy_is_never_refused(reported):
     advance(desk)
     if not reported:
         desk.run(40)
-        assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
+        assert said(desk, request) == "uncertain history-lost" and not desk.world.state.requests.created
         return
     desk.report("a", create.rows)
     desk.run(1)
@@ -421,7 +421,7 @@ def test_an_epoch_that_is_advanced_between_two_cold_starts_does():
     assert_in_doubt(desk, request)  # Until every hypervisor has answered.
     come_back(desk, "b")
     desk.run(10)
-    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
+    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.requests.created
 
 
 def test_a_request_for_an_older_vms_id_is_not_taken_to_have_made_that_vm():

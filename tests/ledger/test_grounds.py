@@ -42,7 +42,7 @@ def answer(desk):
 
 
 def sent(desk):
-    sources = desk.world.state.sources.values()
+    sources = desk.world.state.fleet.sources.values()
     return [(s.host, task.order.action) for s in sources for task in s.tasks if task.plan and task.session == s.session]
 
 
@@ -52,7 +52,7 @@ def finish(desk, host):
 
 
 def ending(desk, file):
-    progress = desk.world.state.runs[file.id].progress
+    progress = desk.world.state.plans.runs[file.id].progress
     return progress.problem.message if progress.state == "failed" else progress.state
 
 
@@ -382,13 +382,10 @@ def test_nor_is_it_removed_if_the_address_is_taken_up_there_after_the_draft():
     assert not sent(desk) and "a uses" in ending(desk, file)
 
 
-@pytest.mark.parametrize(
-    ("subnet", "aware", "steps"), [("t", True, []), ("s", True, []), ("s", False, [("sw", "unbind")])]
-)
-def test_a_binding_stays_if_its_port_has_the_address_again_under_any_id(subnet, aware, steps):
-    """A log that is not `aware` keeps its meaning."""
+@pytest.mark.parametrize("subnet", ["t", "s"])
+def test_a_binding_stays_if_its_port_has_the_address_again_under_any_id(subnet):
     subnets = [{"subnet": name, "network": "n", "cidr": "10.0.0.0/24"} for name in "st"]
-    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "sw")], subnets=subnets), across=aware)
+    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "sw")], subnets=subnets))
     loser = vm("w", "b", ip="10.0.0.5", subnet=subnet)
     bound = [{"subnet": "t", "ip": "10.0.0.5", "port": "w-port", "host": "sw"}]
     desk.join("a", vm("v", "a", ip="10.0.0.5", subnet=subnet))
@@ -397,10 +394,10 @@ def test_a_binding_stays_if_its_port_has_the_address_again_under_any_id(subnet, 
     desk.settle()
     file = approved(desk, resolving(replace(ADDRESS, within=subnet), "v-port"))
     decision = requests.Decision(id="apply", what=requests.Apply(approvals=file.approvals))
-    desk.commit(entries.Decide("operator", decision, wary=True, across=aware))
+    desk.commit(entries.Decide("operator", decision))
     answer(desk)
     assert sent(desk) == [("b", "unassign")]
     finish(desk, "b")
     desk.report("b", {"ips": loser["ips"]})
     answer(desk)
-    assert sent(desk) == steps
+    assert sent(desk) == []

@@ -16,9 +16,9 @@ from tests.ledger.test_unbinding import IP, guest, held, subnet
 from tests.sim.truth import merged
 
 
-def ask(desk, across=True):
+def ask(desk):
     request = requests.Provision(request="r", vm=new_id("new"), vcpus=1, ram_mb=1, subnet="s", ip=IP)
-    desk.commit(entries.Ask(request, wary=True, across=across))
+    desk.commit(entries.Ask(request))
     return request
 
 
@@ -55,14 +55,13 @@ def test_a_step_that_was_drafted_before_is_not_sent():
 
 
 @pytest.mark.parametrize(
-    ("network", "across", "expected"),
-    [("n", True, "refused"), ("m", True, "created"), ("n", False, "created")],
-    ids=["astray", "another tenant's", "in an earlier log"],
+    ("network", "expected"),
+    [("n", "refused"), ("m", "created")],
+    ids=["astray", "another tenant's"],
 )
-def test_whether_it_is_given_out(network, across, expected):
+def test_whether_it_is_given_out(network, expected):
     desk = cloud(a=merged(guest(network), subnet("t", "m"), held("t")))
-    desk.world.claims.notes.across = False  # As if no decision had been made since the upgrade.
-    assert outcome(desk, ask(desk, across)) == expected
+    assert outcome(desk, ask(desk)) == expected
 
 
 def astray(network="n", registrar="", dark=False):
@@ -96,14 +95,13 @@ def test_and_no_longer_once_the_witness_has_gone():
     assert desk.provision("new", ip=IP).outcome == "created"
 
 
-@pytest.mark.parametrize(("across", "expected"), [(True, ["s", "t"]), (False, ["s"])])
-def test_the_address_is_bound_at_that_subnets_registrar_too(across, expected):
+def test_the_address_is_bound_at_that_subnets_registrar_too():
     desk = astray(registrar="sw2")
-    desk.world.claims.notes.across = False
-    assert outcome(desk, ask(desk, across)) == "created"
-    assert [
-        name for name in "st" if any(c.role == "binding" for c in desk.world.claims.find("ips", (name, IP)))
-    ] == expected
+    assert outcome(desk, ask(desk)) == "created"
+    assert [name for name in "st" if any(c.role == "binding" for c in desk.world.claims.find("ips", (name, IP)))] == [
+        "s",
+        "t",
+    ]
 
 
 @pytest.mark.parametrize("rest", [{}, subnet("t", "")], ids=["undescribed", "no network"])

@@ -79,4 +79,4 @@ def test_a_roster_whose_order_never_counts_does_not_stay(operator, monkeypatch, 
     with suppress(type(failure)):
         operator.run(roster=[host_row(f"far{number}") for number in range(size)])
     state = operator.desk.world.state
-    assert state.roster == state.ordered == bool(state.map.roster_hosts) == bool(passing)
+    assert state.operator.roster == state.epoch.ordered == bool(state.map.roster_hosts) == bool(passing)

@@ -20,9 +20,9 @@ ATTEST, READMIT, RETIRE = (act(hosts=["dark"]) for act in (requests.Attest, requ
 
 def answer(desk, id, entry):
     desk.commit(entry)
-    while chores.is_due(desk.world) and id not in desk.world.state.decided:
+    while chores.is_due(desk.world) and id not in desk.world.state.operator.decided:
         desk.commit(entries.Continue())
-    decided, problem = desk.world.state.decided[id]
+    decided, problem = desk.world.state.operator.decided[id]
     if problem:
         raise Refused(problem.message, code=problem.code)
     return decided
@@ -38,8 +38,8 @@ class Operator:
 
     def status(self, allow_stale=True):
         state = self.desk.world.state
-        names = "index", "store", "generation", "highest_generation", "backup"
-        return status(**{name: getattr(state, name) for name in names})
+        generations = {"generation": state.epoch.generation, "highest_generation": state.epoch.highest_generation}
+        return status(index=state.index, store=state.store, backup=state.backup.id, **generations)
 
     def decide(self, what, why="", *, id="", after=0):
         id = id or f"at-{self.desk.world.state.index}"
@@ -104,7 +104,7 @@ def test_decisions_on_other_hosts_do_not_disturb_each_other(rebuilt):
     made = rebuilt.status().index
     for host in ("dark", "darker"):
         rebuilt.decide(requests.Attest(hosts=[host]), after=made)
-    assert list(rebuilt.desk.world.state.attested) == ["dark", "darker"]
+    assert list(rebuilt.desk.world.state.operator.attested) == ["dark", "darker"]
 
 
 def test_a_decision_is_void_in_another_epoch(rebuilt):
@@ -141,7 +141,7 @@ def test_a_refused_order_leaves_no_roster(rebuilt):
     before = rebuilt.racks()
     with pytest.raises(Refused, match="too late"):
         rebuilt.run(roster=[host_row("far")], observe=True)
-    assert (rebuilt.racks(), rebuilt.desk.world.state.roster) == (before, False)
+    assert (rebuilt.racks(), rebuilt.desk.world.state.operator.roster) == (before, False)
 
 
 @pytest.mark.parametrize("size", [1, 1500])
@@ -181,13 +181,13 @@ def test_a_replica_that_lags_does_not_call_a_part_saved(operator):
 @pytest.mark.parametrize("spelling", ["0x0AB1", "0a:b1", "AB1"])
 def test_a_serial_is_revoked_however_it_is_spelt(rebuilt, spelling):
     rebuilt.desk.decide(requests.Revoke(serials=[spelling]))
-    assert rebuilt.desk.world.state.revoked == {"ab1"}
+    assert rebuilt.desk.world.state.epoch.revoked == {"ab1"}
 
 
 @pytest.mark.parametrize("text", ["cert.pem", "-1", "0x", ":"])
 def test_what_is_no_serial_is_not_called_revoked(rebuilt, text):
     assert "not a serial" in rebuilt.desk.decide(requests.Revoke(serials=["ab", text])).message
-    assert not rebuilt.desk.world.state.revoked
+    assert not rebuilt.desk.world.state.epoch.revoked
 
 
 @pytest.mark.parametrize("size", [1, 1500])
@@ -200,5 +200,5 @@ def test_a_roster_that_is_only_observed_confirms_and_places_nothing(operator, si
         assert operator.racks() == names
     operator.run(roster=[host_row(name) for name in last])
     state = operator.desk.world.state
-    assert (state.roster, list(state.map.roster_hosts)) == (bool(last), last)
+    assert (state.operator.roster, list(state.map.roster_hosts)) == (bool(last), last)
     assert list(operator.racks()) == (last or list(names))

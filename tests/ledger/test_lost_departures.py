@@ -15,9 +15,7 @@ from tests.ledger.desk import host_row, new_id, rows, vm
 from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, obey, sent
 from tests.ledger.test_lost_history import TOO_LARGE, ending
 from tests.ledger.test_moves import items
-from tests.ledger.test_order_of_stays import timed  # noqa: F401
 
-pytestmark = pytest.mark.usefixtures("timed")
 RESTORES = ["cold objection advance report", "cold objection report advance", "cold advance report"]
 LATE_OBJECTION = "cold report objection advance"
 WIPED_DISK = "cold report advance"  # The one host that has reported cannot object, and the others no longer can.
@@ -102,12 +100,6 @@ def test_nor_if_a_destination_has_each_vm_first():
     assert vanished(RESTORES[0], migrations="overlap").read("vm", "v") == "absent"
 
 
-@pytest.mark.parametrize("events", [RESTORES[0], WIPED_DISK])
-def test_nor_in_an_older_log(timed, events):  # noqa: F811
-    timed["wary"] = False
-    assert vanished(events).read("vm", "v") == "absent"
-
-
 @pytest.mark.parametrize("events", [*RESTORES, LATE_OBJECTION, WIPED_DISK])
 @pytest.mark.parametrize(("last", "verdict"), [("stopped", "unknown moving"), ("running", "absent")])
 def test_a_vm_that_has_stopped_across_a_restore_may_be_a_leftover_until_it_runs(events, last, verdict):
@@ -136,7 +128,7 @@ def test_a_request_whose_port_a_lost_history_bound_is_neither_made_nor_refused(e
     through(desk, events, "sw", added=BINDING)
     request = requests.Provision(request="r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1)
     assert not Placement(Random(1)).choose(desk.world, request)
-    assert ending(desk, **terms) == ("uncertain", "history-lost") and not desk.world.state.created
+    assert ending(desk, **terms) == ("uncertain", "history-lost") and not desk.world.state.requests.created
     assert desk.provision("other").outcome == "created"
 
 
@@ -153,7 +145,7 @@ def test_nor_once_the_binding_has_changed_or_every_agent_has_vouched_for_a_later
         new_term(desk, "cold") if event == "cold" else advance(desk)
         come_back(desk, "a", "b", "sw", "st")
         desk.run(12)
-    assert ending(desk) == ("uncertain", "history-lost") and not desk.world.state.created
+    assert ending(desk) == ("uncertain", "history-lost") and not desk.world.state.requests.created
 
 
 @pytest.mark.parametrize("events", [*RESTORES, "report"])
@@ -172,12 +164,12 @@ def test_nor_once_history_has_dropped_the_row_that_the_binding_had(events, was_i
         moved = rows(ips=[{"subnet": "s", "ip": IP, "port": port, "host": "sw", "chassis": chassis}])
         desk.report("sw", moved, {"ips": [old.row]})
     desk.roll_call()
-    desk.commit(entries.Forget(desk.world.state.round, short=True))
+    desk.commit(entries.Forget(desk.world.state.fleet.round))
     desk.run(3)
     desk.restart()
     assert all(claim.row[-1] for claim in desk.world.claims.bindings_to(port, since=0, changed=True))
     problem = desk.provision("web").problem
-    assert problem and problem.code == "history-lost" and not desk.world.state.created
+    assert problem and problem.code == "history-lost" and not desk.world.state.requests.created
     assert "new VM id" in problem.next_step and "rollcall plan leftovers" in problem.next_step
     desk.run(3)
     assert "leftovers" in [item.cause for item in queue(desk.world)]

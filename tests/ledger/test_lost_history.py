@@ -8,8 +8,8 @@ from rollcall.model import requests
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.decide.provision.placement import Placement
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests.state import Phase
 from rollcall.replica.queries.queue import queue
-from rollcall.replica.rules.grants import made
 from rollcall.replica.rules.grants.proofs import port_id
 from tests.ledger import test_grants as grants
 from tests.ledger import test_grounds as plans
@@ -46,7 +46,7 @@ def test_no_request_is_refused_while_the_store_is_rolled_back():
     desk.restart()
     desk.ask("web", request=request.request)
     desk.run(5)
-    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
+    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.requests.created
 
 
 @pytest.mark.parametrize("noticed", [True, False])
@@ -58,7 +58,7 @@ def test_nor_while_a_host_that_could_have_its_vm_has_not_reported_since(noticed,
     assert ending(desk, **TOO_LARGE) == ending(desk, host="a") == ("uncertain", "history-lost")
     assert ending(desk, host="b", **TOO_LARGE) == ("uncertain", "history-lost")  # Its VM may have moved to `a`.
     if noticed:  # It may be a repeat whose binding the registrar has dropped. See test_lost_request.py.
-        assert ending(desk, "other") == ("uncertain", "history-lost") and not desk.world.state.created
+        assert ending(desk, "other") == ("uncertain", "history-lost") and not desk.world.state.requests.created
     else:
         assert desk.provision("other").outcome == "created"
     if until == "it reports":
@@ -153,11 +153,11 @@ def test_a_request_that_was_open_in_the_copy_ends_by_itself_once_every_hyperviso
     come_back(desk, "a")
     advance(desk)
     desk.run(40, obey=False)
-    assert said(desk, request) is None and desk.world.state.jobs[request.vm].doubt
+    assert said(desk, request) is None and desk.world.state.requests.jobs[request.vm].doubt
     desk.restart()
     come_back(desk, "b")
     desk.run(5)
-    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
+    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.requests.created
     assert not [item for item in queue(desk.world) if item.cause == "uncertain-provisions"]
     assert ending(desk, host="a") == ("refused", "vm-exists")
     assert desk.provision("other", ip=IP).outcome == "created"
@@ -177,7 +177,7 @@ def test_nor_does_it_go_on_after_an_advance_that_came_before_every_agent_had_vou
     desk.restart()
     come_back(desk, "a", "b", "sw", "st")
     desk.run(12)
-    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
+    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.requests.created
     assert desk.provision("other").outcome == "created"
 
 
@@ -201,7 +201,7 @@ def test_nor_is_its_create_sent_again_to_an_agent_that_has_restarted(story):
     desk.report("a", under_libvirt, rows(hosts=[host_row("a")]), intent=order.id)
     desk.cut("b")
     grants.restart(desk, "a", intent="")
-    assert desk.world.state.jobs[request.vm].doubt.endswith(made.AWAITS_ANSWERS)
+    assert desk.world.state.requests.jobs[request.vm].phase is Phase.UNHEARD
     new_term(desk, "cold")
     if story == "an agent objects":
         decline(desk, "b", "continuity", 100)
@@ -234,7 +234,7 @@ def test_a_plan_that_was_open_in_the_copy_does_not_say_that_its_steps_were_not_s
             advance(desk)
         come_back(desk, "b")
     desk.run(62, obey=False)
-    problem = desk.world.state.runs[file.id].progress.problem
+    problem = desk.world.state.plans.runs[file.id].progress.problem
     if since == "the agents vouch":
         assert problem.message.startswith("Step 1 was not sent") and not problem.evidence
     else:
@@ -270,7 +270,7 @@ def test_a_vm_whose_port_is_bound_already_is_not_made_while_a_hypervisor_is_sile
     if overlapping == "ab":
         assert desk.provision("web").ip == IP
     else:
-        assert ending(desk) == ("uncertain", "history-lost") and request.vm not in desk.world.state.created
+        assert ending(desk) == ("uncertain", "history-lost") and request.vm not in desk.world.state.requests.created
 
 
 def test_nor_if_the_binding_is_in_the_copy():
@@ -280,13 +280,13 @@ def test_nor_if_the_binding_is_in_the_copy():
     new_term(desk, "cold")
     come_back(desk, "b", "sw", "st")
     desk.run(12)
-    assert ending(desk) == ("uncertain", "history-lost") and not desk.world.state.created
+    assert ending(desk) == ("uncertain", "history-lost") and not desk.world.state.requests.created
 
 
 def test_nor_by_a_choice_that_a_replica_made_from_the_copy():
     desk = cloud("sw")
     request = requests.Provision(request="r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1, host="b")
-    early = entries.Ask(request, "", Placement(Random(1)).choose(desk.world, request), desk.world.state.index, True)
+    early = entries.Ask(request, "", Placement(Random(1)).choose(desk.world, request), desk.world.state.index)
     assert early.choice
     new_term(desk, "cold")
     desk.commit(early)
@@ -294,10 +294,10 @@ def test_nor_by_a_choice_that_a_replica_made_from_the_copy():
     desk.connect("sw")
     desk.report("sw", rows(ips=[{"subnet": "s", "ip": early.choice.ip, "port": port_id(request.vm), "host": "sw"}]))
     come_back(desk, "b", "st")
-    desk.commit(entries.Waited(desk.world.state.cold))
+    desk.commit(entries.Waited(desk.world.state.gaps.cold))
     desk.roll_call()
     desk.run(20)
-    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.created
+    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.requests.created
 
 
 def attested_after(*events, registrar=""):
@@ -326,7 +326,7 @@ def test_nor_while_a_host_that_may_have_its_vm_is_attested(events, until):
     desk = attested_after(*events.split())
     request = requests.Provision(request="r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1)
     assert not Placement(Random(1)).choose(desk.world, request)
-    assert ending(desk) == ("uncertain", "history-lost") and not desk.world.state.created
+    assert ending(desk) == ("uncertain", "history-lost") and not desk.world.state.requests.created
     if until == "it reports":
         desk.decide(requests.Readmit(hosts=["a"]))
         come_back(desk, "a")
@@ -341,7 +341,7 @@ def test_nor_while_a_host_that_may_have_its_vm_is_attested(events, until):
 def test_nor_once_the_subnet_is_sealed():
     desk = attested_after("cold", "advance")
     desk.decide(requests.Seal(subnets=["s"]))
-    assert "s" in desk.world.state.sealed and ending(desk) == ("uncertain", "history-lost")
+    assert "s" in desk.world.state.operator.sealed and ending(desk) == ("uncertain", "history-lost")
 
 
 def test_nor_in_a_range_that_the_copy_had():
@@ -358,11 +358,11 @@ def test_an_attested_host_holds_up_no_other_request(events, registrar):
     assert attested_after(*events.split(), registrar=registrar).provision("web").outcome == "created"
 
 
-def made_meanwhile(wary=True, noticed=True, **reported):
+def made_meanwhile(noticed=True, **reported):
     """A request is open in the copy. Afterwards `a` has a VM with its id, which differs in these cells."""
     desk = cloud("sw")
     first = requests.Provision(request="first", vm=new_id("web"), subnet="s", vcpus=2, ram_mb=1024)
-    desk.commit(entries.Ask(first, wary=wary))
+    desk.commit(entries.Ask(first))
     new_term(desk, "cold")
     if noticed:
         decline(desk, "b", "continuity", 100)
@@ -393,8 +393,6 @@ def test_if_the_vm_is_as_it_asked_another_request_may_still_have_made_it():
     assert ending(desk, host="a") == ("uncertain", "history-lost")
 
 
-@pytest.mark.parametrize("story", [{"noticed": False}, {"wary": False}], ids=["a power cut", "a log of 0.4.0"])
-def test_otherwise_a_vm_that_has_been_resized_is_its_own(story):
-    desk, first = made_meanwhile(**story, vcpus="3")
-    assert said(desk, first) == f"created {IP}"
-    assert ending(desk, vcpus=3) == ("refused", "vm-exists")
+def test_a_vm_that_it_never_ordered_is_anothers_although_no_agent_has_objected():
+    desk, first = made_meanwhile(noticed=False, vcpus="3")
+    assert said(desk, first) == "uncertain made-before"

@@ -119,7 +119,7 @@ def test_nor_one_that_an_earlier_version_ordered_in_vain():
     desk.ask("web", host="b", request="first")
     obey(desk, "sw", sent(desk, "sw"))
     desk.report("b", outcomes=[Outcome(sent(desk, "b").id, False, "no")])
-    desk.world.state.own_bindings.clear()  # As in that version's snapshot.
+    desk.world.state.requests.own_bindings.clear()  # As in that version's snapshot.
     desk.restart()
     desk.run(3)
     assert ending(desk, host="b") == "created"
@@ -138,7 +138,7 @@ def test_a_registrar_that_is_not_trusted_proves_nothing(is_sealed):
     desk.report("b", merged(rows(ports=[{"port": "p", "network": "n", "host": "b"}]), rows(ips=[own])))
     desk.decide(requests.Attest(hosts=["a"]))
     desk.run(5)
-    assert "s" in desk.world.state.untrusted_registrars
+    assert "s" in desk.world.state.evidence.untrusted_registrars
     if is_sealed:
         desk.decide(requests.Seal(subnets=["s"]))
     assert ending(desk) == LOST
@@ -157,7 +157,7 @@ def test_once_a_loss_is_certain_only_the_host_itself_proves_it(events, word, unt
         desk.run(3)
     if word == "seal":
         desk.decide(requests.Seal(subnets=["s"]))
-    assert ending(desk, subnet=subnet) == LOST and not desk.world.state.created
+    assert ending(desk, subnet=subnet) == LOST and not desk.world.state.requests.created
     if until == "it reports":
         come_back(desk, "a")
         desk.run(1)
@@ -252,7 +252,7 @@ def test_a_binding_is_no_sign_if_this_history_ordered_it_and_made_nothing(story)
     desk.ask("web", host="b", request="first")
     obey(desk, "sw", sent(desk, "sw"))
     desk.report("b", outcomes=[Outcome(sent(desk, "b").id, False, "no")])
-    assert desk.world.state.refused["first"].code == "create-failed"
+    assert desk.world.state.requests.refused["first"].code == "create-failed"
     if story == "it is bound elsewhere too":
         desk.report("sw", rows(ips=[BINDING | {"ip": "10.0.9.9"}]))
     if story == "a second restore":
@@ -268,19 +268,19 @@ def test_a_binding_is_no_sign_if_this_history_ordered_it_and_made_nothing(story)
 
 
 @pytest.mark.parametrize("story", ["late", "changed", "gone", "none"])
-@pytest.mark.parametrize("heedful", [True, False])
-def test_a_choice_is_dropped_if_the_answer_brings_a_binding(story, heedful):
-    """Unless an earlier version has logged the request: its log keeps its meaning."""
+def test_a_choice_is_dropped_if_the_answer_brings_a_binding(story):
     desk = after("")
     request = requests.Provision(request="r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1)
     choice = Placement(Random(1)).choose(desk.world, request)
-    desk.commit(entries.Ask(request, choice=choice, wary=True, heedful=heedful))
-    assert request.vm in desk.world.state.choices
+    desk.commit(entries.Ask(request, choice=choice))
+    assert request.vm in desk.world.state.requests.choices
     if story != "none":
         bind(desk, story)
     desk.roll_call()
-    is_granted = story == "none" or not heedful
-    assert bool(desk.world.state.jobs[request.vm].orders) == is_granted and not desk.world.state.choices
+    is_granted = story == "none"
+    assert (
+        bool(desk.world.state.requests.jobs[request.vm].orders) == is_granted and not desk.world.state.requests.choices
+    )
     desk.run(12)
     assert jobs.outcome(desk.world.state, request).outcome == ("created" if is_granted else "uncertain")
 

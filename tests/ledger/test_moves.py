@@ -8,12 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from rollcall.model import requests
-from rollcall.model.protocol import gateway
 from rollcall.replica.facts.moves import stays
 from rollcall.replica.queries import queue
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.verdicts import verdicts
-from tests.ledger.desk import Desk, host_row, merged, rows, vm
+from tests.ledger.desk import host_row, merged, rows, vm
 from tests.ledger.racks import GONE, LIVE, MOVING, Racks, on
 
 
@@ -163,7 +162,7 @@ def test_a_long_itinerary_is_bounded_and_still_counted(seed):
         there = random.choice([host for host in "abcd" if host != here])
         racks.play(random.choice([f"{here}> +{there}", f"+{there} {here}>"]) + random.choice([" call", ""]))
         here = there
-    assert len(racks.desk.world.state.itineraries["vms"]["v"].stays) <= stays.MOST_STAYS
+    assert len(racks.desk.world.state.moves.itineraries["vms"]["v"].stays) <= stays.MOST_STAYS
     assert racks.play(f"{here}{'!>'[seed % 2]} call").readings() == (GONE, MOVING)[seed % 2]
 
 
@@ -317,14 +316,6 @@ def test_a_vm_that_passed_through_a_retired_host_and_was_deleted_is_absent():
     assert racks.play("c! call").readings() == GONE
 
 
-def by_todays_rules(story, holders="a"):
-    def send(desk, item, send=Desk.send):
-        send(desk, replace(item, by_machine=True) if isinstance(item, gateway.Opened) else item)
-
-    with patch.object(Desk, "send", send):
-        return after(story, holders)
-
-
 @pytest.mark.parametrize(
     "story",
     [
@@ -334,8 +325,7 @@ def by_todays_rules(story, holders="a"):
     ],
 )
 def test_an_aborted_migration_does_not_keep_a_deleted_vm_moving(story):
-    assert by_todays_rules(f"{story} call trim").readings() == GONE
-    assert after(f"{story} call trim").readings() == MOVING  # An older log keeps its meaning.
+    assert after(f"{story} call trim").readings() == GONE
 
 
 @pytest.mark.parametrize(
@@ -349,4 +339,4 @@ def test_an_aborted_migration_does_not_keep_a_deleted_vm_moving(story):
     ],
 )
 def test_nor_does_it_hide_a_twin_or_end_a_flight(holders, story):
-    assert by_todays_rules(f"{story} call", holders).readings() == MOVING
+    assert after(f"{story} call", holders).readings() == MOVING

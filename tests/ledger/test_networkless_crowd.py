@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from rollcall.model.rows import IpRow
 from rollcall.replica.queries import census, leftovers
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.addresses import spaces, unbinding
@@ -69,7 +70,7 @@ def test_the_mentions_are_those_that_a_look_at_each_subnet_finds(seed, monkeypat
     random = Random(seed)
     networks = ["", *(f"n{n}" for n in range(8))]
     world = tenants(30, *(guest(n, f"10.0.0.{ip}", random.choice(networks)) for n in range(28) for ip in (2, 3)))
-    bindings = [(f"s{n}", "10.0.0.2", f"gone{n}") for n in range(30)]
+    bindings = [IpRow(f"s{n}", "10.0.0.2", f"gone{n}", "", "", "") for n in range(30)]
     sifted = [unbinding.mentions(world, each) for each in bindings]
     monkeypatch.setattr(spaces, "_FEW_NAMERS", 1000)
     assert sifted == [unbinding.mentions(world, each) for each in bindings]

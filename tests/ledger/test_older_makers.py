@@ -81,15 +81,6 @@ def test_a_vm_that_this_history_has_ordered_is_its_own_although_it_has_another_s
     assert ending(desk, vcpus=3) == ("refused", "vm-exists")
 
 
-def test_an_older_log_keeps_its_answer():
-    desk = after_a_restore()
-    report_the_vm(desk)
-    other = requests.Provision(request="other", vm=VM, subnet="s", vcpus=3, ram_mb=1024)
-    desk.commit(entries.Ask(other, wary=True))
-    cut_the_power(desk)
-    assert said(desk, other) == f"created {IP}"
-
-
 @pytest.mark.parametrize("story", ["all vouch", "a is silent", "sw is silent", "an early advance", "a has the VM"])
 def test_a_rival_of_an_open_request_is_refused_only_once_every_agent_has_vouched(story):
     """See journal/bugs/rival-after-a-power-cut.md."""
@@ -105,17 +96,15 @@ def test_a_rival_of_an_open_request_is_refused_only_once_every_agent_has_vouched
     assert said(desk, desk.ask("web", vcpus=3)).startswith("refused" if story == "all vouch" else "uncertain")
 
 
-def ask(desk, heedful=True, **terms):
-    """Without `heedful`, as in an older log."""
+def ask(desk, **terms):
     fields = {"request": f"at-{desk.world.state.index}", "vm": VM, "subnet": "s", "vcpus": 2, "ram_mb": 1024} | terms
-    desk.commit(entries.Ask(request := requests.Provision(**fields), wary=True, heedful=heedful))
+    desk.commit(entries.Ask(request := requests.Provision(**fields)))
     return request
 
 
-def assert_only_an_older_log_refuses(desk):
+def assert_a_rival_is_not_refused(desk):
     desk.restart()
     assert said(desk, ask(desk, vcpus=3)) == "uncertain history-lost"
-    assert said(desk, ask(desk, heedful=False, vcpus=3)) == "refused vm-exists"
 
 
 def test_a_vm_that_is_older_than_the_request_is_not_its_own_although_it_is_as_asked():
@@ -126,20 +115,19 @@ def test_a_vm_that_is_older_than_the_request_is_not_its_own_although_it_is_as_as
     assert said(desk, other) == "uncertain made-before"
 
 
-def test_an_older_log_refuses_a_rival_while_a_host_is_silent_since_a_restore():
+def test_no_rival_is_refused_while_a_host_is_silent_since_a_restore():
     desk = after_a_restore()
     ask(desk)
-    assert_only_an_older_log_refuses(desk)
+    assert_a_rival_is_not_refused(desk)
 
 
-@pytest.mark.parametrize("older", ["neither", "the open one", "its rival"])
-def test_an_older_log_keeps_its_doubt_although_every_agent_has_vouched(older):
+def test_a_rival_is_refused_once_every_agent_has_vouched():
     desk = cloud("sw")
-    ask(desk, heedful=older != "the open one")
+    ask(desk)
     new_term(desk, "cold")
     come_back(desk, "a", "b", "sw", "st")
-    rival = ask(desk, heedful=older != "its rival", vcpus=3)
-    assert said(desk, rival) == ("refused vm-exists" if older == "neither" else "uncertain history-lost")
+    rival = ask(desk, vcpus=3)
+    assert said(desk, rival) == "refused vm-exists"
 
 
 def test_a_hypervisor_that_has_never_reported_has_not_vouched():
@@ -159,7 +147,7 @@ def test_the_maker_is_not_refused_while_a_host_that_is_not_in_the_copy_is_silent
     desk.report("sw", rows(links=[{"host": "sw", "peer": "c"}]))
     ask(desk)
     if is_restored:
-        assert_only_an_older_log_refuses(desk)
+        assert_a_rival_is_not_refused(desk)
     else:
         assert said(desk, ask(desk, vcpus=3)) == "refused vm-exists"
 
@@ -173,7 +161,7 @@ def test_nor_in_a_new_store_if_its_port_has_a_binding(binding):
     desk.report("sw", bound)
     if binding == "is gone":
         desk.report("sw", removed=bound)
-    assert_only_an_older_log_refuses(desk)
+    assert_a_rival_is_not_refused(desk)
 
 
 def test_nor_if_its_vm_is_reported_once_the_other_has_reserved():
@@ -181,7 +169,7 @@ def test_nor_if_its_vm_is_reported_once_the_other_has_reserved():
     ask(desk, ip=IP)
     sent(desk, "sw")
     report_the_vm(desk, subnet="t", ip="10.9.0.7")
-    assert_only_an_older_log_refuses(desk)
+    assert_a_rival_is_not_refused(desk)
 
 
 def test_but_what_the_open_request_has_ordered_leaves_no_doubt():
@@ -206,13 +194,6 @@ def test_a_request_is_not_credited_with_a_vm_that_has_other_volumes(asked, has, 
         advance(desk)
     cut_the_power(desk, volumes=has)
     assert said(desk, other) == (f"created {IP}" if has in ("v", "v base alias") and asked else "uncertain made-before")
-
-
-def test_but_it_is_in_an_older_log():
-    desk = after_a_restore()
-    other = ask(desk, heedful=False)
-    cut_the_power(desk, volumes="v")
-    assert said(desk, other) == f"created {IP}"
 
 
 def test_a_vm_that_this_history_has_ordered_is_its_own_although_it_has_gained_a_volume():

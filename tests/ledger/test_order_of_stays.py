@@ -1,29 +1,11 @@
 """What the beginning of a stay or a departure's id adds to the count. See `Racks.play`."""
 
-from unittest.mock import patch
-
 import pytest
-from msgspec.structs import replace
 
 from rollcall.model import requests
-from rollcall.model.protocol import gateway
 from rollcall.replica.facts.moves import stays
-from tests.ledger.desk import Desk
 from tests.ledger.racks import GONE, LIVE, MOVING
-from tests.ledger.test_moves import after, by_todays_rules, items, retire
-
-
-@pytest.fixture
-def timed():
-    """As a gateway opens connections. A test may change the further fields."""
-    more = {"wary": True}
-
-    def send(desk, item, send=Desk.send):
-        send(desk, replace(item, by_machine=True, timed=True, **more) if isinstance(item, gateway.Opened) else item)
-
-    with patch.object(Desk, "send", send):
-        yield more
-
+from tests.ledger.test_moves import after, items, retire
 
 MIDWAY = "b=migrating-out b?"
 EARLIER = {
@@ -46,7 +28,6 @@ EARLIER = {
 }
 
 
-@pytest.mark.usefixtures("timed")
 @pytest.mark.parametrize("journal", ["numbered", "none"])
 @pytest.mark.parametrize("name", EARLIER)
 def test_a_stay_that_may_be_earlier_does_not_end_a_midway_flight(name, journal):
@@ -58,35 +39,21 @@ def test_a_stay_that_may_be_earlier_does_not_end_a_midway_flight(name, journal):
     assert racks.play("d? call").readings() == GONE
 
 
-@pytest.mark.usefixtures("timed")
 def test_nor_does_one_on_a_host_that_is_then_retired():
     racks = after(f"+a call slow:a a? +b {MIDWAY} call", "")
     retire(racks, "a")
     assert racks.readings() == MOVING
 
 
-def test_an_older_log_keeps_its_meaning():
-    holders, story = EARLIER["its former host tells late"]
-    assert by_todays_rules(f"{story} call", holders).readings() == GONE
-
-
-def test_so_does_one_that_took_a_copy_for_the_arrival(timed):
-    timed["wary"] = False
-    holders, story = EARLIER["an aborted copy is removed late"]
-    assert after(f"{story} call", holders).readings() == GONE
-
-
 LATE_TWIN = f"slow:a +a {MIDWAY} call tell:a call a! call"
 
 
-@pytest.mark.usefixtures("timed")
 def test_a_twin_that_ran_and_is_told_late_gives_the_log_of_an_arrival():
     arrived = after(f"slow:a {MIDWAY} +a call tell:a call a! call", "b")
     assert after(LATE_TWIN, "b").desk.log == arrived.desk.log
     assert arrived.readings() == GONE
 
 
-@pytest.mark.usefixtures("timed")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/earlier-copy-ends-midway.md")
 def test_a_twin_that_ran_and_is_told_late_does_not_end_a_midway_flight():
     assert after(LATE_TWIN, "b").readings() == MOVING
@@ -104,7 +71,6 @@ UNORDERED = [
 ]
 
 
-@pytest.mark.usefixtures("timed")
 @pytest.mark.parametrize(("holders", "start", "end"), UNORDERED)
 def test_only_a_roll_call_between_the_two_ends_shows_which_was_the_last(holders, start, end):
     assert after(f"{start} {end} call", holders).readings() == MOVING
@@ -113,7 +79,6 @@ def test_only_a_roll_call_between_the_two_ends_shows_which_was_the_last(holders,
     assert racks.play("trim").readings() == GONE
 
 
-@pytest.mark.usefixtures("timed")
 @pytest.mark.parametrize(
     ("holders", "story"),
     [
@@ -129,14 +94,12 @@ def test_one_that_is_surely_later_ends_it(holders, story):
     assert racks.play("trim").readings() == GONE
 
 
-@pytest.mark.usefixtures("timed")
 def test_stays_that_end_midway_are_bounded():
     racks = after(f"{MIDWAY} " + f"+a a=migrating-out a? +b {MIDWAY} " * 40 + "call", "b")
     assert racks.readings() == MOVING
-    assert len(racks.desk.world.state.itineraries["vms"]["v"].stays) <= stays.MOST_STAYS
+    assert len(racks.desk.world.state.moves.itineraries["vms"]["v"].stays) <= stays.MOST_STAYS
 
 
-@pytest.mark.usefixtures("timed")
 @pytest.mark.parametrize(
     "story",
     [
@@ -161,7 +124,6 @@ def aborted_at_a_retired_host(start):
     return racks.play("b! call")
 
 
-@pytest.mark.usefixtures("timed")
 def test_an_aborted_migration_whose_destination_is_retired_needs_abandon_after_a_move_with_no_id():
     """A retry may have landed there and left unseen, and what was deleted may be a twin."""
     racks = aborted_at_a_retired_host("a> +b call")
@@ -172,7 +134,6 @@ def test_an_aborted_migration_whose_destination_is_retired_needs_abandon_after_a
     assert racks.readings() == GONE
 
 
-@pytest.mark.usefixtures("timed")
 def test_but_not_after_one_with_an_id():
     assert aborted_at_a_retired_host("a>#m1 +b#m1 call").readings() == GONE
 
@@ -184,36 +145,31 @@ def forgotten(story=FORGOTTEN):
     racks = after(story, journal="unnumbered")
     racks.desk.decide(requests.Release())
     racks.play("call call trim")
-    assert not racks.desk.world.state.itineraries["vms"]
+    assert not racks.desk.world.state.moves.itineraries["vms"]
     return racks
 
 
-@pytest.mark.usefixtures("timed")
 @pytest.mark.parametrize("hosts", ["a", "b", "abc", "cba", "aa"])
 def test_a_departure_whose_id_is_retold_does_not_bring_back_a_forgotten_vm(hosts):
     racks = forgotten()
     for host in hosts:
         assert racks.play(f"kill:{host} start:{host} call").desk.read("vm", "v") == "absent"
-    assert not racks.play("call trim").desk.world.state.itineraries["vms"]
+    assert not racks.play("call trim").desk.world.state.moves.itineraries["vms"]
 
 
-@pytest.mark.usefixtures("timed")
 @pytest.mark.parametrize("story", ["kill:a +a a>#m3 start:a", "+a a>#m1", "+a kill:a a>#m1 start:a", "+d d>#m1"])
 def test_but_a_departure_that_may_be_new_is_new(story):
     assert forgotten().play(f"{story} call").readings() == MOVING
 
 
-@pytest.mark.usefixtures("timed")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/retold-departures.md")
 def test_nor_does_it_keep_a_vm_moving_that_was_back_on_that_host():
     assert forgotten().play("+a call kill:a start:a call a! call").readings() == GONE
 
 
-@pytest.mark.usefixtures("timed")
 def test_but_what_is_back_may_be_a_twin_of_a_vm_that_left_under_the_same_id():
     assert forgotten().play("+a call kill:a a>#m1 +a start:a call a! call").readings() == MOVING
 
 
-@pytest.mark.usefixtures("timed")
 def test_and_a_flight_that_is_retold_stays_open():
     assert after("a>#m1 call trim kill:a start:a call trim", journal="unnumbered").readings() == MOVING

@@ -148,7 +148,7 @@ def test_another_host_is_chosen_if_the_first_falls_silent():
     desk.cut(choice.host)
     desk.run(0.5)
     made = jobs.outcome(desk.world.state, request)
-    assert made.outcome == "created" and made.host != choice.host and not desk.world.state.choices
+    assert made.outcome == "created" and made.host != choice.host and not desk.world.state.requests.choices
 
 
 def test_of_a_crowd_of_requests_one_plan_looks_at_some_and_none_is_passed_over():

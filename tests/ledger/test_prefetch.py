@@ -38,7 +38,7 @@ def batch(desk, host, added, later=1):
     source = desk.source(host)
     report = agent.Report(source.session, source.sequence + 1, source.digest, b"new", added=blocks.encode(added))
     return gateway.Batch(
-        "g", desk.world.state.gateways["g"].sequence + later, [gateway.Said(source.connection, report)]
+        "g", desk.world.state.fleet.gateways["g"].sequence + later, [gateway.Said(source.connection, report)]
     )
 
 
@@ -89,7 +89,7 @@ def test_the_backup_has_only_the_parts_that_counted_and_shows_none_until_whole(i
     for entry in ahead(desk, void, entries.BackupPart("b", 0, one), entries.BackupPart("b", 0, two)):
         apply(desk.world, entry)
     interruption(desk)
-    assert not desk.world.backup.find("vms", ("one",)) and desk.world.state.backup_missing == {1}
+    assert not desk.world.backup.find("vms", ("one",)) and desk.world.state.backup.missing == {1}
     apply(desk.world, *ahead(desk, entries.BackupPart("b", 1, two)))
     assert sorted(row[0] for row in desk.world.backup.columns.rows("vms", slice(None))) == ["one", "two"]
 
@@ -117,7 +117,7 @@ def test_a_replica_that_works_ahead_in_bulk_and_in_slices_agrees(seed, monkeypat
             compacting.step()
     assert held(replica) == held(desk.world) and everything(replica) == everything(desk.world)
     assert replica.state == desk.world.state
-    for source in replica.state.sources.values():
+    for source in replica.state.fleet.sources.values():
         assert replica.claims.rows_of(source) == desk.world.claims.rows_of(source)
 
 

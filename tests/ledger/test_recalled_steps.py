@@ -2,7 +2,6 @@
 
 import pytest
 
-from rollcall.model import requests
 from rollcall.replica.facts import entries
 from rollcall.replica.rules.grants import proofs
 from tests.ledger.desk import new_id
@@ -24,7 +23,7 @@ def test_a_request_that_is_refused_takes_back_no_step(host, record):
     desk.ask("web", volume="d", ram_mb=10**9)
     desk.restart()
     desk.run(2, obey=False)
-    assert desk.world.state.refused and sent(desk) and desk.source(host).reachable
+    assert desk.world.state.requests.refused and sent(desk) and desk.source(host).reachable
 
 
 def test_one_that_is_granted_does():
@@ -32,12 +31,6 @@ def test_one_that_is_granted_does():
     request = desk.ask("web")
     assert sent(desk)
     desk.roll_call()
-    job = desk.world.state.jobs[request.vm]
+    job = desk.world.state.requests.jobs[request.vm]
     desk.commit(entries.Reserve(request.vm, job.asked, job.tries, "a", "10.0.0.5"))
     assert job.host and not sent(desk)
-
-
-def test_in_an_older_log_any_request_does():
-    desk = removing("st", EXPORT)
-    desk.commit(entries.Ask(requests.Provision(request="r", vm="web", subnet="s", vcpus=1, ram_mb=1, volume="d")))
-    assert not sent(desk)

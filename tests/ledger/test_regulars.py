@@ -67,7 +67,7 @@ def test_the_first_settling_needs_no_moment_without_a_return():
     for host in HOSTS[:20]:
         blink(desk, host)
         desk.run(0.05)
-    assert desk.world.state.has_settled
+    assert desk.world.state.epoch.has_settled
 
 
 def test_returns_from_silence_seldom_wake_the_whole_fleet():
@@ -76,5 +76,5 @@ def test_returns_from_silence_seldom_wake_the_whole_fleet():
     for host in HOSTS[:30]:
         blink(desk, host)
         desk.run(0.1)
-        calls.add(desk.world.state.round)
+        calls.add(desk.world.state.fleet.round)
     assert 3 <= len(calls) <= 5

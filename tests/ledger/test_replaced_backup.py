@@ -23,7 +23,7 @@ def replace(desk, name, backup):
         desk.commit(entries.BackupPart(name, number, part))
     desk.restart()
     desk.roll_call()
-    assert desk.world.state.backup == name
+    assert desk.world.state.backup.id == name
 
 
 def states(desk):

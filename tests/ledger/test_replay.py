@@ -19,7 +19,7 @@ def test_a_binding_that_came_and_went_counts_the_same_whether_or_not_its_registr
     desk.join("sw", rows(subnets=[{"subnet": "s", "cidr": "10.0.0.0/24", "registrar": "sw"}]))
     desk.world.judge()
     desk.report("sw", passed=rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "p", "host": "sw"}]))
-    assert replayed(desk).state.vanished == desk.world.state.vanished == {}
+    assert replayed(desk).state.moves.vanished == desk.world.state.moves.vanished == {}
 
 
 def test_an_order_that_resets_a_blind_agent_can_make_room_for_its_clones():

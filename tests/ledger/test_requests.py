@@ -8,7 +8,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
 from rollcall.replica.decide.provision import jobs
-from rollcall.replica.facts import entries, facts
+from rollcall.replica.facts import audit, entries
 from rollcall.replica.facts.requests import terms
 from tests.ledger.desk import vm
 from tests.ledger.test_addresses import WIDE, cloud, described, refusal
@@ -67,21 +67,21 @@ def test_a_decisions_id_keeps_its_terms_too():
     terms.check(desk.world.state, first)
     with pytest.raises(BadInput, match="other terms"):
         terms.check(desk.world.state, second)
-    assert list(desk.world.state.attested) == ["dark"]
+    assert list(desk.world.state.operator.attested) == ["dark"]
 
 
 def test_provisions_are_audited_once_and_push_out_no_decision(monkeypatch):
-    monkeypatch.setattr(facts, "MAX_PROVISIONS", 10)
+    monkeypatch.setattr(audit, "MAX_PROVISIONS", 10)
     desk = cloud(described(WIDE))
-    state, decisions = desk.world.state, list(desk.world.state.decisions)
+    state, decisions = desk.world.state, list(desk.world.state.audit.decisions)
     request = requests.Provision(request="q1", vm="web", vcpus=1, ram_mb=1, subnet="s", ip="10.0.0.9", host="a")
     for _ in range(2):
         desk.commit(entries.Ask(request, "scheduler"))
         desk.run(1)
-    (record,) = state.provisions
+    (record,) = state.audit.provisions
     assert (record.who, record.why) == ("scheduler", "request q1")
     assert record.what == "Created VM web on a, with 10.0.0.9 in subnet s"
     for _ in range(15):
         refusal(desk, ip="10.0.0.9")
-    assert len(state.provisions) == 10 and state.provisions[-1].what.endswith(": ip-taken")
-    assert state.decisions == decisions
+    assert len(state.audit.provisions) == 10 and state.audit.provisions[-1].what.endswith(": ip-taken")
+    assert state.audit.decisions == decisions

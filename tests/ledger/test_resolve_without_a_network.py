@@ -13,9 +13,9 @@ def guest(name, host, subnet):
     return vm(name, host, ip=IP, subnet=subnet) | ports
 
 
-def unassigned(network, across=True):
+def unassigned(network):
     """Only its port shows that s is on the network of t. The plan's first step has taken the address from that port."""
-    desk = Desk(rows(hosts=map(host_row, ["a", "b", "sw"])), across=across)
+    desk = Desk(rows(hosts=map(host_row, ["a", "b", "sw"])))
     subnets = [{"subnet": "s", "registrar": "sw"}, {"subnet": "t", "network": network}]
     desk.join("a", guest("v", "a", "s"))
     desk.join("b", guest("w", "b", "t"))
@@ -50,9 +50,3 @@ def test_but_only_on_the_other_grounds(host, change):
     desk.report(host, **change)
     answer(desk)
     assert not sent(desk) and ending(desk, file).startswith("Step 2 was not sent")
-
-
-def test_an_older_log_keeps_its_meaning():
-    desk, file = unassigned("n", across=False)
-    answer(desk)
-    assert ending(desk, file) == "Step 2 was not sent: the conflict is over."

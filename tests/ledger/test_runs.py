@@ -31,11 +31,11 @@ def applied(*steps, side_by_side=True):
 
 
 def answer(desk):
-    desk.send(gateway.Answered(desk.world.state.round, [*desk.connections.values()]))
+    desk.send(gateway.Answered(desk.world.state.fleet.round, [*desk.connections.values()]))
 
 
 def sent(desk):
-    return {int(task.order.id[2:]): s.host for s in desk.world.state.sources.values() for task in s.tasks}
+    return {int(task.order.id[2:]): s.host for s in desk.world.state.fleet.sources.values() for task in s.tasks}
 
 
 def finish(desk, step, done=True):
@@ -44,7 +44,7 @@ def finish(desk, step, done=True):
 
 
 def progress(desk):
-    return desk.world.state.runs["p"].progress
+    return desk.world.state.plans.runs["p"].progress
 
 
 def test_steps_go_one_at_a_time_unless_asked_and_the_entry_is_then_as_it_always_was():
@@ -113,8 +113,8 @@ def test_a_host_is_held_and_released_in_order_and_has_a_few_steps_at_most():
 
 def test_a_plan_that_was_under_way_in_a_snapshot_of_the_first_release_goes_on():
     desk = applied("unbind a 1", "unbind b 2", side_by_side=False)
-    run = desk.world.state.runs["p"]
-    desk.world.state.runs["p"] = type(run)(run.progress, run.approvals)  # All that it saved.
+    run = desk.world.state.plans.runs["p"]
+    desk.world.state.plans.runs["p"] = type(run)(run.progress, run.approvals)  # All that it saved.
     finish(desk, 0)
     finish(desk, 1)
     assert (progress(desk).state, progress(desk).done) == ("done", 2)

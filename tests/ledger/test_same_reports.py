@@ -86,7 +86,7 @@ def test_an_agent_that_names_no_place_and_has_lost_its_disk_is_not_taken_for_a_s
     for number, generation in ((1000, 100), (1001, 0)):
         desk.connections["hv1"] = number
         hello = agent.Hello("hv1", f"boot-{number}", 1, generation, 0)
-        desk.send(gateway.Opened(number, hello, "serial", by_machine=True, timed=True))
+        desk.send(gateway.Opened(number, hello, "serial"))
         if generation:
             desk.report("hv1")
             desk.send(gateway.Quiet(number, True))

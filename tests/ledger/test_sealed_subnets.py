@@ -25,7 +25,7 @@ def test_a_seal_keeps_a_subnet_on_record_only_in_place_of_a_retired_registrar(fa
     assert desk.read("subnet", "s") == expected
 
 
-def test_a_seal_waits_for_a_host_that_an_earlier_version_retired_and_a_roster_names_again():
+def test_a_seal_waits_for_a_host_that_was_retired_and_a_roster_names_again():
     desk = Desk(roster=False)
     desk.join("hv", rows(subnets=[{"subnet": "s", "cidr": "10.0.0.0/24"}]))
     desk.join("dark")
@@ -34,6 +34,6 @@ def test_a_seal_waits_for_a_host_that_an_earlier_version_retired_and_a_roster_na
     for id, what in {"list": requests.Roster(), "gone": requests.Retire(hosts=["dark"])}.items():
         desk.commit(entries.Decide("operator", requests.Decision(id=id, what=what)))
     desk.settle()
-    assert not desk.world.state.map.wary and desk.decide(requests.Seal(subnets=["s"])).count == 1
+    assert desk.decide(requests.Seal(subnets=["s"])).count == 1
     desk.decide(requests.Roster(hosts=[host_row("dark")]))
     assert desk.provision("new", subnet="s").outcome == "refused"

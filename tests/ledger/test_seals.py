@@ -13,10 +13,10 @@ def test_a_new_range_waits_for_the_agents_that_are_about_to_report():
     desk.decide(requests.AddSubnet(subnet="new", network="n", cidr="10.0.0.0/25"))
     desk.ask("newcomer", subnet="new", ip="10.0.0.5")
     desk.run(2)
-    assert not desk.world.state.created
+    assert not desk.world.state.requests.created
     desk.report("b", merged(rows(hosts=[host_row("b")], subnets=[SUBNET]), vm("old", "b", ip="10.0.0.5")))
     desk.run(12)
-    assert not desk.world.state.created and desk.world.state.refused
+    assert not desk.world.state.requests.created and desk.world.state.requests.refused
 
 
 def test_a_seal_that_rests_on_an_attested_host_waits_for_its_first_report_once_it_is_readmitted():

@@ -23,7 +23,7 @@ THINGS = [
 def start(desk, host, place, name=""):
     number = desk.connections[name or host] = 1000 + desk.world.state.index
     hello = agent.Hello(host, f"boot-{number}", 1, 100, 0, place)
-    desk.send(gateway.Opened(number, hello, "serial", by_machine=True))
+    desk.send(gateway.Opened(number, hello, "serial"))
 
 
 def report(desk, host, added=None, **more):

@@ -55,7 +55,7 @@ def test_clients_that_never_answered_at_one_time_prove_nothing():
 def test_a_proof_outlasts_a_generation_but_not_a_rollback(rolled_back, change):
     desk = cloud(vm("v", "a"))
     desk.cut("b")
-    desk.world.state.rolled_back = rolled_back
+    desk.world.state.gaps.rolled_back = rolled_back
     desk.decide(requests.Epoch(generation=sign(Generation(101, desk.world.state.store, 0), KEY)))
     for host in desk.connections:
         desk.report(host)
@@ -82,10 +82,10 @@ def test_a_leftover_that_has_found_its_user_since_the_draft_is_not_removed(host,
     elif user == "silent during the call":
         desk.cut("a")
         desk.roll_call()
-        assert (desk.world.state.runs["p"].progress.state, desk.source(host).tasks) == ("running", [])
+        assert (desk.world.state.plans.runs["p"].progress.state, desk.source(host).tasks) == ("running", [])
         desk.now += 3601
     desk.send(gateway.Answered(call, [*desk.connections.values()]))
-    outcome = desk.world.state.runs["p"].progress.state, len(desk.source(host).tasks)
+    outcome = desk.world.state.plans.runs["p"].progress.state, len(desk.source(host).tasks)
     assert outcome == (("running", 1) if user == "none" else ("failed", 0))
 
 
@@ -118,7 +118,7 @@ def test_a_leftover_is_not_removed_on_the_answer_of_a_host_that_could_not_see_it
     tell(desk, news)
     desk.decide(requests.Apply(approvals=file.approvals))
     desk.send(gateway.Answered(desk.world.state.index, [*desk.connections.values()]))
-    outcome = desk.world.state.runs[file.id].progress.state, len(desk.source(host).tasks)
+    outcome = desk.world.state.plans.runs[file.id].progress.state, len(desk.source(host).tasks)
     assert outcome == (("running", 1) if is_sent else ("failed", 0))
 
 
@@ -160,7 +160,7 @@ def test_the_last_side_of_a_conflict_is_not_removed_once_the_kept_one_has_gone(c
         desk.report("a", removed=kept, why="deleted")
     desk.decide(requests.Apply(approvals=file.approvals))
     desk.roll_call()
-    outcome = desk.world.state.runs[file.id].progress.state, len(desk.source("b").tasks)
+    outcome = desk.world.state.plans.runs[file.id].progress.state, len(desk.source("b").tasks)
     assert outcome == (("failed", 0) if is_lost else ("running", 1))
 
 
@@ -168,7 +168,7 @@ def test_endless_departures_keep_few_stays_and_only_abandon_ends_them():
     desk = cloud(vm("v", "a"))
     for version in range(1, 3 * stays.MOST_STAYS):
         desk.report("a", passages=[Passage("vms", "v", "running", None, "migrated", version=version)])
-        assert len(desk.world.state.itineraries["vms"]["v"].stays) <= stays.MOST_STAYS + 1
+        assert len(desk.world.state.moves.itineraries["vms"]["v"].stays) <= stays.MOST_STAYS + 1
     desk.report("b", vm("v", "b"))
     desk.report("b", removed=vm("v", "b"), why="deleted")
     desk.roll_call()

@@ -101,7 +101,7 @@ def test_the_export_of_a_shared_volume_quotes_its_row():
     desk.report("st", rows(volumes=[listed | {"unseen": "multiattach"}]), rows(volumes=[listed]))
     desk.ask("web", volume="d", host="b")
     desk.run(0.5, obey=False)
-    (job,) = desk.world.state.jobs.values()
+    (job,) = desk.world.state.requests.jobs.values()
     assert [order.action for _, order in job.orders if "volumes" in order.rows] == ["export", "create"]
 
 

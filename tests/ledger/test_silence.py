@@ -207,9 +207,9 @@ def test_subnets_are_proven_a_few_at_each_entry(monkeypatch):
     monkeypatch.setattr(absences, "SUBNETS_PER_ENTRY", 2)
     near = [PLAIN | {"subnet": f"s{n}", "network": f"n{n}", "racks": "r1"} for n in range(4)]
     desk = cloud(a=rows(subnets=near))
-    proven = [sorted(desk.world.state.subnet_proofs)]
+    proven = [sorted(desk.world.state.evidence.subnet_proofs)]
     desk.roll_call()
-    assert [*proven, sorted(desk.world.state.subnet_proofs)] == [["s0"], ["s0", "s1", "s2", "s3"]]
+    assert [*proven, sorted(desk.world.state.evidence.subnet_proofs)] == [["s0"], ["s0", "s1", "s2", "s3"]]
 
 
 def test_a_proof_lapses_if_it_left_a_host_out():

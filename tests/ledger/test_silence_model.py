@@ -127,4 +127,7 @@ def test_releasing_and_forgetting_under_silence(seed):
     for entry in desk.log:
         apply(replica, entry)
     assert answers(replica) == answers(world)
-    assert (replica.state.proofs, replica.state.releases) == (world.state.proofs, world.state.releases)
+    assert (replica.state.evidence.proofs, replica.state.operator.releases) == (
+        world.state.evidence.proofs,
+        world.state.operator.releases,
+    )

@@ -49,9 +49,9 @@ def test_a_decision_counts_once_however_late_it_is_repeated(desk):
     for _ in range(12):
         desk.decide(requests.Release())
     desk.restart()
-    audited = len(desk.world.state.decisions)
+    audited = len(desk.world.state.audit.decisions)
     desk.commit(entries.Decide("operator", decision))
-    assert len(desk.world.state.decisions) == audited and "first" in desk.world.effects.finished
+    assert len(desk.world.state.audit.decisions) == audited and "first" in desk.world.effects.finished
     assert_forgotten(desk, decision)
 
 
@@ -64,5 +64,8 @@ def test_a_vm_id_is_not_given_out_again_when_all_else_of_that_vm_is_forgotten(de
     desk.settle()
     desk.commit(entries.Forget(desk.world.state.index - 2))
     desk.restart()
-    assert not desk.world.claims.find("vms", (new_id("web-0"),)) and new_id("web-0") not in desk.world.state.created
+    assert (
+        not desk.world.claims.find("vms", (new_id("web-0"),))
+        and new_id("web-0") not in desk.world.state.requests.created
+    )
     assert desk.provision("web-0").problem.code == "vm-exists"

@@ -2,8 +2,6 @@
 
 import pytest
 
-from rollcall.model import requests
-from rollcall.replica.facts import entries
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import host_row, rows, vm
 from tests.ledger.test_grounds import (
@@ -128,21 +126,3 @@ def test_a_true_duplicate_loses_its_address_and_binding_despite_a_copy_of_the_re
     finish(desk, "a")
     answer(desk)
     assert sent(desk) == [("sw", "unbind")]
-
-
-@pytest.mark.parametrize(
-    ("goal", "port", "name", "steps"),
-    [(STALE, "w-port", "s", 1), (LEFTOVERS, "vip", "t", 1), (LEFTOVERS, "vip", "*", 0)],
-)
-def test_an_earlier_log_keeps_its_meaning(monkeypatch, goal, port, name, steps):
-    decide = entries.Decide
-    monkeypatch.setattr(
-        "tests.ledger.desk.Desk.decide",
-        lambda desk, what: desk.commit(decide("op", requests.Decision(id=type(what).__name__, what=what), wary=True)),
-    )
-    desk = bound(goal, port)
-    file = approved(desk, goal)
-    desk.report("a", held(name))
-    start(desk, file)
-    answer(desk)
-    assert sent(desk) == [("sw", "unbind")] * steps

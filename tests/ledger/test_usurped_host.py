@@ -1,12 +1,13 @@
 """See journal/bugs/usurped-flight-never-ends.md and journal/bugs/usurper-ends-volumes.md.
 
-These agents take over another machine's rows, as in a log from before the rule of test_second_machine.py.
+These agents take over another machine's rows, as they do on a host that has no room for a further source.
 """
 
 import pytest
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
+from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.queries import queue
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_lookalikes import replaced
@@ -18,6 +19,12 @@ OTHERS = ["other/7/other-board", "kernel/8/board"]
 WEB = vm("web", "hv1", ip=IP)
 SERVED = rows(subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24", "registrar": "sw1"}])
 BINDING = rows(ips=[{"subnet": "s", "ip": IP, "port": "web-port", "host": "sw1"}])
+
+
+@pytest.fixture(autouse=True)
+def no_room(monkeypatch):
+    vacancy = sessions._vacancy
+    monkeypatch.setattr(sessions, "_vacancy", lambda newcomer, silent, has_room: vacancy(newcomer, silent, False))
 
 
 def first_machine_answers():

@@ -5,7 +5,6 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.machine import UNCERTAIN
 from rollcall.model.protocol.agent import Outcome
-from rollcall.replica.facts import entries
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import new_id, vm
 from tests.ledger.test_grants import IP, advance, cloud, come_back, decline, new_term, obey, said, sent
@@ -97,10 +96,3 @@ def test_a_second_id_that_a_lost_history_may_have_told_created_is_not_refused(ch
 def test_but_it_is_if_no_history_was_lost_since_the_vm_was_made(before, since):
     desk = made_and_then("its host is silent", before, since)
     assert said(desk, desk.ask("web", host="a")) == "refused vm-exists"
-
-
-def test_and_in_an_older_log():
-    desk = made_and_then("its host is silent", since="cold objection advance")
-    request = requests.Provision(request="old", vm=VM, subnet="s", vcpus=2, ram_mb=1024, host="a")
-    desk.commit(entries.Ask(request, wary=True))
-    assert said(desk, request) == "refused vm-exists"

@@ -25,7 +25,7 @@ def reasons(agent):
 
 
 def reported(sim):
-    return sum(bool(source.last_report) for source in sim.world.state.sources.values())
+    return sum(bool(source.last_report) for source in sim.world.state.fleet.sources.values())
 
 
 def record_reports(sim, then):
@@ -51,7 +51,7 @@ def test_kube_ovn_a_dark_host_returns_with_a_higher_epoch_and_is_fenced_with_no_
         assert sim.read("vm", "v") == "unknown unconfirmed"
         sim.operator.epoch(advance=True)
         sim.clock.run(3)
-    generation = sim.world.state.generation
+    generation = sim.world.state.epoch.generation
     assert generation > remembered and {agent.disk.generation for agent in sim.agents.values()} == {generation}
     assert (sim.read("vm", "v"), sim.read("scope", "cloud")) == ("live hv3", "complete")
     late.haunt(Zombie(sim, late, restored=False), 1)
@@ -70,13 +70,13 @@ def test_ceph_a_second_rebuild_from_the_same_backup_fences_the_first():
     sim.operator.ordered = False
     sim.rebuild().recover()
     second = sim.world.state
-    assert second.store != first.store and second.generation > first.generation
+    assert second.store != first.store and second.epoch.generation > first.epoch.generation
     assert sim.read("ip", made.ip, "flat") == "live hv1"
 
     sent, agent.judged = [], []
     agent.intercept = lambda message: sent.append(message) or message
     line, order = agent.core.lines[0], wire.Order("o", "create", "x", vm_rows("x", "hv1"))
-    agent.ends[0].other.send(wire.Command(line.session.number, first.generation, 99, position, order))
+    agent.ends[0].other.send(wire.Command(line.session.number, first.epoch.generation, 99, position, order))
     agent.ends[0].other.send(wire.Welcome(line.attempt, 10**6, first.signed, 99, position.nonce, position, b""))
     sim.clock.run(0.1)
     assert reasons(agent) == {"older-generation": 1}
@@ -94,7 +94,7 @@ def test_a_hosters_controller_asks_to_delete_1200_live_vms_and_agents_refuse_eac
     sim.clock.run(5)
     assert sum(map(reasons, sim.agents.values()), Counter()) == {"not-approved": 1200}
     assert not acts(sim) and before == {host: box.rows() for host, box in sim.truth.boxes.items()}
-    assert sum(record.count for record in sim.world.state.refusals if record.kind == "refused-command") == 1200
+    assert sum(record.count for record in sim.world.state.audit.refusals if record.kind == "refused-command") == 1200
 
 
 def test_aws_under_several_times_its_capacity_finished_hosts_keep_rising_and_retries_do_not_pile_up(monkeypatch):

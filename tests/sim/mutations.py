@@ -55,7 +55,7 @@ def _as_empty(agent, reason, now):
 def _give_up(world, source):
     for task in [task for task in source.tasks if task.vm]:
         source.tasks.remove(task)
-        jobs._fail(world, world.state.jobs[task.vm], Problem(code="timeout", message="No answer."))
+        jobs._fail(world, world.state.requests.jobs[task.vm], Problem(code="timeout", message="No answer."))
 
 
 def _without_binding(*arguments, original=jobs._orders):
@@ -159,7 +159,7 @@ def _on_the_registrars_word(world, key, rows, shown, backup, original=verdicts._
 
 
 def _all_that_ended(world, table, key, rows, before):
-    world.state.itineraries.get(table, {}).pop(key[0], None)
+    world.state.moves.itineraries.get(table, {}).pop(key[0], None)
     return [claim for claim in rows if claim.ending and claim.ending.log_index < before]
 
 

@@ -97,7 +97,7 @@ class Clients(Caller):
             self.sim.promises.asked(request)
         self.write(
             request.request,
-            entries.Ask(request, wary=True, heedful=True),
+            entries.Ask(request),
             answered,
             lambda world: has_in_hand(world, request),
         )
@@ -114,7 +114,7 @@ class Clients(Caller):
             self.ask(request)
 
         self.sim.counts["ids misused"] += 1
-        self.write(request.request, entries.Ask(other, wary=True, heedful=True), answered)
+        self.write(request.request, entries.Ask(other), answered)
 
     def contend(self):
         """A request for a hot address, volume or host; now and then a refused one again, under a new id."""
@@ -155,7 +155,7 @@ class Operator(Caller):
         return sign(Generation(number, status.store, TODAY + self.clock.now), KEY)
 
     def observe(self):
-        entry = entries.Begin("observe", "operator", requests.Rebuild(generation=None), wary=True, thorough=True)
+        entry = entries.Begin("observe", "operator", requests.Rebuild(generation=None))
         self.write("observe", entry, lambda _: None)
 
     def rebuild(self, backup, epoch=7):
@@ -168,15 +168,15 @@ class Operator(Caller):
         order = requests.Rebuild(generation=generation, backup="b" * bool(parts), parts=len(parts), backup_epoch=epoch)
 
         def upload(world):
-            for number in sorted(world.state.backup_missing):
+            for number in sorted(world.state.backup.missing):
                 if part_id("b", number) not in self.waiting:
                     self.write(part_id("b", number), entries.BackupPart("b", number, parts[number]), uploaded)
             uploaded(world)
 
         def uploaded(world):
-            self.ordered |= not world.state.backup_missing
+            self.ordered |= not world.state.backup.missing
 
-        entry = entries.Begin("order", "operator", order, b"secret of the order", wary=True, thorough=True)
+        entry = entries.Begin("order", "operator", order, b"secret of the order")
         self.write("order", entry, upload)
 
     def decide(self, what, then=lambda decided: None):
@@ -189,8 +189,8 @@ class Operator(Caller):
                 self.sim.counts[f"{type(what).__name__.lower()}{'' if decided else ' refused'}"] += 1
                 then(decided)
 
-        asked, deferred = requests.Decision(id=id, what=what), isinstance(what, requests.Release)
-        entry = entries.Decide("operator", asked, id.encode(), wary=True, deferred=deferred, thorough=True, across=True)
+        asked = requests.Decision(id=id, what=what)
+        entry = entries.Decide("operator", asked, id.encode())
         self.write(id, entry, answered)
         return id
 

@@ -76,7 +76,7 @@ class Reader:
         return (plans.leftovers if goal.goal == "leftovers" else plans.draft)(self._world, goal)
 
     def plans(self):
-        return [run.progress for run in self._world.state.runs.values()]
+        return [run.progress for run in self._world.state.plans.runs.values()]
 
     def scanned_after(self, host):
         """The grant or call after which, the store believes, the scan that it holds of this host began.
@@ -96,11 +96,11 @@ def outcome(world, request):
 
 
 def has_in_hand(world, request):
-    return (job := world.state.jobs.get(request.vm)) is not None and request.request in job.ids
+    return (job := world.state.requests.jobs.get(request.vm)) is not None and request.request in job.ids
 
 
 def decision(world, id):
-    return world.state.decided[id]
+    return world.state.operator.decided[id]
 
 
 class Witness:
@@ -121,7 +121,7 @@ class Witness:
         self._node.to_log.clear()
         contents = {entry.index: entries.decode(entry.data)[1] for entry in committed if entry.kind == "data"}
         lists = {entry.index for entry in committed if entry.kind == "member"}
-        self.expired |= {name for name, index in self._node.world.state.expired.items() if index in lists}
+        self.expired |= {name for name, index in self._node.world.state.fleet.expired.items() if index in lists}
         return any(not isinstance(contents.get(entry.index), _CHANGE_NO_VERDICT) for entry in committed)
 
     def reader(self):
@@ -129,7 +129,7 @@ class Witness:
 
     def orders(self):
         """The ids of those that agents may be carrying out."""
-        return [task.order.id for source in self._node.world.state.sources.values() for task in source.tasks]
+        return [task.order.id for source in self._node.world.state.fleet.sources.values() for task in source.tasks]
 
     def _sources(self, host):
         return self._node.world.topology.sources.get(host, ())
@@ -141,7 +141,7 @@ class Witness:
         return [source.session for source in self._sources(host)]
 
     def job(self, vm):
-        return self._node.world.state.jobs[vm]
+        return self._node.world.state.requests.jobs[vm]
 
     def memory(self):
         """All that it remembers besides rows, by field."""

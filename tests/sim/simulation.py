@@ -71,7 +71,7 @@ class Simulation:
 
     def rebuild(self):
         self.operator.rebuild(self.backup)
-        self.wait("the rebuild to settle", lambda: self.operator.ordered and self.world.state.has_settled)
+        self.wait("the rebuild to settle", lambda: self.operator.ordered and self.world.state.epoch.has_settled)
         return self
 
     @property

@@ -126,4 +126,4 @@ def test_the_next_renewal_ends_a_doubt(trouble):
         replica.store_stalled_until = sim.clock.now + 4
     sim.clock.run(4.5)
     stays_live(sim, 5)
-    assert not any(source.resumed for source in sim.world.state.sources.values())
+    assert not any(source.resumed for source in sim.world.state.fleet.sources.values())

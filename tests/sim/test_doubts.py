@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts.requests.state import Phase
 from tests.sim.owed import Violation
 from tests.sim.stage import acts, rebuilt, restart
 
@@ -13,7 +14,11 @@ ABANDONED = "abandoned, a provision in doubt"
 
 def refusals_become_doubts():
     def doubt_instead(world, job, problem, fail=jobs._fail):
-        return jobs._doubt(world, job, "no reason") if problem.code == "create-failed" else fail(world, job, problem)
+        return (
+            jobs._doubt(world, job, Phase.UNCERTAIN, "no reason")
+            if problem.code == "create-failed"
+            else fail(world, job, problem)
+        )
 
     return patch.object(jobs, "_fail", doubt_instead)
 
@@ -30,7 +35,7 @@ def test_a_doubt_that_no_fault_explains_is_caught(unrelated):
         sim.wait("the create", lambda: acts(sim).get("create"), step=0.002)
         if unrelated == "elsewhere":
             lose_disk(sim, "hv2")
-        sim.wait("the doubt", lambda: sim.world.state.jobs[request.vm].doubt)
+        sim.wait("the doubt", lambda: sim.world.state.requests.jobs[request.vm].doubt)
         if unrelated == "after":
             lose_disk(sim, "hv1")
         with pytest.raises(Violation, match="progress"):

@@ -109,7 +109,7 @@ def test_a_clone_is_flagged_although_its_rival_took_over_while_it_waited():
 
 
 def prove(desk, name):
-    desk.say(name, agent.Proof(desk.world.state.gateways["g"].connections[desk.connections[name]].challenge))
+    desk.say(name, agent.Proof(desk.world.state.fleet.gateways["g"].connections[desk.connections[name]].challenge))
 
 
 def test_a_restart_with_a_gap_in_the_journal_hides_no_deletion():
@@ -211,7 +211,7 @@ def test_a_subnet_is_not_complete_while_an_address_that_left_is_unconfirmed(why)
     desk.report("b", vm("v", "b", ip="10.0.0.5"))
     desk.report("a", removed=vm("v", "a", ip="10.0.0.5"), why=why)
     desk.roll_call("a")
-    desk.report("b", removed=vm("v", "b", ip="10.0.0.5"), why="migrated", round=desk.world.state.round)
+    desk.report("b", removed=vm("v", "b", ip="10.0.0.5"), why="migrated", round=desk.world.state.fleet.round)
     assert desk.read("ip", "10.0.0.5", "s") == "unknown moving"
     assert desk.read("scope", "subnet:s") == "open"
 
@@ -256,7 +256,9 @@ def test_retiring_the_host_of_an_earlier_copy_does_not_end_a_migration(retired_f
     desk.roll_call()
     desk.cut("a")
     steps = [
-        lambda: desk.report("b", removed=vm("v", "b", ip="10.0.0.5"), why="migrated", round=desk.world.state.round),
+        lambda: desk.report(
+            "b", removed=vm("v", "b", ip="10.0.0.5"), why="migrated", round=desk.world.state.fleet.round
+        ),
         lambda: desk.decide(requests.Retire(hosts=["a"])),
     ]
     for step in reversed(steps) if retired_first else steps:

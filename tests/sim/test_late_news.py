@@ -228,7 +228,7 @@ def an_abandoned_vms_rows_are_trimmed_while_a_host_is_silent():
     trim_history(sim)
     state = sim.world.state
     assert not sim.reader().describe("vm", "v").claims
-    assert "v" in state.itineraries["vms"] and "v" in state.abandoned
+    assert "v" in state.moves.itineraries["vms"] and "v" in state.operator.abandoned
 
 
 @found("an awaited attachment may be anywhere")

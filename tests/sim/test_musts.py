@@ -357,7 +357,7 @@ def a_and_b_acknowledge_then_a_is_down_and_b_has_lost_its_disk():
         sim.clock.run(5)
         assert all(OVERRIDE in each.store.node.status.waiting_for for each in (b, c))
     sim.recover()
-    assert "flat" in sim.world.state.sealed
+    assert "flat" in sim.world.state.operator.sealed
 
 
 @incident("reservation-stays", "refusal")

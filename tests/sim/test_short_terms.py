@@ -42,11 +42,11 @@ def test_so_it_is_while_each_new_leader_is_paused():
 def test_short_terms_end_the_leases_of_dead_gateways_and_no_others(alive):
     sim = rebuilt([guest("v", "hv1")])
     sim.clock.run(7)
-    holders = set(sim.world.state.gateways)
+    holders = set(sim.world.state.fleet.gateways)
     for gateway in [] if alive else sim.gateways:
         gateway.kill(silently=True)
     for _ in range(6):
         pause_the_leader(sim, sim.clock.now + 10)
         sim.clock.run(1.2 if alive else 0.2)
     sim.read("vm", "v")
-    assert set(sim.world.state.gateways) == (holders if alive else set())
+    assert set(sim.world.state.fleet.gateways) == (holders if alive else set())

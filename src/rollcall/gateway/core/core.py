@@ -241,7 +241,7 @@ class GatewayCore:
             return
         self._close_visit(peer)
         self._connections += 1
-        opened = store.Opened(self._connections, hello, peer.serial, by_machine=True, timed=True, wary=True)
+        opened = store.Opened(self._connections, hello, peer.serial)
         mark = self._log(peer, opened)
         peer.visit = Visit(self._connections, hello.attempt, mark, hello.index)
         self._by_connection[self._connections] = peer

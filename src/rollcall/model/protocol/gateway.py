@@ -33,10 +33,6 @@ class Opened(Message, frozen=True):
     connection: int
     hello: Hello
     serial: str  # Of the agent's certificate, for revocation.
-    # It inherits no other machine's rows. Unset only in logs from before that rule, and before `flights.ABORTED`.
-    by_machine: bool = False
-    timed: bool = False  # Its stays record when they began. Unset only in logs from before that.
-    wary: bool = False  # Sets `Stay.wary`, `in_a_loss` and `dormant`. Likewise.
 
 
 class Closed(Message, frozen=True):

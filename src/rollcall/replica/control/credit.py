@@ -64,7 +64,7 @@ def _may_finish_backup(world: World, entry: entries.Entry, came: set[int]) -> bo
     state = world.state
     if isinstance(entry, entries.BackupPart) and parts.wanted(state, entry.backup, entry.number):
         came.add(entry.number)
-        return state.backup_missing <= came and not is_being_read(state.backup)
+        return state.backup.missing <= came and not is_being_read(state.backup.id)
     if isinstance(entry, entries.Decide) and isinstance(entry.decision.what, Roster):
         return entry.decision.what.order is not None
     return isinstance(entry, entries.Begin)

@@ -128,7 +128,7 @@ class Node:
         """The entry to `write` for a provision."""
         choice = Placement(self._random).choose(self.world, request)
         index = self.world.state.index
-        return entries.Ask(request, who, choice, index, wary=True, thorough=True, across=True, heedful=True)
+        return entries.Ask(request, who, choice, index)
 
     def read(self, done: Done, now: float) -> None:
         """Calls back once `world` holds everything that was committed before now."""
@@ -192,8 +192,6 @@ class Node:
                 self.propose(last_part, wall, urgent=True)
             self._planner = self._planner or Planner(self._random, now)
             for entry in self._planner.plan(self.world, now):
-                if isinstance(entry, entries.CallRound):
-                    entry = replace(entry, wary=True, thorough=True)
                 self.propose(entry, wall, urgent=True)
 
     def _send(self, write: _Write, now: float) -> None:
@@ -233,7 +231,7 @@ class Node:
             idle = state.index == attached.index or now < attached.fed_at + PROGRESS_EVERY_S
             if changes is None and not effects.everyone and not attached.whole and idle:
                 continue
-            known, expired = state.gateways.get(attached.gateway), attached.gateway in state.expired
+            known, expired = state.fleet.gateways.get(attached.gateway), attached.gateway in state.fleet.expired
             if not expired and (not known or state.index < attached.after or not self.status.serving):
                 attached.whole = True
                 continue
@@ -245,17 +243,17 @@ class Node:
             probed, sequence = (known.probed, known.sequence) if known else (0, 0)
             position = sessions.position(state)
             feed = gateway.Feed(
-                attached.gateway, position, state.term, state.signed, probed, sequence, state.round,
-                list(standings.values()), attached.whole, expired, len(state.gateways), state.secret,
+                attached.gateway, position, state.term, state.epoch.signed, probed, sequence, state.fleet.round,
+                list(standings.values()), attached.whole, expired, len(state.fleet.gateways), state.epoch.secret,
             )  # fmt: skip
             self.to_gateways.append((link, feed))
             attached.whole, attached.index, attached.fed_at = False, state.index, now
 
     def _fetch(self, link: int, fetch: gateway.Fetch) -> None:
         state = self.world.state
-        known = state.gateways.get(self._links[link].gateway) if link in self._links else None
+        known = state.fleet.gateways.get(self._links[link].gateway) if link in self._links else None
         connection = known.connections.get(fetch.connection) if known else None
-        if connection and (source := state.sources.get(connection.source)) and source.session == fetch.session:
+        if connection and (source := state.fleet.sources.get(connection.source)) and source.session == fetch.session:
             claims = self.world.claims
             tables = (claims.columns.packed(table, claims.numbers_of(table, source)) for table in COLUMNS)
             held = Held(source.session, source.digest, [block for table in tables for _, block in table])

@@ -37,23 +37,25 @@ def due(world: World) -> int:
 
 def _confirmed(world: World, before: int) -> int:
     """A departure proves nothing until a roll call has followed it, and only its row says when it was."""
-    late = (source for source in world.state.sources.values() if source.round < before and source.reachable)
+    late = (source for source in world.state.fleet.sources.values() if source.round < before and source.reachable)
     return min([before, *(max(source.round, source.baseline) for source in late)])
 
 
-def forget(world: World, before: int, short: bool) -> None:
+def forget(world: World, before: int) -> None:
     """Move the horizon, and begin to sweep the rows that it passes. Rows that had to be kept are swept again once a
     release may have freed them, and whenever they have doubled."""
     state, notes = world.state, world.claims.notes
     if notes.unswept or (before := _confirmed(world, before)) <= notes.horizon:
         return
-    released = max([*(release.index for release in state.releases.values()), *state.released.values()], default=0)
+    released = max(
+        [*(release.index for release in state.operator.releases.values()), *state.operator.released.values()], default=0
+    )
     since, notes.horizon = notes.horizon, before
     if released > notes.forgot_at or notes.kept > 2 * notes.kept_checked:
         since, notes.forgot_at, notes.kept_checked = 0, state.index, notes.kept
     for table, endings in notes.endings.items():
         notes.unswept[table] = [n for n, ended in reversed(endings.items()) if since <= ended.log_index < before]
-    sweep(world, short)
+    sweep(world)
 
 
 def _is_far_behind(world: World) -> bool:
@@ -73,7 +75,7 @@ class Pace:
         ended = sum(map(len, notes.endings.values())) + notes.forgotten  # Only compaction lowers it.
         self._owed = min(self._owed + 2 * max(ended - self._ended, 0) / _SLICE, MOST_SLICES_AHEAD)
         self._ended = ended
-        if world.state.chores or not (notes.unswept and _is_far_behind(world)):
+        if world.state.operator.chores or not (notes.unswept and _is_far_behind(world)):
             self._owed = 0
         return ceil(self._owed)
 
@@ -81,10 +83,10 @@ class Pace:
         self._owed = max(self._owed - slices, 0)
 
 
-def sweep(world: World, short: bool) -> None:
+def sweep(world: World) -> None:
     """One slice. It depends on the order in which rows ended, and not on their numbers, which replicas do not share."""
     notes = world.claims.notes
-    before, room = _confirmed(world, notes.horizon), _SLICE * (4 if not short and _is_far_behind(world) else 1)
+    before, room = _confirmed(world, notes.horizon), _SLICE
     notes.sweeps += 1
     for table in [table for table in COLUMNS if table in notes.unswept]:
         waiting, endings, old = notes.unswept[table], notes.endings[table], list[int]()
@@ -115,8 +117,8 @@ def _forget_rows(world: World, table: str, old: list[int], before: int) -> None:
         numbers, told = {claim.number for claim in spent}, [claim for claim in rows if claim.role == "claim"]
         if told and all(claim.number in numbers for claim in told):
             dropped.remember(claims, table, told)
-        if len(spent) == len(rows) and key[0] in state.itineraries.get(table, ()):
-            state.bygone[table, key[0]] = None
+        if len(spent) == len(rows) and key[0] in state.moves.itineraries.get(table, ()):
+            state.moves.bygone[table, key[0]] = None
     for claim in claims.at(table, old) if table not in JUDGED else ():
         if not (table == "exports" and _names_a_silent_client(world, claim)):
             claims.forget(table, claim)
@@ -135,22 +137,26 @@ def _forget_the_rest(world: World) -> None:
     state = world.state
     _forget_itineraries(world)
     dropped.thin(world, 2 * KEPT_ROWS)
-    state.abandoned = {vm: index for vm, index in state.abandoned.items() if _is_remembered(world, "vms", vm)}
-    state.abandoned_ports = {id: at for id, at in state.abandoned_ports.items() if _is_remembered(world, "ports", id)}
+    state.operator.abandoned = {
+        vm: index for vm, index in state.operator.abandoned.items() if _is_remembered(world, "vms", vm)
+    }
+    state.operator.abandoned_ports = {
+        id: at for id, at in state.operator.abandoned_ports.items() if _is_remembered(world, "ports", id)
+    }
 
 
 def _forget_itineraries(world: World) -> None:
     """They outlast their rows while a silent or retired host may yet tell of a departure that they have ended."""
     state, everyone = world.state, world.cover.everyone()
     kept = KEPT_ROWS // 2 if everyone.missing or everyone.attested or state.map.retired else 0
-    for table, name in list(islice(state.bygone, max(0, len(state.bygone) - kept))):
-        del state.bygone[table, name]
+    for table, name in list(islice(state.moves.bygone, max(0, len(state.moves.bygone) - kept))):
+        del state.moves.bygone[table, name]
         if _is_known(world, table, name):  # Its stays are all that shows how something in the backup ended.
             continue
         if flights.is_open(state, table, name, []):  # A departure was told after its rows had gone.
-            state.bygone[table, name] = None
+            state.moves.bygone[table, name] = None
         else:
-            state.itineraries[table].pop(name, None)
+            state.moves.itineraries[table].pop(name, None)
 
 
 def _is_known(world: World, table: str, name: str) -> bool:
@@ -158,7 +164,7 @@ def _is_known(world: World, table: str, name: str) -> bool:
 
 
 def _is_remembered(world: World, table: str, name: str) -> bool:
-    return name in world.state.itineraries[table] or _is_known(world, table, name)
+    return name in world.state.moves.itineraries[table] or _is_known(world, table, name)
 
 
 def _resources(claims: Claims, table: str, numbers: list[int]) -> Iterator[tuple[Key, list[Claim]]]:

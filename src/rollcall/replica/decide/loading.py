@@ -16,17 +16,17 @@ def _finish(world: World) -> None:
 def change_backup(world: World, order: requests.Rebuild) -> None:
     state = world.state
     if parts.continues(state, order):
-        state.backup_read_as = state.backup
+        state.backup.read_as = state.backup.id
     else:
-        state.backup_read_as = ""
+        state.backup.read_as = ""
         absences.keep_releases(world)
         world.backup.clear()
         world.backup.foresee(order.rows)
         world.claims.columns.foresee({table: rows * 9 // 8 for table, rows in order.rows.items()})  # Some come twice.
-    state.backup, state.backup_index = order.backup, state.index
-    state.backup_parts = 1 if requests.is_being_read(order.backup) else order.parts
-    state.backup_missing = set(range(state.backup_parts + bool(state.backup_read_as))) - world.backup.parts.keys()
-    if not state.backup_missing:
+    state.backup.id, state.backup.index = order.backup, state.index
+    state.backup.parts = 1 if requests.is_being_read(order.backup) else order.parts
+    state.backup.missing = set(range(state.backup.parts + bool(state.backup.read_as))) - world.backup.parts.keys()
+    if not state.backup.missing:
         _finish(world)
     world.backup_changed()
 
@@ -34,13 +34,13 @@ def change_backup(world: World, order: requests.Rebuild) -> None:
 def add(world: World, part: entries.BackupPart) -> None:
     state = world.state
     if (is_last := part == parts.last_part(state)) or parts.wanted(state, part.backup, part.number):
-        if requests.is_being_read(state.backup):
-            state.backup_missing.update(range(state.backup_parts, part.number + 2))
-            state.backup_parts = max(state.backup_parts, part.number + 2)
+        if requests.is_being_read(state.backup.id):
+            state.backup.missing.update(range(state.backup.parts, part.number + 2))
+            state.backup.parts = max(state.backup.parts, part.number + 2)
         if not is_last:
             world.backup.add(part.number, part.block)
-        state.backup_missing.remove(part.number)
-        if not state.backup_missing:
+        state.backup.missing.remove(part.number)
+        if not state.backup.missing:
             _finish(world)
             world.backup_changed()
     world.effects.finished.append(entries.part_id(part.backup, part.number))

@@ -40,7 +40,7 @@ _OFF_NEXT_STEP = (
 def is_settled(world: World) -> bool:
     state = world.state
     unplaced = any(not newcomer.quiet for newcomers in world.newcomers.values() for newcomer in newcomers)
-    ready = state.ordered and not (state.backup_missing or state.rolled_back or state.granting or unplaced)
+    ready = state.epoch.ordered and not (state.backup.missing or state.gaps.rolled_back or state.granting or unplaced)
     return ready and (is_covered(world) or regulars.only_they_lag(world))
 
 
@@ -80,51 +80,56 @@ class Planner:
         calls = Calls()
         # If every disk is old, the one agent that ran a later command may be the only one to know.
         state = world.state
-        doubted = state.awaits_vouching and not state.rolled_back and now < self._began_at + VOUCH_S
-        if state.generation != self._generation:
-            self._generation, self._generation_at = state.generation, now
+        doubted = state.awaits_vouching and not state.gaps.rolled_back and now < self._began_at + VOUCH_S
+        if state.epoch.generation != self._generation:
+            self._generation, self._generation_at = state.epoch.generation, now
         placed = [] if doubted else self._placement.plan(world, now, calls)
         planned = [each for entry in placed if (each := self._allowing_for_a_loss(world, entry, now))]
         if state.awaits_vouching and not doubted and now > self._waited_at + RETRY_S:
             self._waited_at = now
-            planned.append(entries.Waited(state.cold))
+            planned.append(entries.Waited(state.gaps.cold))
         if now >= self._chores_at + CHORES_EVERY_S:
             self._chores_at = now
             self._placement.note_silence(world, now)
             planned += self._withdrawals(world, calls) + self._laggards.plan(world, now, _slowness(world))
             if before := history.due(world):
-                planned.append(entries.Forget(before, short=True))
+                planned.append(entries.Forget(before))
                 calls.everyone = max(calls.everyone, before)  # Nothing is forgotten until a call has followed it.
-        first = state.reports_count and not state.has_settled and state.round_wanted > 0
-        called = state.round > state.round_wanted or (state.round > state.written_off and _is_large(world))
+        first = state.reports_count and not state.epoch.has_settled and state.fleet.round_wanted > 0
+        called = state.fleet.round > state.fleet.round_wanted or (
+            state.fleet.round > state.operator.written_off and _is_large(world)
+        )
         if first and called and now > self._settled_at + RETRY_S and is_settled(world):
             self._settled_at = now
-            planned.append(entries.Warm(state.generation))
+            planned.append(entries.Warm(state.epoch.generation))
         return planned + self._rounds(world, now, calls) + self._next_slices(world, now)
 
     def _allowing_for_a_loss(self, world: World, entry: entries.Planned, now: float) -> entries.Planned | None:
         """A request that looks new may have made its VM in a history that is lost, so it is not refused or redone."""
         state = world.state
         if isinstance(entry, entries.Reserve | entries.Refuse) and state.reports_count:
-            holders = inherited.possible_holders(world, state.jobs[entry.vm])
+            holders = inherited.possible_holders(world, state.requests.jobs[entry.vm])
             if holders and now >= self._generation_at + PATIENCE_S:
                 problem = jobs.history_lost(entry.vm, inherited.evidence(holders))
                 return entries.Refuse(entry.vm, entry.asked, entry.tries, problem)
             if holders is not None:
                 return None
-            if inherited.may_be_between_hosts(world, state.jobs[entry.vm]):
+            if inherited.may_be_between_hosts(world, state.requests.jobs[entry.vm]):
                 evidence = [*inherited.evidence(()), inherited.BETWEEN_HOSTS]
                 problem = jobs.history_lost(entry.vm, evidence, inherited.LET_IT_ARRIVE)
                 return entries.Refuse(entry.vm, entry.asked, entry.tries, problem)
         if isinstance(entry, entries.Reserve):
-            if not (unheard := inherited.unheard_in_reach(world, state.jobs[entry.vm])):
+            if not (unheard := inherited.unheard_in_reach(world, state.requests.jobs[entry.vm])):
                 return entry
             evidence, first = [_OFF_KEEPS_VMS], _OFF_NEXT_STEP
         elif isinstance(entry, entries.Refuse):
-            unheard, why = [] if state.rolled_back else made.unheard_since_a_loss(world), entry.problem
-            if not (unheard or state.rolled_back):
+            unheard, why = [] if state.gaps.rolled_back else made.unheard_since_a_loss(world), entry.problem
+            if not (unheard or state.gaps.rolled_back):
                 return entry
-            evidence, first = [f"{why.code}: {why.message}", *why.evidence], why.next_step * bool(state.rolled_back)
+            evidence, first = (
+                [f"{why.code}: {why.message}", *why.evidence],
+                why.next_step * bool(state.gaps.rolled_back),
+            )
         else:
             return entry
         if unheard and now < self._generation_at + PATIENCE_S:
@@ -133,7 +138,7 @@ class Planner:
         return entries.Refuse(entry.vm, entry.asked, entry.tries, jobs.history_lost(entry.vm, evidence, first))
 
     def _next_slices(self, world: World, now: float) -> list[entries.Planned]:
-        applied, owed = world.state.slices, self._sweeping.owed(world)
+        applied, owed = world.state.operator.slices, self._sweeping.owed(world)
         if not chores.prepare(world):
             self._prepared_at = now
         elif now < self._prepared_at + PREPARE_S:
@@ -146,22 +151,22 @@ class Planner:
         if more := max(SLICES_AHEAD - ahead, min(owed, history.MOST_SLICES_AHEAD - ahead), 0):
             self._slices, self._slices_at = self._slices + more, now
             self._sweeping.pay(more)
-        return [entries.Continue(short=True)] * more
+        return [entries.Continue()] * more
 
     def _withdrawals(self, world: World, calls: Calls) -> list[entries.Planned]:
         """Evidence against a registrar or a reach becomes final once both sides have rescanned and it still stands."""
         state, topology = world.state, world.topology
-        if not (state.has_settled and world.judge(JUDGED_KEYS)):  # Or else it looks again soon.
+        if not (state.epoch.has_settled and world.judge(JUDGED_KEYS)):  # Or else it looks again soon.
             return []
         calls.hosts |= world.troubles.calls() | calls.hosts
         found: dict[tuple[Literal["registrar", "reach"], str, str], list[Source]] = {}
         for name, addresses in sorted(world.troubles.unbound.items()):
-            if name not in state.untrusted_registrars:
+            if name not in state.evidence.untrusted_registrars:
                 ip = min(addresses)
-                sides = [state.sources[source] for source in (addresses[ip], *sorted(topology.registrars[name]))]
+                sides = [state.fleet.sources[source] for source in (addresses[ip], *sorted(topology.registrars[name]))]
                 found["registrar", name, f"{sides[0].host} claims {ip}, which the registrar never held"] = sides
         for name, stray in sorted(world.claimants.strays(), key=lambda each: each[0]):
-            if name not in state.untrusted_reaches:
+            if name not in state.evidence.untrusted_reaches:
                 found["reach", name, f"{stray.host} claims one of its addresses from outside its reach"] = [stray]
         self._doubts = {doubt: self._doubts.get(doubt, state.index) for doubt in found}
         planned: list[entries.Planned] = []
@@ -169,21 +174,25 @@ class Planner:
             # A side that restarted may have lost the events that would explain it, so the other must answer again too.
             since = max(self._doubts[trust, name, evidence], *(side.baseline for side in sides))
             if all(side.round > since for side in sides):
-                planned.append(entries.Withdraw(state.generation, name, trust, evidence))
+                planned.append(entries.Withdraw(state.epoch.generation, name, trust, evidence))
             calls.hosts |= {side.host: since for side in sides if side.round <= since}
         return planned
 
     def _rounds(self, world: World, now: float, calls: Calls) -> list[entries.Planned]:
         state = world.state
         if self._everyone_due(world, now, calls.everyone):
-            self._everyone_at, self._everyone_round, self._wanted = now, state.round, None
+            self._everyone_at, self._everyone_round, self._wanted = now, state.fleet.round, None
             gap_s = ROUND_GAP_S * _slowness(world)
             self._paid_at = max(min(self._paid_at, now) + gap_s, now)
             return [entries.CallRound(None)]
         hosts = []
         for host, after in calls.hosts.items():
             source = world.topology.agent(host)
-            if not source or not source.reachable or max(source.called, state.round) > max(after, source.baseline):
+            if (
+                not source
+                or not source.reachable
+                or max(source.called, state.fleet.round) > max(after, source.baseline)
+            ):
                 continue
             at, index = self._calling.get(host, (0.0, -1))
             if index < max(after, source.baseline) or now > at + RETRY_S:
@@ -193,24 +202,24 @@ class Planner:
 
     def _everyone_due(self, world: World, now: float, for_request: int) -> bool:
         state = world.state
-        if state.round == self._everyone_round and now < self._everyone_at + RETRY_S:
+        if state.fleet.round == self._everyone_round and now < self._everyone_at + RETRY_S:
             return False
         waited, gap_s = now - self._everyone_at, ROUND_GAP_S * _slowness(world)
-        if state.round_wanted >= max(state.round, 1):
+        if state.fleet.round_wanted >= max(state.fleet.round, 1):
             if not self._has_baselines(world, now) or now < self._paid_at:
                 return False
             # Each call wakes the whole fleet, and where machines are overloaded that makes more hosts miss a heartbeat.
-            needed = max(for_request, state.written_off, world.cover.progress().baseline) >= state.round
+            needed = max(for_request, state.operator.written_off, world.cover.progress().baseline) >= state.fleet.round
             return needed or waited >= REGULARS_GAPS * gap_s or not _is_large(world)
-        if for_request >= state.round:
-            return waited >= gap_s or world.cover.progress().round >= state.round
-        return state.removed_index >= max(state.round, 1) and waited >= REMOVAL_GAP_S
+        if for_request >= state.fleet.round:
+            return waited >= gap_s or world.cover.progress().round >= state.fleet.round
+        return state.fleet.removed_index >= max(state.fleet.round, 1) and waited >= REMOVAL_GAP_S
 
     def _has_baselines(self, world: World, now: float) -> bool:
         """A call that comes before the last baseline must be made again. Once none is owed, there is no other wait."""
         state = world.state
         owed = world.cover.roll().owing
-        connected = sum(len(gateway.connections) for gateway in state.gateways.values())
+        connected = sum(len(gateway.connections) for gateway in state.fleet.gateways.values())
         wanted = self._wanted = self._wanted or _Wanted(owed, now, connected, -inf)
         if connected > wanted.connected:
             wanted.connected_at = now

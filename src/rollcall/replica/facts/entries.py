@@ -1,4 +1,4 @@
-"""What the ledger finds in the log. Format 2 is a version byte, then MessagePack of (time, entry).
+"""What the ledger finds in the log. Format 3 is a version byte, then MessagePack of (time, entry).
 
 Any entry may commit twice or late, so each is harmless when repeated and checks its own conditions when applied.
 """
@@ -13,7 +13,7 @@ from rollcall.model.requests import Decision, Provision, Rebuild
 from rollcall.model.views import Problem
 from rollcall.replica.facts.requests.state import Choice
 
-FORMAT = b"\x02"
+FORMAT = b"\x03"
 SECRET_BYTES = 16
 
 
@@ -22,8 +22,6 @@ class Begin(Message, frozen=True):
     who: str
     order: Rebuild
     secret: bytes = b""  # Random. The store keeps the first that comes with a new generation.
-    wary: bool = False  # Sets `Map.wary`. The store always says so, but earlier versions did not.
-    thorough: bool = False  # Likewise for `Notes.thorough`.
 
 
 class BackupPart(Message, frozen=True):
@@ -35,11 +33,7 @@ class BackupPart(Message, frozen=True):
 class Decide(Message, frozen=True):
     who: str
     decision: Decision
-    secret: bytes = b""  # As in `Begin`,
-    wary: bool = False  # and so is this.
-    deferred: bool = False  # Even the first slice of its chore waits for a `Continue`.
-    thorough: bool = False  # As in `Begin`.
-    across: bool = False  # Likewise for `Notes.across`.
+    secret: bytes = b""  # As in `Begin`.
 
 
 class Ask(Message, frozen=True):
@@ -47,10 +41,6 @@ class Ask(Message, frozen=True):
     who: str = ""
     choice: Choice | None = None  # With it, this entry is a roll call too.
     chosen_at: int = 0  # How far its replica had applied the log by then.
-    wary: bool = False  # Sets `Job.wary`. The store always says so, but earlier versions did not.
-    thorough: bool = False  # As in `Begin`.
-    across: bool = False  # As in `Decide`.
-    heedful: bool = False  # Sets `Job.heedful`, as `wary` does.
 
 
 class ByClient(Message, frozen=True):
@@ -91,8 +81,6 @@ class Waited(Message, frozen=True):
 class CallRound(Message, frozen=True):
     hosts: list[str] | None  # None: everyone. The round's number is this entry's index.
     for_seal: bool = False
-    wary: bool = False  # As in `Begin`, so that an upgraded store need not wait for a decision.
-    thorough: bool = False  # Likewise.
 
 
 class Warm(Message, frozen=True):
@@ -114,13 +102,10 @@ class Overdue(Message, frozen=True):
 
 class Forget(Message, frozen=True):
     before: int
-    short: bool = False  # As in `Continue`.
 
 
 class Continue(Message, frozen=True):
     """Apply one more slice of the work in hand, if there is any."""
-
-    short: bool = False  # The leader always says so. Under 0.4.0, a sweep that was far behind took longer slices.
 
 
 class BeginReceipts(Message, frozen=True):

@@ -15,10 +15,7 @@ from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.reported import Notes
 from rollcall.replica.facts.state import State
 
-MAX_DECISIONS = 100_000
 MAX_DECISION_TIMES = 1000
-MAX_REFUSALS = 20_000
-MAX_PROVISIONS = 20_000
 
 
 @dataclass(slots=True)
@@ -48,12 +45,12 @@ class Facts:
         self.claims = Claims(state, self.topology, notes or Notes())
         self.backup = Backup(self.topology)
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
-        self.reserved = Reserved(state.jobs.values())
+        self.reserved = Reserved(state.requests.jobs.values())
         self.effects = Effects()
         self.travelled = deque[str](maxlen=0)  # VMs whose stays have changed, once `tracker` has made room.
         self.decisions_at = deque[tuple[int, float]](maxlen=MAX_DECISION_TIMES)  # Index, and proposer's time of day.
         self.newcomers: dict[str, list[Connection]] = {}  # By host: those not yet known to be restarts or clones.
-        for gateway in state.gateways.values():
+        for gateway in state.fleet.gateways.values():
             for connection in gateway.connections.values():
                 if not connection.source:
                     self.newcomers.setdefault(connection.hello.host, []).append(connection)
@@ -69,10 +66,4 @@ class Facts:
         self.notify(source.gateway, source.connection)
 
     def audit(self, record: AuditRecord) -> None:
-        """Refusals and provisions have their own bounds, so that a flood of them cannot push decisions out."""
-        state = self.state
-        own = {"decision": (state.decisions, MAX_DECISIONS), "provision": (state.provisions, MAX_PROVISIONS)}
-        records, limit = own.get(record.kind, (state.refusals, MAX_REFUSALS))
-        records.append(record)
-        if len(records) > limit:
-            del records[: limit // 10]
+        self.state.audit.add(record)

@@ -5,6 +5,8 @@ from typing import Literal
 import msgspec
 
 from rollcall.model.requests import Rebuild
+from rollcall.model.tables import Key
+from rollcall.model.views import Decided, Problem
 from rollcall.replica.facts.proofs import Proof
 
 
@@ -30,3 +32,28 @@ class Chore(msgspec.Struct):
     order: Rebuild | None = None  # It came with a roster, and is carried out with the last slice.
     secret: bytes = b""  # Of the decision's entry.
     observed: bool = False  # The roster is only to be looked at.
+
+
+class Operator(msgspec.Struct):
+    """Numbers are the log positions at which a thing was said."""
+
+    roster: bool = False  # The list of hosts is whole.
+    attested: dict[str, bool] = {}  # Hosts said to be off. False once one has been heard from.
+    once_attested: set[str] = set()
+    written_off: int = 0  # The last time that a host was attested or retired.
+    sealed: dict[str, int] = {}  # Subnets of which the store is the only allocator.
+
+    releases: dict[str, Release] = {}  # By subnet.
+    released: dict[tuple[str, str], int] = {}  # Single addresses.
+    spared: dict[str, set[str]] = {}  # By subnet: the addresses that something still held at its last release.
+    unheard_at_release: dict[str, int] = {}  # By host: the last release that came before its first answer.
+    listed_since: dict[Key, int] = {}  # Released rows of earlier backups, by subnet, address and port: when each came.
+    abandoned: dict[str, int] = {}  # VMs that are not going to arrive,
+    abandoned_ports: dict[str, int] = {}  # and ports that migrate with no VM.
+
+    decided: dict[str, tuple[Decided | None, Problem | None]] = {}  # Each decision's outcome, by its id.
+    decided_terms: dict[str, bytes] = {}  # A digest of its terms.
+    spoken: dict[str, int] = {}  # By subject: the last decision on it, oldest first. See `lateness`.
+    spoken_floor: int = 0  # Subjects before this index may have been dropped.
+    chores: list[Chore] = []
+    slices: int = 0  # How many `Continue` entries there have been.

@@ -26,3 +26,8 @@ class LastCall(msgspec.Struct):
     index: int = 0  # Only answers to calls from here on count. 0: a new one is due.
     used_at: float | None = None
     waits_since: float | None = None  # None: the next step waits only for those before it.
+
+
+class Plans(msgspec.Struct):
+    runs: dict[str, Run] = {}  # By plan.
+    last_calls: dict[str, LastCall] = {}  # Of each plan that is running.

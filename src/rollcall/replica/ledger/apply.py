@@ -27,10 +27,9 @@ def apply(world: World, entry: log.Entry) -> None:
     world.claims.changed = True  # An answer to a roll call can end a trouble too.
     if decoded := prefetch.take(world, entry):
         state.at, content = decoded
-        known = len(state.chores)
+        known = len(state.operator.chores)
         _apply(world, content)
-        if not (isinstance(written := prefetch.written(content), entries.Decide) and written.deferred):
-            chores.begin(world, known)
+        chores.begin(world, known)
         world.claims.changed = True
         absences.remember(world, content)
         world.cover.keep_up()
@@ -45,45 +44,30 @@ def apply(world: World, entry: log.Entry) -> None:
         clock.tick(state, holders)
         absences.remember(world, None)
         world.cover.keep_up()
-    if state.last_calls:
+    if state.plans.last_calls:
         runs.carry_on(world)
 
 
 def start_cold(world: World) -> None:
     """Every disk may be old: believe no agent reachable until it vouches for this history."""
     state = world.state
-    state.unvouched |= {source.id for source in state.sources.values() if source.reachable}
-    if not state.rolled_back and made.all_have_vouched(world):
+    state.gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
+    if not state.gaps.rolled_back and made.all_have_vouched(world):
         stays.note_no_loss(world)
-    state.cold = state.index
+    state.gaps.cold = state.index
     made.note_never_heard(world)
-    for job in state.jobs.values():
+    for job in state.requests.jobs.values():
         if not job.revived:
-            job.revived, job.revived_in = True, state.generation
-    for name in list(state.gateways):
+            job.revived, job.revived_in = True, state.epoch.generation
+    for name in list(state.fleet.gateways):
         sessions.expire(world, name)
-
-
-def _grow_wary(world: World, wanted: bool) -> None:
-    """Earlier versions noted less of the operator's words. A cable that is gone may have been pulled after the roster,
-    and a seal may rest on any host that is retired or attested."""
-    state, known = world.state, world.state.map
-    if known.wary or not wanted:
-        return
-    known.wary = True
-    known.excused = known.retired | {host: state.index for host, unheard in state.attested.items() if unheard}
-    known.pulled_before_roster = {host: [] for host in known.roster_hosts}
-    for host in filter(world.topology.was_unplugged, known.roster_hosts):
-        world.topology.locate(host)
 
 
 def _apply(world: World, entry: entries.Entry) -> None:
     state = world.state
-    if isinstance(entry, entries.Begin | entries.Decide | entries.Ask | entries.CallRound):
-        world.claims.notes.thorough |= entry.thorough
     match entry:
         case gateway.Batch():
-            if (sender := state.gateways.get(entry.gateway)) and entry.sequence == sender.sequence + 1:
+            if (sender := state.fleet.gateways.get(entry.gateway)) and entry.sequence == sender.sequence + 1:
                 sender.sequence += 1
                 sender.items += len(entry.items)
                 for item in entry.items:
@@ -91,26 +75,24 @@ def _apply(world: World, entry: entries.Entry) -> None:
             world.effects.gateways.setdefault(entry.gateway, {})
             jobs.try_choices(world)
         case gateway.Probe():
-            if sender := state.gateways.get(entry.gateway):
+            if sender := state.fleet.gateways.get(entry.gateway):
                 sender.probed = max(sender.probed, entry.number)
             world.effects.gateways.setdefault(entry.gateway, {})
         case gateway.Renew():
             sessions.renew(world, entry)
-        case entries.ByClient() if entry.serial in state.revoked:
+        case entries.ByClient() if entry.serial in state.epoch.revoked:
             world.effects.finished.append(entry.id)
         case entries.ByClient():
             _apply(world, entry.entry)
         case entries.Ask():
-            world.claims.notes.across |= entry.across
             jobs.ask(world, entry)
         case entries.CallRound():
-            _grow_wary(world, entry.wary)
             sessions.call(world, entry.hosts)
-            state.seal_call = state.index if entry.for_seal else state.seal_call
+            state.fleet.seal_call = state.index if entry.for_seal else state.fleet.seal_call
         case entries.Confirm():
             jobs.confirm(world, entry.vm)
-        case entries.Waited() if entry.cold == state.cold:
-            state.unvouched.clear()
+        case entries.Waited() if entry.cold == state.gaps.cold:
+            state.gaps.unvouched.clear()
         case entries.Reserve():
             jobs.reserve(world, entry)
         case entries.Refuse():
@@ -119,33 +101,36 @@ def _apply(world: World, entry: entries.Entry) -> None:
             loading.add(world, entry)
         case entries.Begin():
             world.decisions_at.append((state.index, state.at))
-            _grow_wary(world, entry.wary)
             begin = partial(order.begin, world, entry.order)
             decisions.decide(world, entry.id, entry.who, "", begin, entry.secret)
         case entries.Decide(_, decision) if terms.is_forgotten(state, decision):
             world.effects.finished.append(decision.id)
         case entries.Decide(who, decision):
             world.decisions_at.append((state.index, state.at))
-            _grow_wary(world, entry.wary)
-            world.claims.notes.across |= entry.across
             act = partial(decisions.act, world, decision)
-            if decision.id not in state.decided and decision.id not in state.decided_terms:
-                terms.keep(state, state.decided_terms, decision.id, terms.digest(decision), decisions.MAX_DECIDED)
+            if decision.id not in state.operator.decided and decision.id not in state.operator.decided_terms:
+                terms.keep(
+                    state, state.operator.decided_terms, decision.id, terms.digest(decision), decisions.MAX_DECIDED
+                )
             decisions.decide(world, decision.id, who, decision.why, act, entry.secret)
         case entries.Continue():
-            chores.carry_on(world, entry.short)
+            chores.carry_on(world)
         case entries.Warm():
-            state.has_settled |= entry.generation == state.generation
+            state.epoch.has_settled |= entry.generation == state.epoch.generation
         case entries.Withdraw():
-            if entry.generation == state.generation:
-                doubted = state.untrusted_registrars if entry.trust == "registrar" else state.untrusted_reaches
+            if entry.generation == state.epoch.generation:
+                doubted = (
+                    state.evidence.untrusted_registrars
+                    if entry.trust == "registrar"
+                    else state.evidence.untrusted_reaches
+                )
                 doubted[entry.subnet] = entry.evidence
         case entries.BeginReceipts():
             sessions.begin_receipts(world, entry.secret)
         case entries.Overdue():
             sessions.mark_overdue(world, entry.sources)
         case entries.Forget():
-            history.forget(world, entry.before, entry.short)
+            history.forget(world, entry.before)
         case gateway.Turned():
             _audit_turned(world, entry)
 
@@ -157,19 +142,19 @@ def _audit_turned(world: World, turned: gateway.Turned) -> None:
 
 def _apply_item(world: World, name: str, item: gateway.Item) -> None:
     state = world.state
-    connections = state.gateways[name].connections
+    connections = state.fleet.gateways[name].connections
     if isinstance(item, gateway.Opened):
         if item.connection not in connections:
             sessions.open_connection(world, name, item)
     elif isinstance(item, gateway.Answered):
         answering = [
-            state.sources[each.source] for each in map(connections.get, item.connections) if each and each.source
+            state.fleet.sources[each.source] for each in map(connections.get, item.connections) if each and each.source
         ]
         sessions.answer(world, answering, item.round)
     elif isinstance(item, gateway.Turned):
         _audit_turned(world, item)
     elif connection := connections.get(item.connection):
-        source = state.sources.get(connection.source)
+        source = state.fleet.sources.get(connection.source)
         if isinstance(item, gateway.Closed):
             sessions.close(world, connection)
         elif isinstance(item, gateway.Quiet):

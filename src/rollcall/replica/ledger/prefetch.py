@@ -25,7 +25,7 @@ def expect(facts: Facts, entry: log.Entry) -> None:
 
 
 def _expect_batch(facts: Facts, expected: Expected, batch: gateway.Batch) -> None:
-    if (sender := facts.state.gateways.get(batch.gateway)) and batch.sequence <= sender.sequence:
+    if (sender := facts.state.fleet.gateways.get(batch.gateway)) and batch.sequence <= sender.sequence:
         return
     for item in batch.items:
         if isinstance(item, gateway.Said) and isinstance(report := item.message, Report):

@@ -22,7 +22,7 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     if report.sequence != source.sequence + 1 or report.base != source.digest:
         sessions.drop(world, connection, "its report does not build on what the store holds")
         return
-    when = state.generation, state.term, state.index, state.at
+    when = state.epoch.generation, state.term, state.index, state.at
     origin = Provenance(source.id, source.session, report.sequence, *when, source.round, not source.last_report)
     firsts = world.claims.columns.seen[:] if world.claims.notes.dropped_to else None
     alters = report.added or report.removed or report.departures or report.passages
@@ -48,8 +48,8 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     source.obeys, source.unfit, source.legacy = standing
     source.tells_intents = report.intent is not None
     if report.sequence == 1:
-        source.baseline = state.round_wanted = state.index
-        state.unvouched.discard(source.id)
+        source.baseline = state.fleet.round_wanted = state.index
+        state.gaps.unvouched.discard(source.id)
     if report.round:
         sessions.answer(world, (source,), report.round)
     if firsts:

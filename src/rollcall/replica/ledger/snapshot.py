@@ -1,9 +1,8 @@
 """The ledger as bytes.
 
-Format 4 is the line `rollcall ledger 4`, then zstd frames, each after its length in 8 little-endian bytes, and a
-checksum (XXH3-64) of the frames' own checksums. The first two hold MessagePack: how many rows there are, and a
-`Header`. The rest hold the columns, raw and little-endian, 4 MiB to a frame. Threads load and index those while the
-header is read. `rollcall.replica.migrate` reads the earlier formats.
+Format 5 is the line `rollcall ledger 5`, and then `frames`. The first two hold MessagePack: how many rows there are,
+and a `Header`. The rest hold the columns, raw and little-endian, 4 MiB to a frame. Threads load and index those while
+the header is read. `rollcall.replica.formats` reads the earlier formats.
 """
 
 import io
@@ -15,7 +14,6 @@ from typing import Any, BinaryIO
 import msgspec
 import numpy as np
 import zstandard
-from xxhash import xxh3_64
 
 from rollcall.model.tables import Key
 from rollcall.replica import native
@@ -25,11 +23,11 @@ from rollcall.replica.facts.rows.origins import Origins
 from rollcall.replica.facts.rows.reported import Notes
 from rollcall.replica.facts.rows.state import Provenance
 from rollcall.replica.facts.state import State
+from rollcall.replica.ledger import frames
 from rollcall.replica.rules.world import World
 
-MAGIC = b"rollcall ledger 4\n"
+MAGIC = b"rollcall ledger 5\n"
 _FRAME_BYTES = 4 << 20
-_CHECK_BYTES = 4  # At the end of a frame.
 _Counts = tuple[list[int], list[int]]  # Of rows and strings: the agents', and the backup's.
 
 
@@ -63,14 +61,9 @@ def write(world: World, file: BinaryIO) -> None:
     sides = world.claims.columns, world.backup.columns
     counts = _encoder.encode([columns.seen.tolist() for columns in sides])
     header = _encoder.encode(Header(world.state, world.claims.notes, world.troubles.keys(), world.backup.parts))
-    compressor, checksum = zstandard.ZstdCompressor(level=-1, write_checksum=True), xxh3_64()
+    pieces = memoryview(counts), memoryview(header), *(piece.data for side in sides for piece in _pieces(side))
     file.write(MAGIC)
-    for piece in (memoryview(counts), memoryview(header), *(piece.data for side in sides for piece in _pieces(side))):
-        frame = compressor.compress(piece)
-        checksum.update(frame[-_CHECK_BYTES:])
-        file.write(len(frame).to_bytes(8, "little"))
-        file.write(frame)
-    file.write(checksum.digest())
+    file.writelines(frames.join(map(frames.pack, pieces)))
 
 
 def read(file: BinaryIO) -> World:
@@ -82,37 +75,15 @@ def read(file: BinaryIO) -> World:
         raise ValueError(f"the snapshot is damaged: {error!r}") from error
 
 
-def _frames(data: memoryview) -> list[memoryview]:
-    frames, at, checksum = [], len(MAGIC), xxh3_64()
-    while len(data) - at > 8:
-        start = at + 8
-        if (at := start + int.from_bytes(data[at:start], "little")) > len(data) or at < start + _CHECK_BYTES:
-            raise ValueError("the snapshot ends early")
-        frames.append(data[start:at])
-        checksum.update(data[at - _CHECK_BYTES : at])
-    if data[at:] != checksum.digest():
-        raise ValueError("the snapshot fails its checksum")
-    return frames
-
-
-def _plain(frame: memoryview) -> bytes:
-    """A little at a time, so that a damaged size costs no memory."""
-    stream = zstandard.ZstdDecompressor().decompressobj()
-    plain = stream.decompress(frame)
-    if not stream.eof or stream.unused_data:
-        raise ValueError("the snapshot ends early")
-    return plain
-
-
 class _Loading:
     """One side's columns, which threads fill and index."""
 
-    def __init__(self, columns: Columns, counts: list[int], frames: Iterator[memoryview], mapped: bool) -> None:
+    def __init__(self, columns: Columns, counts: list[int], rest: Iterator[memoryview], mapped: bool) -> None:
         self.columns, self._failed = columns, np.zeros(1, np.uint8)
         columns.seen[:] = array("Q", counts)
         indexing, pieces = columns.reindexing(), list(_pieces(columns))
         self._marks = columns.find_places(indexing)
-        packed = [np.frombuffer(frame, np.uint8) for _, frame in zip(pieces, frames, strict=False)]
+        packed = [np.frombuffer(frame, np.uint8) for _, frame in zip(pieces, rest, strict=False)]
         pairs = zip(packed, pieces, strict=True)
         job = np.array([(a.ctypes.data, len(a), b.ctypes.data, len(b)) for a, b in pairs], np.uint64)
         grain = 1 if sum(map(len, pieces)) > _FRAME_BYTES else len(pieces)
@@ -130,13 +101,13 @@ class _Loading:
 
 def _load(file: BinaryIO) -> World:
     data = file.getvalue() if isinstance(file, io.BytesIO) else mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-    frames = _frames(memoryview(data))
-    counts, rest = msgspec.msgpack.decode(_plain(frames[0]), type=_Counts), iter(frames[2:])
+    packed = frames.split(memoryview(data)[len(MAGIC) :])
+    counts, rest = msgspec.msgpack.decode(frames.unpack(packed[0]), type=_Counts), iter(packed[2:])
     claims, backup = (
         _Loading(columns, rows, rest, mapped=isinstance(data, mmap.mmap))
         for columns, rows in zip((Columns(stamped=True), Columns()), counts, strict=True)
     )
-    header = _decoder.decode(_plain(frames[1]))
+    header = _decoder.decode(frames.unpack(packed[1]))
     world = World(header.state, header.notes)
     world.backup.restore(*backup.finish(), header.parts)
     world.claims.restore(*claims.finish())

@@ -17,7 +17,7 @@ from rollcall.replica.rules.world import World
 def retire_renamed(world: World, reporter: Source) -> None:
     """Call after a report."""
     state = world.state
-    for source in [state.sources[id] for id in state.map.stand_ins]:
+    for source in [state.fleet.sources[id] for id in state.map.stand_ins]:
         peers = world.topology.sources.get(source.host, [])
         if source.retired or peers[0] is source:
             del state.map.stand_ins[source.id]
@@ -27,7 +27,7 @@ def retire_renamed(world: World, reporter: Source) -> None:
 
 def _is_renamed(world: World, source: Source, reporter: Source) -> bool:
     """A newer host, in its very place, reports all that it had. Anywhere else those may be twins."""
-    place, others = Place.parse(source.place), world.state.sources.values()
+    place, others = Place.parse(source.place), world.state.fleet.sources.values()
     return any(
         other.id > source.id
         and other.last_report

@@ -40,7 +40,7 @@ def _evidence(world: World, table: str, key: Key) -> list[ClaimView]:
     """Current claims first, then ended ones from the newest, then the backup's rows."""
     claims = sorted(world.claims.find(table, key), key=lambda claim: (bool(claim.ending), -claim.number))
     found = [claim_view(world, table, claim) for claim in claims[:MAX_CLAIMS]]
-    index = world.state.backup_index
+    index = world.state.backup.index
     for row in world.backup.find(table, key)[:MAX_CLAIMS]:
         fields = row_fields(table, row)
         found.append(ClaimView(source="backup", table=table, fields=fields, current=False, role="backup", index=index))
@@ -80,11 +80,11 @@ def _operators_word(world: World, table: str, key: Key, verdict: verdicts.Verdic
     state, words = world.state, []
     if state.map.retired:
         words.append(f"{verdicts.some_hosts(state.map.retired)} gone for good")
-    if key[0] in {"vms": state.abandoned, "ports": state.abandoned_ports}.get(table, ()):
+    if key[0] in {"vms": state.operator.abandoned, "ports": state.operator.abandoned_ports}.get(table, ()):
         words.append("it is not going to arrive")
     if table == "ips" and verdict.state == "absent" and verdict.row:
         words.append("it may be used again")
-    if state.roster:
+    if state.operator.roster:
         words.append("the list of hosts is whole")
     return f". This rests on an operator's word that {', and that '.join(words)}" if words else ""
 
@@ -148,7 +148,10 @@ def _explain_described(world: World, ref: Ref, result: Explanation) -> Explanati
     elif state.reports_count and (subnet := world.topology.subnet(ref.id)):
         proof = proofs.address_proof(world, subnet)
         result.because += f". Address proof: {proof}" if isinstance(proof, str) else f". {proof.message}"
-        for what, doubts in (("registrar", state.untrusted_registrars), ("reach", state.untrusted_reaches)):
+        for what, doubts in (
+            ("registrar", state.evidence.untrusted_registrars),
+            ("reach", state.evidence.untrusted_reaches),
+        ):
             if ref.id in doubts:
                 result.because += f". Its {what} is not trusted: {doubts[ref.id]}"
     return result

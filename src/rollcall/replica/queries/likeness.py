@@ -42,24 +42,24 @@ class Grounds:
 
     def __init__(self, world: World) -> None:
         state = world.state
-        standing, answered = bytearray(state.last_source + 1), [0] * (state.last_source + 1)
+        standing, answered = bytearray(state.fleet.last_source + 1), [0] * (state.fleet.last_source + 1)
         for sources in world.topology.sources.values():
             for source in sources:
                 standing[source.id] = UNREACHABLE * (not source.reachable) + CLONED * (len(sources) > 1)
-        for source in state.sources.values():
+        for source in state.fleet.sources.values():
             answered[source.id] = source.round
         self.standing, self.answered = np.frombuffer(standing, np.uint8), np.array(answered, np.int64)  # By source.
-        moments = {0, state.index, state.backup_index, *state.released.values()}
-        moments.update(source.round for source in state.sources.values())
-        moments.update(window.round for source in state.sources.values() for window in source.windows)
-        for proof in (*state.proofs.values(), *state.subnet_proofs.values()):
+        moments = {0, state.index, state.backup.index, *state.operator.released.values()}
+        moments.update(source.round for source in state.fleet.sources.values())
+        moments.update(window.round for source in state.fleet.sources.values() for window in source.windows)
+        for proof in (*state.evidence.proofs.values(), *state.evidence.subnet_proofs.values()):
             moments.update((proof.round, proof.index))
-        for release in state.releases.values():
+        for release in state.operator.releases.values():
             moments.update((release.index, release.round, release.proof.round, release.proof.index))
         self._moments = sorted(moments)
-        heard = {source.host for source in state.sources.values() if source.round and not source.retired}
+        heard = {source.host for source in state.fleet.sources.values() if source.round and not source.retired}
         self.unheard = [host for host in world.topology.hosts.keys() - heard if not absences.has_answered(world, host)]
-        self._ends = sorted({window.round for source in state.sources.values() for window in source.windows})
+        self._ends = sorted({window.round for source in state.fleet.sources.values() for window in source.windows})
 
     def spans(self, source: Source) -> Hashable:
         """Its windows, by the calls that end anyone's."""
@@ -198,7 +198,7 @@ class Likeness:
             return
         ports = listed.hashes("ips", 2, rows)
         self._traits.add(at, ports == np.uint64(BLANK))
-        if since := self._world.state.listed_since:
+        if since := self._world.state.operator.listed_since:
             self._traits.add(at, _looked_up(listed.hashes("ips", (0, 1, 2), rows), since))
         place_of = np.full(len(self._keys), -1, np.int32)
         place_of[at] = np.arange(len(at))
@@ -236,8 +236,8 @@ class Likeness:
         noted: list[dict[Any, int]] = [dict.fromkeys(unsure.hidden_keys(world, table), 1)]
         if table == "ips":
             lasting = world.spaces.gateway_keys(), unplaced.unplaced_keys(world)
-            spared = {(subnet, ip): 1 for subnet, ips in world.state.spared.items() for ip in ips}
-            noted += [world.state.released, spared, *(dict.fromkeys(each, 1) for each in lasting)]
+            spared = {(subnet, ip): 1 for subnet, ips in world.state.operator.spared.items() for ip in ips}
+            noted += [world.state.operator.released, spared, *(dict.fromkeys(each, 1) for each in lasting)]
         for values in filter(None, noted):
             self._traits.add(at, _looked_up(keys, values))
 
@@ -296,7 +296,7 @@ class Likeness:
     def _subnet(self, name: str) -> Hashable:
         world, subnet = self._world, self._world.topology.subnet(name)
         trusted = bool(subnet and verdicts.trusted_registrar(world, subnet))
-        remembered = world.state.subnet_proofs.get(name), world.state.releases.get(name)
+        remembered = world.state.evidence.subnet_proofs.get(name), world.state.operator.releases.get(name)
         return trusted, self._shown_by(world.cover.reach(subnet)), remembered
 
     def _node(self, host: str) -> Hashable:
@@ -316,7 +316,7 @@ class Likeness:
     def _fates(self) -> dict[Key, int]:
         """Those, and until when others had neither answered nor been retired."""
         world, unheard = self._world, set(self._grounds.unheard)
-        hosts = {*world.state.map.retired, *world.state.unheard_at_release, *unheard}
+        hosts = {*world.state.map.retired, *world.state.operator.unheard_at_release, *unheard}
         return {(host,): 2 * absences.accounted_after(world, host) + (host in unheard) for host in hosts}
 
 

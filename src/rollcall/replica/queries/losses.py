@@ -28,13 +28,13 @@ class Written(NamedTuple):
 
 
 def _written(world: World, hosts: Collection[str], sources: list[int]) -> Written:
-    heard = {source.host for source in world.state.sources.values() if source.last_report} if hosts else set()
+    heard = {source.host for source in world.state.fleet.sources.values() if source.last_report} if hosts else set()
     return Written(sorted(hosts), sources, set(hosts) - heard)
 
 
 def retired(world: World) -> Written:
     state = world.state
-    return _written(world, state.map.retired, [source.id for source in state.sources.values() if source.retired])
+    return _written(world, state.map.retired, [source.id for source in state.fleet.sources.values() if source.retired])
 
 
 def to_be_retired(world: World, hosts: list[str]) -> Written:

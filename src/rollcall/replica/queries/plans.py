@@ -29,7 +29,7 @@ _LEFT_OUT = {
 
 
 def _plan(world: World, title: str, steps: list[Step]) -> Plan:
-    return Plan(generation=world.state.generation, index=world.state.index, title=title, steps=steps)
+    return Plan(generation=world.state.epoch.generation, index=world.state.index, title=title, steps=steps)
 
 
 def draft(world: World, goal: Goal) -> Plan:

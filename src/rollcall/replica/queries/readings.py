@@ -134,7 +134,7 @@ def judge_subnet(world: World, name: str) -> Judgement:
         silent = windows.missing + windows.attested
         return Judgement("unknown", "unconfirmed", "no agent reports it so far", source, row, backup, silent)
     state = world.state  # A seal stands in for a retired registrar. One that answers has the last word.
-    if subnet and (not subnet.registrar or (name in state.sealed and subnet.registrar in state.map.retired)):
+    if subnet and (not subnet.registrar or (name in state.operator.sealed and subnet.registrar in state.map.retired)):
         return Judgement("reserved", "", "it is on record, but no agent describes it", source, row, backup)
     if name in world.claims.notes.subnet_numbers and len(crossings.rows_in(world.claims, [name])):
         return Judgement("reserved", "", "agents have addresses in it, but none describes it", source, row, backup)

@@ -36,7 +36,7 @@ def tainted_by(world: World, name: Name, trouble: Trouble) -> list[str]:
 def scope_of(world: World, place: Place) -> str:
     kind, name = place
     if isinstance(name, int):
-        name = world.state.sources[name].host
+        name = world.state.fleet.sources[name].host
     return f"{kind}:{world.topology.hosts[name].rack if kind == 'rack' else name}"
 
 
@@ -51,7 +51,7 @@ class Scopes:
         self._closed = verdicts.why_not_counting(world) if proofs.open_for_business(world) else ""
         if not self._closed and proofs.foreign_backup(world):
             self._closed = "the backup seems to be of another cloud"
-        if not (self._closed or world.state.sealed) and world.cover.in_storm():
+        if not (self._closed or world.state.operator.sealed) and world.cover.in_storm():
             self._closed = "the agents are still reporting"
         self._tainted: set[str] | None = None
         self._traced: tracker.Tracker | None = None
@@ -104,7 +104,7 @@ class Scopes:
             found = chain(always, halves if verdicts.halves_count(world) else ())
             self._tainted = {scope_of(world, place) for place in found}
             for sources in world.troubles.shared_addresses.values():  # One silent holder makes it unknown for all.
-                if not all(world.state.sources[source].reachable for source in sources):
+                if not all(world.state.fleet.sources[source].reachable for source in sources):
                     self._tainted.update(scope_of(world, ("rack", source)) for source in sources)
         return scope in self._tainted
 
@@ -186,7 +186,11 @@ class Scopes:
     def _blocked(self, subnet: Subnet) -> str:
         """Why no address proof is at hand. A request calls its own round, so an unanswered one is no obstacle."""
         proof = proofs.address_proof(self._world, subnet)
-        return "" if isinstance(proof, str) or (proof.call != () and self._world.state.has_settled) else proof.message
+        return (
+            ""
+            if isinstance(proof, str) or (proof.call != () and self._world.state.epoch.has_settled)
+            else proof.message
+        )
 
     def _subnet(self, scope: str, subnet: Subnet) -> ScopeView:
         doubt = "agents describe it differently" if subnet.contradicted else ""
@@ -210,7 +214,7 @@ class Scopes:
 
     def _reach(self, name: str) -> Windows:
         world = self._world
-        windows, vanished = world.cover.reach(world.topology.subnet(name)), world.state.vanished.get(name, 0)
+        windows, vanished = world.cover.reach(world.topology.subnet(name)), world.state.moves.vanished.get(name, 0)
         return windows._replace(baseline=vanished) if vanished > windows.baseline else windows
 
     def _has_open_rack(self, subnet: Subnet) -> bool:
@@ -219,8 +223,8 @@ class Scopes:
     def _hopeful(self) -> Iterator[Iterable[str]]:
         """All subnets that may be open. What blocks one for its reach or its registrar blocks all that are like it."""
         world, state = self._world, self._world.state
-        yield state.sealed
-        if not state.has_settled and world.cover.kinds("switch", "storage").fresh:
+        yield state.operator.sealed
+        if not state.epoch.has_settled and world.cover.kinds("switch", "storage").fresh:
             return
         for subnet, names in world.topology.catalogue.alike():
             if subnet.registrar:
@@ -230,7 +234,7 @@ class Scopes:
                 hope = not self._blocked(subnet._replace(row=subnet.row._replace(subnet="")))
             if hope and self._has_open_rack(subnet):
                 yield names
-        yield from (state.untrusted_reaches, (name for name, _ in world.claimants.strays()))
+        yield from (state.evidence.untrusted_reaches, (name for name, _ in world.claimants.strays()))
 
     def _why_no_placement(self) -> str:
         names = chain.from_iterable(self._hopeful()) if self._world.cover.statuses()["covered"] else ()
@@ -260,6 +264,6 @@ class Scopes:
                 doubt = "a subnet needs a `dnsmasq` or `ovn` agent to list its addresses"
             elif windows.unfenced:
                 doubt = "old management daemons could still act"
-            elif not windows.answered(world.state.removed_index):
+            elif not windows.answered(world.state.fleet.removed_index):
                 doubt = "a roll call is under way"
         return windows, doubt

@@ -35,10 +35,10 @@ def host_view(world: World, name: str) -> HostView:
         kind=known.kind,
         rack=known.rack,
         status=host_status(sources),
-        fenced=bool(world.state.signed) and is_fenced(sources),
-        attested=name in world.state.attested,
+        fenced=bool(world.state.epoch.signed) and is_fenced(sources),
+        attested=name in world.state.operator.attested,
     )
-    if view.status == "silent" and world.state.attested.get(name) is False:
+    if view.status == "silent" and world.state.operator.attested.get(name) is False:
         view.attested, view.detail = False, "silent, and heard from since it was attested, so that no longer counts"
     for source in sources:
         view.vms += world.state.map.usage.get(source.id, (0,))[0]
@@ -53,7 +53,7 @@ def host_view(world: World, name: str) -> HostView:
             view.detail = f"takes no commands: {source.unfit}"
         elif source.legacy:
             view.detail = f"{', '.join(source.legacy)} could still act"
-        elif source.reachable and world.state.signed and not source.obeys:
+        elif source.reachable and world.state.epoch.signed and not source.obeys:
             view.detail = "takes no commands until the epoch is renewed"
     if len(sources) > 1 and (silent := sum(source.stage == "silent" for source in sources)):
         view.detail = f"{len(sources)} machines have reported under this name, with no answer now from {silent}"
@@ -80,7 +80,10 @@ def hosts(world: World) -> list[HostView]:
 def hosts_in_slices(world: World) -> Iterator[list[HostView]]:
     """As they stand now, however late the slices are taken. Most come from a copy of the roll's columns."""
     state, roll = world.state, world.cover.roll()
-    special, fenced = {*state.attested, *world.reserved.hosts, *world.cover.disputed()}, bool(state.signed)
+    special, fenced = (
+        {*state.operator.attested, *world.reserved.hosts, *world.cover.disputed()},
+        bool(state.epoch.signed),
+    )
     others = special.union(compress(roll.names, map(not_, roll.plain)), state.map.retired)
     described = [host_view(world, name) for name in others if name in world.topology.hosts or name in state.map.retired]
     columns = zip(roll.names[:], roll.racks[:], roll.each_status(), roll.plain[:], strict=True)
@@ -117,22 +120,22 @@ def count_states(states: Iterable[str]) -> dict[str, int]:
 
 def _phase(world: World) -> Phase:
     state = world.state
-    if state.rolled_back or not state.ordered:
-        return "rolled-back" if state.rolled_back else "empty"
-    return "observing" if not state.signed else "settled" if is_settled(world) else "rebuilding"
+    if state.gaps.rolled_back or not state.epoch.ordered:
+        return "rolled-back" if state.gaps.rolled_back else "empty"
+    return "observing" if not state.epoch.signed else "settled" if is_settled(world) else "rebuilding"
 
 
 def needs_roster(world: World) -> bool:
     """Whether waiting will not account for every rack. While reports are coming in, cables may yet turn up."""
     state = world.state
-    if state.roster or not state.map.backup_hosts:
-        return not state.roster
-    return (state.has_settled or not world.cover.awaits_reports()) and bool(world.cover.unlisted_racks())
+    if state.operator.roster or not state.map.backup_hosts:
+        return not state.operator.roster
+    return (state.epoch.has_settled or not world.cover.awaits_reports()) and bool(world.cover.unlisted_racks())
 
 
 def _notices(world: World, counts: dict[str, int]) -> list[str]:
     state, notices = world.state, []
-    if state.rolled_back:
+    if state.gaps.rolled_back:
         notices.append(
             f"Provisioning has stopped: {verdicts.why_not_counting(world)}. If a newer copy of the store exists, use "
             "that. Otherwise run `rollcall epoch advance`: what the agents run is collected again, and decisions "
@@ -143,8 +146,8 @@ def _notices(world: World, counts: dict[str, int]) -> list[str]:
             f"{counts['declined']} agents refuse this store (see `rollcall hosts`). If no newer store exists, run "
             "`rollcall epoch advance`."
         )
-    if state.signed and state.backup_missing:
-        notices.append(f"{len(state.backup_missing)} parts of the backup are to come. If it stopped, run it again.")
+    if state.epoch.signed and state.backup.missing:
+        notices.append(f"{len(state.backup.missing)} parts of the backup are to come. If it stopped, run it again.")
     if state.reports_count and needs_roster(world):
         notices.append(
             "Nothing proves the list of hosts whole. Check `rollcall hosts`, then run `rollcall roster confirm`."
@@ -173,7 +176,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
     """Unless `exact`, conflicts and moves are counted as far as their keys have been judged."""
     state, everyone = world.state, world.cover.progress()
     counts = dict(world.cover.statuses())
-    counts |= {"expected": len(world.topology.hosts), "fenced": counts.get("fenced", 0) if state.signed else 0}
+    counts |= {"expected": len(world.topology.hosts), "fenced": counts.get("fenced", 0) if state.epoch.signed else 0}
     roots, misfit = (world.troubles if exact else world.troubles_so_far).roots, foreign.once_reported(world)
     return Status(
         replica=replica,
@@ -182,12 +185,12 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         store=state.store,
         phase=_phase(world),
         settled=is_settled(world),
-        generation=state.generation,
-        generation_signed_at=contents(state.signed, Generation).signed_at if state.signed else 0,
-        highest_generation=state.highest_generation,
-        backup=state.backup,
-        backup_parts=state.backup_parts,
-        backup_missing=sorted(state.backup_missing),
+        generation=state.epoch.generation,
+        generation_signed_at=contents(state.epoch.signed, Generation).signed_at if state.epoch.signed else 0,
+        highest_generation=state.epoch.highest_generation,
+        backup=state.backup.id,
+        backup_parts=state.backup.parts,
+        backup_missing=sorted(state.backup.missing),
         hosts=counts,
         rows={table: world.claims.count(table) for table in COLUMNS},
         scopes=scopes,
@@ -195,11 +198,11 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         conflicts=roots["conflict"],
         conflicts_behind=not exact,
         moving=roots["moving"] + roots["half-moving"] * verdicts.halves_count(world),
-        provisioning=len(state.jobs),
-        gateways=len(state.gateways),
-        round=state.round,
-        answered=state.round if everyone.round == NEVER else everyone.round,
-        changed_index=state.changed_index,
+        provisioning=len(state.requests.jobs),
+        gateways=len(state.fleet.gateways),
+        round=state.fleet.round,
+        answered=state.fleet.round if everyone.round == NEVER else everyone.round,
+        changed_index=state.fleet.changed_index,
         returning=is_settled(world) and not is_covered(world),
         hosts_whole=world.cover.hosts_whole(),
         backup_foreign=misfit,

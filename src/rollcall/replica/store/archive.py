@@ -158,7 +158,7 @@ class _Resources:
         self._labels = cells.from_rows(census.LABELS, 2)
         reports = sorted(world.claims.notes.reports.items())
         self._report_numbers = np.array([number for number, _ in reports], np.int64)
-        origins = ((f"agent:{world.state.sources[origin.source].host}", _report(origin)) for _, origin in reports)
+        origins = ((f"agent:{world.state.fleet.sources[origin.source].host}", _report(origin)) for _, origin in reports)
         self._origins = cells.from_rows(chain(origins, [("backup", "")]), 2)
 
     def file(self, table: str) -> _File:
@@ -293,14 +293,17 @@ def _members(world: World) -> Iterator[tuple[str, _File]]:
         file = begun[name]() if name in begun else resources.file(name) if name in JUDGED else _small_table(world, name)
         counts[name] = file.rows
         yield f"{name}.csv", file
-    manifest = {"format": FORMAT, "index": state.index, "generation": state.generation, "rows": counts}
-    manifest |= {"store": state.store, "backup": state.backup, "backup_unchecked": foreign.is_unchecked(world)}
+    manifest = {"format": FORMAT, "index": state.index, "generation": state.epoch.generation, "rows": counts}
+    manifest |= {"store": state.store, "backup": state.backup.id, "backup_unchecked": foreign.is_unchecked(world)}
     manifest["backup_bare"] = foreign.is_bare(world)
     manifest["terms"] = [(first, hashlib.sha256(nonce).hexdigest()[:16]) for first, _, nonce in state.terms]
-    manifest["recent"] = {"decisions": _recent(state.decisions), "provisions": _recent(state.provisions)}
+    manifest["recent"] = {"decisions": _recent(state.audit.decisions), "provisions": _recent(state.audit.provisions)}
     manifest["hosts_whole"] = world.cover.hosts_whole()
     manifest["unshown"] = unshown(world)
-    for name, text in (("epoch.txt", b"%d\n" % state.generation), ("manifest.json", msgspec.json.encode(manifest))):
+    for name, text in (
+        ("epoch.txt", b"%d\n" % state.epoch.generation),
+        ("manifest.json", msgspec.json.encode(manifest)),
+    ):
         yield name, _File(len(text), [text])
 
 

@@ -63,7 +63,7 @@ MAX_BACKLOG_BYTES = 256 << 20  # Unsent to the log.
 
 def is_gathering(world: World) -> bool:
     """Whether the first reports of a generation, or the answers to its first roll call, are still coming."""
-    return not (world.state.has_settled or is_settled(world))
+    return not (world.state.epoch.has_settled or is_settled(world))
 
 
 class _SyncedAsWritten(io.FileIO):
@@ -176,14 +176,16 @@ class Driver:
         What a storm brings is left until it is over, since most of that would have to be judged again. A key with
         thousands of rows may be touched by every entry, so a long slice is followed by a longer rest."""
         world, began = self.node.world, time.monotonic()
-        if world.state.changed_index != self._changed_index:
-            self._changed_index, self._changed_at = world.state.changed_index, began
+        if world.state.fleet.changed_index != self._changed_index:
+            self._changed_index, self._changed_at = world.state.fleet.changed_index, began
         if began < self._judge_at:
             return False
         with lasting():
             if began < self._changed_at + JUDGING_CALM_S and is_gathering(world):
                 return (
-                    world.state.round > world.state.round_wanted and world.state.reports_count and world.judge_ahead()
+                    world.state.fleet.round > world.state.fleet.round_wanted
+                    and world.state.reports_count
+                    and world.judge_ahead()
                 )
             if (done := world.judge(JUDGED_KEYS)) and chores.prepare(world):
                 return True
@@ -209,7 +211,7 @@ class Driver:
             if not (shed or isinstance(message, log.Applied)):
                 self._log.send(message)
         self._tell_progress()
-        self._feeds.flush(node.world.state.revoked)
+        self._feeds.flush(node.world.state.epoch.revoked)
 
     def _tell_progress(self) -> None:
         world = self.node.world
@@ -251,7 +253,7 @@ class Driver:
                     weight, began = credit.weight(next(iter(self.node.world.expected), None)), time.monotonic()
                     self.node.on_log(message)
                     self._credit.note(weight, time.monotonic() - began)
-            decisions, spoken = self.node.world.decisions_at, self.node.world.state.spoken
+            decisions, spoken = self.node.world.decisions_at, self.node.world.state.operator.spoken
             if max(decisions[-1][0] if decisions else 0, next(reversed(spoken.values()), 0)) > self._indexes[-1][1]:
                 self._note_index()
 
@@ -296,7 +298,7 @@ class Driver:
         if self._conversion.index:
             node.propose(entries.Migrated(), time.time(), urgent=True)
             return
-        if node.status.role == "leader" and node.world.state.signed and not node.world.state.secret:
+        if node.status.role == "leader" and node.world.state.epoch.signed and not node.world.state.epoch.secret:
             node.propose(entries.BeginReceipts(secrets.token_bytes(entries.SECRET_BYTES)), time.time(), urgent=True)
         if node.applied_bytes > self._bytes_seen + (2 << 20):
             self._bulk_at = self._busy_at = now
@@ -316,7 +318,7 @@ class Driver:
             self._pages.keep_up(node.world)
         turn_s = min(max(size / SNAPSHOT_POOL_BYTES_PER_S, 1), SNAPSHOT_CALM_S)
         # In turn, so that a quorum of disks stays free. Until it is taken, a restart would apply the whole storm again.
-        calm_s = (turn_s if node.world.state.has_settled else SNAPSHOT_CALM_S) * (1 + self._config.replica)
+        calm_s = (turn_s if node.world.state.epoch.has_settled else SNAPSHOT_CALM_S) * (1 + self._config.replica)
         calm = now > self._busy_at + calm_s or node.applied_bytes > 4 * max(size, SNAPSHOT_BYTES)
         if not self._snapshot and (self._converted or (calm and node.applied_bytes > max(SNAPSHOT_BYTES, size // 4))):
             self._converted = False
@@ -332,10 +334,10 @@ class Driver:
         return max(1, next((index for at, index in reversed(self._indexes) if at <= moment), 0))
 
     def _tell_revoked(self) -> None:
-        if len(documents := self.node.world.state.revocations) != self._signed_told:  # The API reads them there.
+        if len(documents := self.node.world.state.epoch.revocations) != self._signed_told:  # The API reads them there.
             Revocations(self._config.credentials).learn(documents)
             self._signed_told = len(documents)
-        serials = self.node.world.state.revoked
+        serials = self.node.world.state.epoch.revoked
         if serials and (told := (len(serials), revoked.version(self._config.data))) != self._revoked_told:
             try:
                 revoked.add(self._config.data, serials)

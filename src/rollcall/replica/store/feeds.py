@@ -30,7 +30,7 @@ class Feeds:
         os.chmod(address, 0o600)
 
     def flush(self, revoked: Collection[str]) -> None:
-        if documents := self._node.world.state.revocations:
+        if documents := self._node.world.state.epoch.revocations:
             for number, feed in self._links.items():
                 if number not in self._watchers and self._signed.get(number) != len(documents):
                     self._signed[number] = len(documents)

@@ -13,7 +13,7 @@ _AT_ONCE = 64  # Huge pages: about a quarter of a second.
 
 def provide_for(world: World) -> None:
     """A large ledger's objects go into huge pages too. See journal/the-storm-on-many-machines.md."""
-    if len(world.state.sources) >= _MANY_SOURCES:
+    if len(world.state.fleet.sources) >= _MANY_SOURCES:
         native.use_huge_arenas()
 
 

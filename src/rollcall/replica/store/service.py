@@ -57,10 +57,10 @@ class StoreService:
         )
 
     def revoked(self, serial: str) -> bool:
-        return serial in self._node.world.state.revoked
+        return serial in self._node.world.state.epoch.revoked
 
     def revocations(self) -> Collection[str]:
-        return self._node.world.state.revoked
+        return self._node.world.state.epoch.revoked
 
     def turned_away(self, peer: str, reason: str) -> None:
         if (now := time.monotonic()) > self._turned_at + TURNED_EVERY_S:
@@ -120,7 +120,7 @@ class StoreService:
     async def _follow_traces(self) -> None:
         """Scopes need them. It stops after a while, since news may keep coming."""
         deadline = time.monotonic() + FOLLOW_S
-        while time.monotonic() < deadline and (world := self._node.world).state.has_settled:
+        while time.monotonic() < deadline and (world := self._node.world).state.epoch.has_settled:
             if world.judge(JUDGED_KEYS) and not tracker.of(world).step():
                 break
             await asyncio.sleep(0)
@@ -130,7 +130,7 @@ class StoreService:
         world = self._node.world
         world.check_sound()
         exact = (not is_gathering(world) or world.unjudged <= JUDGED_KEYS) and await self._judge_all()
-        if exact and (world := self._node.world).state.has_settled and Scopes(world).cloud_rests_on_traces():
+        if exact and (world := self._node.world).state.epoch.has_settled and Scopes(world).cloud_rests_on_traces():
             await self._follow_traces()
         answer = status.status(world := self._node.world, self.replica(), stale, {}, exact)
         if not stale:  # Without a quorum, `waiting_for` says it all.
@@ -192,9 +192,9 @@ class StoreService:
 
     async def audit(self, kind: str, limit: int) -> list[views.AuditRecord]:
         state = (await self._world()).state
-        records = [record for record in state.decisions + state.refusals if kind in ("", record.kind)]
+        records = [record for record in state.audit.decisions + state.audit.refusals if kind in ("", record.kind)]
         if kind in ("", "provision") and (room := limit - len(records)) > 0:  # They push nothing else off the list.
-            records += state.provisions[-room:]
+            records += state.audit.provisions[-room:]
         return sorted(records, key=lambda record: record.index)[-limit:]
 
     async def diff(self, project: str, limit: int, offset: int) -> views.Diff:
@@ -212,7 +212,7 @@ class StoreService:
         return await self._surveys.ask(lambda world: plans.draft(world, goal))
 
     async def progress(self, plan: str) -> views.Progress:
-        if not (run := (await self._world()).state.runs.get(plan)):
+        if not (run := (await self._world()).state.plans.runs.get(plan)):
             raise Refused("No plan with that id has been applied.", code="no-such-plan")
         return run.progress
 
@@ -226,9 +226,9 @@ class StoreService:
         is_written = await self._write(id, entry, serial)
         if is_written and isinstance(entry, entries.Decide):
             terms.check(self._node.world.state, entry.decision)
-        if not is_written or id not in self._node.world.state.decided:
+        if not is_written or id not in self._node.world.state.operator.decided:
             raise self._not_done(serial)
-        decided, problem = self._node.world.state.decided[id]
+        decided, problem = self._node.world.state.operator.decided[id]
         if problem or not decided:
             raise Refused(**msgspec.structs.asdict(problem or views.Problem(code="refused", message="Refused.")))
         return decided
@@ -236,7 +236,7 @@ class StoreService:
     async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> views.Decided:
         """Copies that went to several replicas are one order. Without `after`, nothing tells them from a new one."""
         id = hashlib.sha256(msgspec.json.encode(order)).hexdigest() if order.after else secrets.token_hex(16)
-        entry = entries.Begin(id, who, order, secrets.token_bytes(entries.SECRET_BYTES), wary=True, thorough=True)
+        entry = entries.Begin(id, who, order, secrets.token_bytes(entries.SECRET_BYTES))
         return await self._decide(id, entry, serial)
 
     async def part_wanted(self, backup: str, number: int) -> bool:
@@ -264,9 +264,8 @@ class StoreService:
             await self._judge_all(WRITE_S)  # Or else applying it would, in one step.
         if not decision.after and lateness.can_undo(decision):
             decision = await self._dated(decision, since)
-        deferred = isinstance(decision.what, requests.Release)  # See `chores.prepare`.
         secret = secrets.token_bytes(entries.SECRET_BYTES)
-        entry = entries.Decide(who, decision, secret, wary=True, deferred=deferred, thorough=True, across=True)
+        entry = entries.Decide(who, decision, secret)
         return await self._decide(decision.id, entry, serial)
 
     async def _dated(self, decision: requests.Decision, since: float) -> requests.Decision:
@@ -278,7 +277,7 @@ class StoreService:
             if time.monotonic() > deadline:
                 raise self._no_quorum()
         world = self._node.world
-        is_repeat = decision.id in world.state.decided_terms
+        is_repeat = decision.id in world.state.operator.decided_terms
         if not is_repeat and lateness.is_overtaken(world, decision, self._driver.index_by(since)):
             message = "Another decision on the same matter may be newer than this one. Nothing was changed."
             raise Unavailable(message, code="overloaded", next_step="If you still mean it, send it again.")
@@ -286,7 +285,7 @@ class StoreService:
 
     async def _call_for_seal(self) -> None:
         index, deadline, again_at = (await self._world()).state.index, time.monotonic() + WRITE_S, 0.0
-        while self._node.world.state.seal_call <= index:
+        while self._node.world.state.fleet.seal_call <= index:
             if (now := time.monotonic()) > deadline:
                 raise self._no_quorum()
             if now > again_at:
@@ -298,7 +297,7 @@ class StoreService:
     async def _await_roll_call(self) -> None:
         """Give one that is due the time to end, so that what an operator gets does not depend on how fast they type."""
         state, deadline = (await self._world()).state, time.monotonic() + ROLL_CALL_S
-        due = max(state.round_wanted, state.removed_index, state.seal_call - 1)
+        due = max(state.fleet.round_wanted, state.fleet.removed_index, state.fleet.seal_call - 1)
         while not self._node.world.cover.progress().answered(due) and time.monotonic() < deadline:
             await asyncio.sleep(0.05)
 
@@ -320,10 +319,10 @@ class StoreService:
         terms.check(node.world.state, request)
 
         def taken() -> bool:
-            job = node.world.state.jobs.get(request.vm)
+            job = node.world.state.requests.jobs.get(request.vm)
             return job is not None and request.request in job.ids
 
-        if not taken() and (node.writes_waiting >= MAX_WRITES or len(node.world.state.jobs) >= MAX_JOBS):
+        if not taken() and (node.writes_waiting >= MAX_WRITES or len(node.world.state.requests.jobs) >= MAX_JOBS):
             raise Unavailable("Too many provisions are under way.", code="overloaded")
         finished = await self._write(request.request, node.ask(request, who), serial, taken)
         if outcome := jobs.outcome(node.world.state, request):
@@ -332,7 +331,7 @@ class StoreService:
             raise self._not_done(serial)
         message = "An agent has not said whether it carried out its order. The reservation stands until it does."
         next_step = "Send the same request again later."
-        if (job := node.world.state.jobs.get(request.vm)) and job.doubt:
+        if (job := node.world.state.requests.jobs.get(request.vm)) and job.in_doubt:
             message = f"Nobody knows whether the VM was created: {job.doubt}. What was reserved for it stays reserved."
             next_step = "See `rollcall queue`."
         elif job and not job.host:

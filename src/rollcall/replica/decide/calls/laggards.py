@@ -35,7 +35,7 @@ class Laggards:
         self._allowed_s: dict[int, float] = {}  # For those that were overdue, and turned out to be only slow.
 
     def plan(self, world: World, now: float, slowness: float) -> list[entries.Planned]:
-        if now < self._looked_at + LOOK_EVERY_S or not world.state.ordered or world.state.granting:
+        if now < self._looked_at + LOOK_EVERY_S or not world.state.epoch.ordered or world.state.granting:
             return []
         if now > self._looked_at + CALM_S or world.cover.in_storm():
             self._caught_up_at = now
@@ -43,7 +43,7 @@ class Laggards:
         self._forget(world, now)
         for source in () if world.cover.in_storm() else _behind(world):
             self._lags.setdefault(source.id, _Lag(now, source.round, source.reachable))
-        sources, statuses = world.state.sources, world.cover.statuses()
+        sources, statuses = world.state.fleet.sources, world.cover.statuses()
         connected = statuses["connected"] + statuses["reported"] + statuses["covered"]
         lagging = sum(not sources[id].overdue and now > lag.since + CALM_S for id, lag in self._lags.items())
         is_calm = now >= self._caught_up_at + CALM_S and 2 * lagging <= connected
@@ -57,7 +57,7 @@ class Laggards:
 
     def _forget(self, world: World, now: float) -> None:
         for id, lag in list(self._lags.items()):
-            source, waited = world.state.sources[id], now - lag.since
+            source, waited = world.state.fleet.sources[id], now - lag.since
             has_answered = source.covered and source.round > lag.round
             if waited > CALM_S and (has_answered or (source.reachable and not lag.has_reported)):
                 self._caught_up_at = now
@@ -72,7 +72,7 @@ class Laggards:
 def _behind(world: World) -> list[Source]:
     """Those that owe a baseline, or an answer to the last call of everyone."""
     roll = world.cover.roll()
-    places = np.flatnonzero(np.array(roll.rounds) < np.maximum(roll.baselines, world.state.round))
+    places = np.flatnonzero(np.array(roll.rounds) < np.maximum(roll.baselines, world.state.fleet.round))
     hosts = [*map(roll.names.__getitem__, places.tolist()), *roll.marked(OWING)]
     sources = (source for host in hosts for source in world.topology.sources[host])
     return [source for source in sources if source.session and not source.quiet]

@@ -10,7 +10,7 @@ from rollcall.replica.rules.world import World
 
 def abandon(world: World, name: str) -> Result:
     state = world.state
-    if (job := state.jobs.get(name)) and job.doubt:
+    if (job := state.requests.jobs.get(name)) and job.in_doubt:
         jobs.give_up(world, job)
         return f"Gave up waiting for VM {name} to be created", 1
     for table, noun in (("vms", "VM"), ("ports", "port")):
@@ -29,6 +29,6 @@ def abandon(world: World, name: str) -> Result:
 def _give_up(world: World, table: str, name: str, until: int = 0) -> None:
     """On the stays that had ended by this index, or by now."""
     state = world.state
-    abandoned = state.abandoned if table == "vms" else state.abandoned_ports
-    abandoned[name], state.changed_index = max(until or state.index, abandoned.get(name, 0)), state.index
+    abandoned = state.operator.abandoned if table == "vms" else state.operator.abandoned_ports
+    abandoned[name], state.fleet.changed_index = max(until or state.index, abandoned.get(name, 0)), state.index
     world.claims.touch(table, (name,))

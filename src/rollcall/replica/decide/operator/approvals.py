@@ -23,14 +23,14 @@ def apply_plan(world: World, what: requests.Apply) -> Result:
     if not length and any(step.action in MAY_KEEP_A_SIDE for step in steps):
         message = "An older release signed this plan, and left out what must stay."
         raise Refused(message, code="bad-plan", next_step="Draft and approve it with this release's `rollcall`.")
-    if any(step.generation != state.generation for step in steps):
+    if any(step.generation != state.epoch.generation for step in steps):
         raise Refused("The plan is of another generation.", code="plan-lapsed", next_step="Draft it again.")
-    if plan in state.runs:
+    if plan in state.plans.runs:
         raise Refused("This plan has been applied already.", code="plan-used", next_step="Draft it again.")
-    for old in [name for name, run in state.runs.items() if run.progress.state != "running"][:-MAX_RUNS]:
-        del state.runs[old]
+    for old in [name for name, run in state.plans.runs.items() if run.progress.state != "running"][:-MAX_RUNS]:
+        del state.plans.runs[old]
     progress = Progress(plan=plan, state="running", done=0, steps=len(steps))
-    run = state.runs[plan] = Run(progress, what.approvals, what.side_by_side, began=state.index)
+    run = state.plans.runs[plan] = Run(progress, what.approvals, what.side_by_side, began=state.index)
     runs.advance(world, run)
     actions = [f"{step.action} {step.resource} on {step.host}" for step in steps]
     return f"Applied plan {plan[:16]}: {name_some(actions)}", len(steps)

@@ -32,7 +32,7 @@ KINDS: dict[str, tuple[int, _Work, _End | None]] = {
 
 
 def is_due(world: World) -> bool:
-    return bool(world.state.chores or world.claims.notes.unswept) or absences.is_due(world)
+    return bool(world.state.operator.chores or world.claims.notes.unswept) or absences.is_due(world)
 
 
 def prepare(world: World) -> bool:
@@ -41,22 +41,25 @@ def prepare(world: World) -> bool:
     A release needs every VM's traces, which take seconds after a large `retire`. So each replica follows them between
     entries, and the leader waits for that before it proposes the first slice. It changes no answer.
     """
-    first = next(iter(world.state.chores), None)
+    first = next(iter(world.state.operator.chores), None)
     return bool(first and first.kind == "release" and not first.next) and tracker.of(world).step()
 
 
 def begin(world: World, known: int) -> None:
-    """Apply the first slice of each chore but the first `known`, which earlier entries asked for."""
-    for chore in world.state.chores[known:]:
-        _slice(world, chore)
+    """Apply the first slice of each chore but the first `known`, which earlier entries asked for.
+
+    A release waits for the leader instead. See `prepare`."""
+    for chore in world.state.operator.chores[known:]:
+        if chore.kind != "release":
+            _slice(world, chore)
 
 
-def carry_on(world: World, short: bool) -> None:
-    world.state.slices += 1
-    if world.state.chores:
-        _slice(world, world.state.chores[0])
+def carry_on(world: World) -> None:
+    world.state.operator.slices += 1
+    if world.state.operator.chores:
+        _slice(world, world.state.operator.chores[0])
     elif world.claims.notes.unswept:
-        history.sweep(world, short)
+        history.sweep(world)
 
 
 def _slice(world: World, chore: Chore) -> None:
@@ -64,6 +67,6 @@ def _slice(world: World, chore: Chore) -> None:
     items, chore.next = chore.items[chore.next : chore.next + size], chore.next + size
     chore.done += work(world, items)
     if chore.next >= len(chore.items):
-        world.state.chores = [other for other in world.state.chores if other is not chore]
+        world.state.operator.chores = [other for other in world.state.operator.chores if other is not chore]
         if result:
             decisions.carry_out(world, chore.id, chore.who, chore.why, partial(result, world, chore), chore.secret)

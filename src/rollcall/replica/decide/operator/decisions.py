@@ -25,10 +25,10 @@ _BAD_APPROVALS = ("bad-plan", "plan-lapsed", "plan-used")
 
 def decide(world: World, id: str, who: str, why: str, act: Callable[[], Result | Chore], secret: bytes) -> None:
     state = world.state
-    if id in state.decided:
+    if id in state.operator.decided:
         world.effects.finished.append(id)
         return
-    if not any(chore.id == id for chore in state.chores):
+    if not any(chore.id == id for chore in state.operator.chores):
         carry_out(world, id, who, why, act, secret)
 
 
@@ -37,29 +37,29 @@ def carry_out(world: World, id: str, who: str, why: str, act: Callable[[], Resul
 
     The secret begins with a generation, so that whoever remembers that generation has a receipt.
     """
-    state, generation = world.state, world.state.generation
+    state, generation = world.state, world.state.epoch.generation
     try:
         result = act()
     except RollcallError as error:
         world.effects.finished.append(id)
         problem = Problem(code=error.code, message=error.message, evidence=error.evidence, next_step=error.next_step)
-        remember(state.decided, id, (None, problem), MAX_DECIDED)
+        remember(state.operator.decided, id, (None, problem), MAX_DECIDED)
         if error.code in _BAD_APPROVALS:
             world.audit(AuditRecord(index=state.index, at=state.at, kind="turned-away", who=who, what=error.message))
     else:
         if isinstance(result, Chore):
             result.id, result.who, result.why, result.secret = id, who, why, secret
-            state.chores.append(result)
+            state.operator.chores.append(result)
         else:
             _conclude(world, id, who, why, result)
-    if state.generation != generation:
-        state.secret = state.secret or secret
+    if state.epoch.generation != generation:
+        state.epoch.secret = state.epoch.secret or secret
 
 
 def _conclude(world: World, id: str, who: str, why: str, result: Result) -> None:
     state, (summary, count) = world.state, result
     world.effects.finished.append(id)
-    remember(state.decided, id, (Decided(index=state.index, summary=summary, count=count), None), MAX_DECIDED)
+    remember(state.operator.decided, id, (Decided(index=state.index, summary=summary, count=count), None), MAX_DECIDED)
     world.audit(AuditRecord(index=state.index, at=state.at, kind="decision", who=who, what=summary, why=why))
 
 

@@ -26,7 +26,7 @@ def _chosen(world: World, what: requests.OnHosts) -> list[str]:
         message = f"Not known: {name_some(unknown)}." if unknown else "Name a host or a rack."
         raise Refused(message, code="no-such-host", next_step="See `rollcall hosts`.")
     hosts = meant(world, what)
-    if not world.state.map.wary or isinstance(what, requests.Readmit):
+    if isinstance(what, requests.Readmit):
         return hosts
     away = _away(world, what.racks).intersection(hosts).difference(what.hosts)
     hosts = [host for host in hosts if host not in away]
@@ -59,12 +59,11 @@ def is_silent(source: Source) -> bool:
 
 def _write_off(world: World) -> None:
     """Something may have just moved from these hosts to one that has not said so yet, so all must answer again."""
-    world.state.written_off = world.state.round_wanted = world.state.index
+    world.state.operator.written_off = world.state.fleet.round_wanted = world.state.index
 
 
 def _excuse(world: World, host: str) -> None:
-    if world.state.map.wary:
-        world.state.map.excused[host] = world.state.index
+    world.state.map.excused[host] = world.state.index
 
 
 def attest(world: World, what: requests.Attest) -> Result:
@@ -72,8 +71,8 @@ def attest(world: World, what: requests.Attest) -> Result:
     if not hosts:
         raise Refused("None of those hosts is silent, so none can be off.", code="not-silent")
     for host in hosts:
-        world.state.attested[host] = True
-        world.state.once_attested.add(host)
+        world.state.operator.attested[host] = True
+        world.state.operator.once_attested.add(host)
         _excuse(world, host)
         world.topology.touch(host)
     _write_off(world)
@@ -81,11 +80,11 @@ def attest(world: World, what: requests.Attest) -> Result:
 
 
 def readmit(world: World, what: requests.Readmit) -> Result:
-    hosts = [host for host in _chosen(world, what) if host in world.state.attested]
+    hosts = [host for host in _chosen(world, what) if host in world.state.operator.attested]
     if not hosts:
         raise Refused("None of those hosts is attested.", code="not-attested")
     for host in hosts:
-        if world.state.attested.pop(host):  # It has not been heard from.
+        if world.state.operator.attested.pop(host):  # It has not been heard from.
             _excuse(world, host)
         world.topology.touch(host)
     return f"Readmitted {name_some(hosts)}", len(hosts)
@@ -112,7 +111,7 @@ def retire_some(world: World, hosts: list[str]) -> list[str]:
     """As if the operator had named only these. One that has come back since the decision is spared."""
     state, topology = world.state, world.topology
     hosts = [host for host in hosts if _is_retirable(world, host)]
-    vms = _vms_of(world, hosts) if state.itineraries["vms"] else set()
+    vms = _vms_of(world, hosts) if state.moves.itineraries["vms"] else set()
     _note_uncabled(world, [host for host in hosts if all(map(is_silent, topology.sources.get(host, ())))])
     for host in hosts:
         for source in list(filter(is_silent, topology.sources.get(host, ()))):
@@ -120,10 +119,10 @@ def retire_some(world: World, hosts: list[str]) -> list[str]:
         if host not in topology.sources:
             state.map.retired[host] = state.index
             _excuse(world, host)
-            state.attested.pop(host, None)
+            state.operator.attested.pop(host, None)
             displaced.give_up(world, host)
         topology.locate(host)
-    state.removed_index = state.changed_index = state.index
+    state.fleet.removed_index = state.fleet.changed_index = state.index
     _write_off(world)
     stays.note_retirement(world, vms)
     return hosts
@@ -145,8 +144,8 @@ def _note_uncabled(world: World, names: list[str]) -> None:
 
 def _vms_of(world: World, hosts: list[str]) -> set[str]:
     """Those that may be lost with them, and perhaps more."""
-    if any(source.retired and source.host in hosts for source in world.state.sources.values()):
-        return set(world.state.itineraries["vms"])  # Rows that ended with an earlier agent of theirs count too.
+    if any(source.retired and source.host in hosts for source in world.state.fleet.sources.values()):
+        return set(world.state.moves.itineraries["vms"])  # Rows that ended with an earlier agent of theirs count too.
     claims, backup, sources = world.claims, world.backup.columns, world.topology.sources
     own = [source for host in hosts for source in sources.get(host, ())]
     keys = [key for source in own for key in claims.columns.rows("vms", claims.numbers_of("vms", source), 1)]
@@ -170,6 +169,6 @@ def _retire_source(world: World, source: Source) -> None:
         sessions.drop(world, connection, "it was retired")
     source.retired = True
     jobs.abandon_tasks(world, source)
-    proven = state.proofs.get("vms", NO_PROOF).round
+    proven = state.evidence.proofs.get("vms", NO_PROOF).round
     claims.retire(source, Ending(state.index, "retired", source.round, state.at, proven))
     renumbered.recast(world)

@@ -25,7 +25,9 @@ def check(state: State, after: int, subjects: list[str]) -> None:
 
 def _is_spoken_of(state: State, after: int, subjects: list[str]) -> bool:
     """`after` is 0 if the sender did not say."""
-    return 0 < after < max(state.spoken_floor, *(state.spoken.get(subject, 0) for subject in subjects))
+    return (
+        0 < after < max(state.operator.spoken_floor, *(state.operator.spoken.get(subject, 0) for subject in subjects))
+    )
 
 
 def _overtaken() -> Refused:
@@ -35,9 +37,9 @@ def _overtaken() -> Refused:
 
 def note(state: State, subjects: list[str]) -> None:
     for subject in subjects:
-        state.spoken.pop(subject, None)
-        if remember(state.spoken, subject, state.index, MAX_SUBJECTS):
-            state.spoken_floor = next(iter(state.spoken.values()))
+        state.operator.spoken.pop(subject, None)
+        if remember(state.operator.spoken, subject, state.index, MAX_SUBJECTS):
+            state.operator.spoken_floor = next(iter(state.operator.spoken.values()))
 
 
 def can_undo(decision: requests.Decision) -> bool:
@@ -46,7 +48,7 @@ def can_undo(decision: requests.Decision) -> bool:
 
 def is_overtaken(world: World, decision: requests.Decision, after: int) -> bool:
     subjects, rivals = _subjects(world, decision)
-    return _is_spoken_of(world.state, after, subjects + rivals) or 0 < after < world.state.backup_index
+    return _is_spoken_of(world.state, after, subjects + rivals) or 0 < after < world.state.backup.index
 
 
 def admit(world: World, decision: requests.Decision) -> None:

@@ -16,13 +16,13 @@ from rollcall.replica.rules.world import World
 
 def _changes_backup(world: World, order: requests.Rebuild) -> bool:
     if requests.is_being_read(order.backup):  # A copy of that order may come late.
-        return not (world.state.backup or world.state.signed)
-    return (bool(order.backup) or order.replace) and order.backup != world.state.backup
+        return not (world.state.backup.id or world.state.epoch.signed)
+    return (bool(order.backup) or order.replace) and order.backup != world.state.backup.id
 
 
 def _check_backup(world: World, order: requests.Rebuild) -> None:
     state = world.state
-    if state.backup and state.signed and not state.backup_missing and not order.replace:
+    if state.backup.id and state.epoch.signed and not state.backup.missing and not order.replace:
         raise Refused(
             "This store has been rebuilt from another backup, whose addresses it holds reserved.",
             code="other-backup",
@@ -38,7 +38,9 @@ def _check_backup(world: World, order: requests.Rebuild) -> None:
 
 
 def _new_generation(world: World, order: requests.Rebuild) -> Signed | None:
-    is_due = not world.state.signed or (_changes_backup(world, order) and order.backup_epoch >= world.state.generation)
+    is_due = not world.state.epoch.signed or (
+        _changes_backup(world, order) and order.backup_epoch >= world.state.epoch.generation
+    )
     return order.generation if is_due else None
 
 
@@ -48,9 +50,9 @@ def check(world: World, order: requests.Rebuild) -> None:
     lateness.check(state, order.after, [lateness.ORDER])
     if _changes_backup(world, order):
         _check_backup(world, order)
-    if state.signed and not order.generation:
+    if state.epoch.signed and not order.generation:
         raise Refused("The rebuild is under way, so it is too late to only observe.", code="already-ordered")
-    if order.generation and not state.signed and state.backup and not (order.backup or order.replace):
+    if order.generation and not state.epoch.signed and state.backup.id and not (order.backup or order.replace):
         raise Refused(
             "The store has a backup that was only observed, and this order names none. Nothing was changed.",
             code="observed-backup",
@@ -62,27 +64,27 @@ def check(world: World, order: requests.Rebuild) -> None:
 
 def begin(world: World, order: requests.Rebuild) -> Result:
     check(world, order)
-    state, first_order, other_backup = world.state, not world.state.ordered, _changes_backup(world, order)
+    state, first_order, other_backup = world.state, not world.state.epoch.ordered, _changes_backup(world, order)
     lateness.note(state, [lateness.ORDER])
     if signed := _new_generation(world, order):
         _advance(world, signed)
-    elif not state.ordered:
-        state.ordered = True
-        sessions.regrant(world, state.sources.values())
+    elif not state.epoch.ordered:
+        state.epoch.ordered = True
+        sessions.regrant(world, state.fleet.sources.values())
     if first_order:
         _ask_the_blind(world)
-    state.highest_generation = max(state.highest_generation, order.backup_epoch)
+    state.epoch.highest_generation = max(state.epoch.highest_generation, order.backup_epoch)
     if other_backup:
         loading.change_backup(world, order)
     if order.trust:
-        state.trusted_backup = state.backup
-    what = f"rebuild in generation {state.generation}" if state.signed else "observation"
-    return f"Ordered the {what}, with " + (f"backup {state.backup[:16]}" if state.backup else "no backup"), 0
+        state.backup.trusted = state.backup.id
+    what = f"rebuild in generation {state.epoch.generation}" if state.epoch.signed else "observation"
+    return f"Ordered the {what}, with " + (f"backup {state.backup.id[:16]}" if state.backup.id else "no backup"), 0
 
 
 def _ask_the_blind(world: World) -> None:
     """Some may see by now. They say hello again, and those that are still blind say that too."""
-    for source, lapse in [(s, s.lapse) for s in world.state.sources.values() if s.lapse and s.blind]:
+    for source, lapse in [(s, s.lapse) for s in world.state.fleet.sources.values() if s.lapse and s.blind]:
         lapse.past = False
         world.topology.touch(source.host)
         if connection := sessions.connection_of(world.state, source):
@@ -93,8 +95,8 @@ def _checked_generation(world: World, signed: Signed, above: int = 0) -> Generat
     state, generation = world.state, contents(signed, Generation)
     if generation.store != state.store:
         raise Refused("That generation was signed for another store.", code="other-store")
-    if generation.number <= max(state.highest_generation, above):
-        message = f"Generation {generation.number} is not above {max(state.highest_generation, above)}."
+    if generation.number <= max(state.epoch.highest_generation, above):
+        message = f"Generation {generation.number} is not above {max(state.epoch.highest_generation, above)}."
         raise Refused(message, code="older-generation", next_step="Run the command again.")
     return generation
 
@@ -102,50 +104,52 @@ def _checked_generation(world: World, signed: Signed, above: int = 0) -> Generat
 def _advance(world: World, signed: Signed) -> None:
     state, generation = world.state, _checked_generation(world, signed)
     lateness.note(state, [lateness.EPOCH])
-    if state.rolled_back:
+    if state.gaps.rolled_back:
         absences.forget_proofs(world)
-        state.cold_before_loss = state.cold
-    if state.rolled_back or not made.all_have_vouched(world):
+        state.gaps.cold_before_loss = state.gaps.cold
+    if state.gaps.rolled_back or not made.all_have_vouched(world):
         stays.note_loss(world)
-        state.cold_in_doubt = None
+        state.gaps.cold_in_doubt = None
         # The lost history may have made a VM with a binding that is in the copy.
-        state.own_bindings = {vm: own for vm, own in state.own_bindings.items() if min(own.values()) > state.cold}
-    elif state.cold_in_doubt is None:
-        state.cold_in_doubt = state.cold_before_advance
-    if state.rolled_back or (state.map.wary and not made.all_have_vouched(world)):
-        for job in state.jobs.values():
+        state.requests.own_bindings = {
+            vm: own for vm, own in state.requests.own_bindings.items() if min(own.values()) > state.gaps.cold
+        }
+    elif state.gaps.cold_in_doubt is None:
+        state.gaps.cold_in_doubt = state.gaps.cold_before_advance
+    if state.gaps.rolled_back or not made.all_have_vouched(world):
+        for job in state.requests.jobs.values():
             job.rolled_back |= job.revived
-    state.ordered, state.signed, state.rolled_back, state.has_settled = True, signed, "", False
-    state.generation = state.highest_generation = generation.number
-    if state.cold != state.cold_before_advance:
-        state.added_before_loss = list(state.map.added_subnets)
-    state.receipts_from, state.cold_before_advance = 0, state.cold
-    state.sealed, state.untrusted_registrars, state.untrusted_reaches = {}, {}, {}
-    for source in state.sources.values():
+    state.epoch.ordered, state.epoch.signed, state.gaps.rolled_back, state.epoch.has_settled = True, signed, "", False
+    state.epoch.generation = state.epoch.highest_generation = generation.number
+    if state.gaps.cold != state.gaps.cold_before_advance:
+        state.gaps.added_before_loss = list(state.map.added_subnets)
+    state.epoch.receipts_from, state.gaps.cold_before_advance = 0, state.gaps.cold
+    state.operator.sealed, state.evidence.untrusted_registrars, state.evidence.untrusted_reaches = {}, {}, {}
+    for source in state.fleet.sources.values():
         if source.counted:
             source.counted = False
             world.topology.touch_source(source)
-    sessions.regrant(world, state.sources.values())
+    sessions.regrant(world, state.fleet.sources.values())
 
 
 def set_epoch(world: World, signed: Signed) -> Result:
     state, generation = world.state, contents(signed, Generation)
-    if not state.signed:
+    if not state.epoch.signed:
         need_rebuild(world)
-    if (generation.number, generation.store) != (state.generation, state.store):
+    if (generation.number, generation.store) != (state.epoch.generation, state.store):
         _advance(world, signed)
         return f"Advanced the epoch to generation {generation.number}", 0
-    state.signed = signed
-    sessions.regrant(world, [source for source in state.sources.values() if not source.obeys])
+    state.epoch.signed = signed
+    sessions.regrant(world, [source for source in state.fleet.sources.values() if not source.obeys])
     return f"Renewed generation {generation.number}", 0
 
 
 def revoke(world: World, what: requests.Revoke) -> Result:
     serials = set(map(canonical_serial, what.serials))
-    world.state.revoked |= serials
-    if what.signed and what.signed not in world.state.revocations:
-        world.state.revocations.append(what.signed)
-    for gateway in world.state.gateways.values():
+    world.state.epoch.revoked |= serials
+    if what.signed and what.signed not in world.state.epoch.revocations:
+        world.state.epoch.revocations.append(what.signed)
+    for gateway in world.state.fleet.gateways.values():
         for connection in [c for c in gateway.connections.values() if c.serial in serials]:
             sessions.drop(world, connection, "its certificate is revoked", barred=True)
     return f"Revoked {name_some(sorted(serials))}", len(serials)

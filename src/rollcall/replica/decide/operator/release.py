@@ -24,7 +24,7 @@ def _release(world: World, name: str) -> Release | None:
     reach = world.cover.reach(subnet)
     if not (reach.whole() or (subnet and verdicts.trusted_registrar(world, subnet))):
         return None
-    earlier = state.releases.get(name, Release(0, NO_PROOF, 0))
+    earlier = state.operator.releases.get(name, Release(0, NO_PROOF, 0))
     proof = max(earlier.proof, absences.last_proof(world, reach, "ips", name))
     return Release(state.index, proof, max(min(earlier.round, earlier.index), min(reach.round, state.index)))
 
@@ -51,8 +51,8 @@ def release_addresses(world: World, what: requests.Release) -> Result | Chore:
             if hosts := traces.awaited(world, "ips", key, rows, verdict.backup):
                 message = f"Nobody saw the VM that had {key[1]} deleted, and {hosts[0]} may have a trace of it."
                 raise Refused(message, code="still-held", next_step="See `rollcall queue`.")
-        state.released |= dict.fromkeys(keys, state.index)
-        state.spared.get(what.subnet, set()).difference_update(ip for _, ip in keys)
+        state.operator.released |= dict.fromkeys(keys, state.index)
+        state.operator.spared.get(what.subnet, set()).difference_update(ip for _, ip in keys)
         return f"Released {name_some([ip for _, ip in keys])} in subnet {what.subnet}", len(keys)
     if not what.subnet:
         undescribed = sorted(filterfalse(world.topology.subnet, world.spaces.named()))
@@ -67,10 +67,10 @@ def release_addresses(world: World, what: requests.Release) -> Result | Chore:
 
 def _spare(world: World, subnets: Set[str]) -> None:
     """What a flight, a trace or a doubt holds now needs a release of its own once that has ended."""
-    state, spared, everyone = world.state, world.state.spared, world.cover.everyone()
+    state, spared, everyone = world.state, world.state.operator.spared, world.cover.everyone()
     silent = everyone.missing + everyone.attested + everyone.fresh
     unheard = (host for host in silent if not absences.has_answered(world, host))
-    state.unheard_at_release |= dict.fromkeys(unheard, state.index)
+    state.operator.unheard_at_release |= dict.fromkeys(unheard, state.index)
     moving = (key for key, trouble in world.troubles.found["ips"].items() if not trouble.sources)
     held = {*traced.addresses(world, subnets), *moving}
     held.update(unsure.hidden_keys(world, "ips"), unplaced.unplaced_keys(world), left_out.addresses(world))
@@ -85,9 +85,9 @@ def release_some(world: World, names: list[str]) -> list[str]:
     releases = {name: release for name in names if state.reports_count and (release := _release(world, name))}
     if releases:
         _spare(world, releases.keys())
-    state.releases |= releases
+    state.operator.releases |= releases
     passed = {name: release.proof.round for name, release in releases.items()}
-    state.released = {key: at for key, at in state.released.items() if at > passed.get(key[0], 0)}
+    state.operator.released = {key: at for key, at in state.operator.released.items() if at > passed.get(key[0], 0)}
     return list(releases)
 
 

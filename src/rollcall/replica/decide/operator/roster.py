@@ -53,10 +53,9 @@ def _take(world: World, rows: list[HostRow]) -> None:
     state = world.state
     for row in rows:
         if state.map.retired.pop(row.host, None):
-            state.changed_index = state.index
+            state.fleet.changed_index = state.index
         state.map.roster_hosts[row.host] = row
-        if state.map.wary:
-            state.map.pulled_before_roster[row.host] = world.topology.pulled_from(row.host)
+        state.map.pulled_before_roster[row.host] = world.topology.pulled_from(row.host)
         world.topology.locate(row.host)
 
 
@@ -124,6 +123,6 @@ def confirmed(world: World, chore: Chore | None = None) -> Result:
         for name in [host.name for host in hosts.values() if host.known_from == "backup" or host.name in only_observed]:
             world.topology.witness(name)  # It is on the confirmed list now, even if the list that named it is replaced.
     count, observed = len(hosts), bool(chore and chore.observed)
-    world.state.roster |= not observed
+    world.state.operator.roster |= not observed
     summary = f"Expecting {count} hosts, unconfirmed" if observed else f"Confirmed the list of {count} hosts"
     return f"{summary}. {order.begin(world, ordered)[0]}" if ordered else summary, count

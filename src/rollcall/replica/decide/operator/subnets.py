@@ -24,25 +24,25 @@ def seal(world: World, what: requests.Seal) -> Result | Chore:
         if not isinstance(proof := _proof(world, subnet), str):
             evidence = proof.problem().evidence
             raise Refused(f"{proof.message}.", code=proof.code, evidence=evidence, next_step=proof.next_step)
-    world.state.sealed |= dict.fromkeys(what.subnets, world.state.index)
+    world.state.operator.sealed |= dict.fromkeys(what.subnets, world.state.index)
     return _summary(list(what.subnets))
 
 
 def _proof(world: World, subnet: Subnet) -> str | proofs.Obstacle:
     """Another allocator may have given out an address just before the operator stopped it."""
-    return proofs.cover_proof(world, subnet, world.state.seal_call - 1)
+    return proofs.cover_proof(world, subnet, world.state.fleet.seal_call - 1)
 
 
 def seal_some(world: World, names: list[str]) -> list[str]:
     subnets = filter(None, map(world.topology.subnet, names if world.state.reports_count else ()))
     proven = [subnet.name for subnet in subnets if isinstance(_proof(world, subnet), str)]
-    world.state.sealed |= dict.fromkeys(proven, world.state.index)
+    world.state.operator.sealed |= dict.fromkeys(proven, world.state.index)
     return proven
 
 
 def sealed(world: World, chore: Chore) -> Result:
     """A new generation may have come between two slices, and undone the earlier ones."""
-    return _summary([name for name in chore.done if name in world.state.sealed])
+    return _summary([name for name in chore.done if name in world.state.operator.sealed])
 
 
 def _summary(names: list[str]) -> Result:
@@ -68,7 +68,7 @@ def add_subnet(world: World, what: requests.AddSubnet) -> Result:
     if unknown := [rack for rack in what.racks if rack not in topology.racks]:
         raise Refused(f"No agent is known in rack {unknown[0]}.", code="no-such-host")
     new = ranges.parse_range(row.cidr)
-    if world.claims.notes.thorough and not ranges.without([ranges.span(row.cidr)], [ranges.MAPPED]):
+    if not ranges.without([ranges.span(row.cidr)], [ranges.MAPPED]):
         raise BadInput(f"{what.cidr} holds only IPv4-mapped addresses.", next_step="Write it as an IPv4 range.")
     _check_within(row)
     for other in filter(None, map(topology.subnet, topology.subnet_names())):
@@ -79,5 +79,5 @@ def add_subnet(world: World, what: requests.AddSubnet) -> Result:
     topology.map.added_subnets[what.subnet] = row
     topology.forget_subnet(what.subnet)
     world.claims.redescribed.add(what.subnet)
-    world.state.sealed[what.subnet] = world.state.index
+    world.state.operator.sealed[what.subnet] = world.state.index
     return f"Added subnet {what.subnet}, {new}, to network {what.network}", 1

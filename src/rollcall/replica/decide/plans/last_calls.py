@@ -25,7 +25,7 @@ def awaited(world: World, call: LastCall, witnesses: Witnesses, *, everyone: boo
         call.used_at = clock.now(state) if call.used_at is None else call.used_at
         return ""
     sources = sorted(filter(None, map(world.topology.agent, witnesses.hosts or ())), key=lambda source: source.round)
-    if state.round < call.index:
+    if state.fleet.round < call.index:
         uncalled = [source.host for source in sources if source.called < call.index]
         sessions.call(world, None if everyone or witnesses.hosts is None else uncalled)
     return sources[0].host if sources else "every host"

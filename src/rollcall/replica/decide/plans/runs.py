@@ -37,8 +37,8 @@ class _Late(NamedTuple):
 
 def advance(world: World, run: Run) -> None:
     state, progress = world.state, run.progress
-    patient = progress.plan in state.last_calls  # The operator hears at once of a host that was gone beforehand.
-    call = state.last_calls.setdefault(progress.plan, LastCall())
+    patient = progress.plan in state.plans.last_calls  # The operator hears at once of a host that was gone beforehand.
+    call = state.plans.last_calls.setdefault(progress.plan, LastCall())
     if not (progress.problem or run.under_way or run.waiting) and progress.done < progress.steps:
         run.waiting, run.carried_out, call.index = _next_stretch(run), [], 0
     grounds = Grounds(world, _step(run, 0))
@@ -59,14 +59,14 @@ def advance(world: World, run: Run) -> None:
         fate = "may have run before the store was restored" if _may_have_run(world, run) else fate
         lapse(run, f"Step {place + 1} {fate}: {found}.")
     if not run.under_way and (progress.problem or not run.waiting):
-        del state.last_calls[progress.plan]
+        del state.plans.last_calls[progress.plan]
         _end(world, run)
 
 
 def carry_on(world: World) -> None:
     """Call after each entry."""
-    for plan, call in list(world.state.last_calls.items()):
-        run = world.state.runs[plan]
+    for plan, call in list(world.state.plans.last_calls.items()):
+        run = world.state.plans.runs[plan]
         _recall(world, run)
         if call.waits_since is not None and not run.progress.problem:
             advance(world, run)
@@ -76,7 +76,7 @@ def _recall(world: World, run: Run) -> None:
     """A step may wait long at an agent that is busy or paused. If that has gone quiet, or the step's grounds no longer
     hold, a new session drops what it has not begun. Those steps are then proven again."""
     state = world.state
-    is_news = state.changed_index == state.index or len(run.under_way) == 1
+    is_news = state.fleet.changed_index == state.index or len(run.under_way) == 1
     grounds = Grounds(world, _step(run, 0), is_sent=True)
 
     def is_stale(source: Source, step: Approval) -> bool:
@@ -139,7 +139,7 @@ def _prove(world: World, run: Run, call: LastCall, grounds: Grounds, place: int)
     witnesses, shared = grounds.witnesses(step), run.side_by_side and step.action in _OVERLAPPING
     if host := grounds.busy_host(step) or last_calls.awaited(world, call, witnesses, everyone=shared):
         return _Late(host, host in witnesses.windows.missing + witnesses.windows.attested)
-    may_be_over = place in run.unheard or (world.claims.notes.across and _follows_its_unassign(run, place))
+    may_be_over = place in run.unheard or _follows_its_unassign(run, place)
     return grounds.objection(step, witnesses, repeated=may_be_over) or source
 
 
@@ -168,7 +168,7 @@ def _send(world: World, run: Run, source: Source, place: int) -> None:
 
 
 def _take_back(world: World, task: Task) -> tuple[Run, int]:
-    run = world.state.runs[task.plan]
+    run = world.state.plans.runs[task.plan]
     place = int(task.order.id.rpartition(".")[2]) - _step(run, 0).step
     run.under_way.pop(place, None)  # Version 0.1.0 did not note it.
     return run, place
@@ -217,15 +217,17 @@ def _may_have_run(world: World, run: Run) -> set[int]:
     An agent that has reported since the cold start, in the plan's generation, knows of no later history.
     """
     state = world.state
-    if run.began >= state.cold and not state.rolled_back:
+    if run.began >= state.gaps.cold and not state.gaps.rolled_back:
         return set()
 
     def vouches(step: Approval) -> bool:
         last = (source := world.topology.agent(step.host)) and source.last_report
-        return bool(last and last.log_index > state.cold and last.generation == step.generation)
+        return bool(last and last.log_index > state.gaps.cold and last.generation == step.generation)
 
     left = sorted(set(range(run.progress.steps)) - _done(run))
-    is_sure = not state.rolled_back and all(vouches(_step(run, at)) for at in (left if run.side_by_side else left[:1]))
+    is_sure = not state.gaps.rolled_back and all(
+        vouches(_step(run, at)) for at in (left if run.side_by_side else left[:1])
+    )
     return set() if is_sure else set(left)
 
 

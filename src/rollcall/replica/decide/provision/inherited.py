@@ -15,7 +15,7 @@ from rollcall.replica.rules.world import World
 
 
 def is_any_unheard(world: World) -> bool:
-    if not world.state.cold_before_advance:
+    if not world.state.gaps.cold_before_advance:
         return False
     windows = world.cover.anywhere("hypervisor", table="vms")
     return bool(made.unheard_since_a_loss(world, windows.missing + windows.attested))
@@ -35,12 +35,14 @@ def _may_be_bound_by_another(world: World, vm: str) -> bool:
     claims, state, port = world.claims, world.state, proofs.port_id(vm)
     if not claims.bindings_to(port, since=0):
         return False
-    if is_any_unheard(world) or (state.cold_before_loss and _has_foreign_binding(world, vm, own_after=state.cold)):
+    if is_any_unheard(world) or (
+        state.gaps.cold_before_loss and _has_foreign_binding(world, vm, own_after=state.gaps.cold)
+    ):
         return True
     if _is_bound_unasked(world, vm):
         return True
     told = (claims.provenance("ips", binding) for binding in claims.bindings_to(port))
-    cold = 0 if _has_outlived_a_power_cut(world, vm) else state.cold
+    cold = 0 if _has_outlived_a_power_cut(world, vm) else state.gaps.cold
     return any(each.sequence == 1 or each.log_index < cold for each in told)
 
 
@@ -49,12 +51,12 @@ def _has_outlived_a_power_cut(world: World, vm: str) -> bool:
     hypervisor has answered one roll call. Vouching alone will not do: an agent that has lost its disk cannot object."""
     if _has_foreign_binding(world, vm) or not made.all_have_vouched(world):
         return False
-    return absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round > world.state.cold
+    return absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round > world.state.gaps.cold
 
 
 def _has_foreign_binding(world: World, vm: str, own_after: int = 0) -> bool:
     """One that this history has not ordered in vain. It needs no old row, so history may drop any but the last."""
-    claims, ordered_at = world.claims, world.state.own_bindings.get(vm, {})
+    claims, ordered_at = world.claims, world.state.requests.own_bindings.get(vm, {})
     return not all(
         own_after < ordered_at.get(each.row.ip, inf) < claims.provenance("ips", each).log_index
         for each in claims.bindings_to(proofs.port_id(vm), since=0, changed=True)
@@ -74,8 +76,8 @@ def may_be_between_hosts(world: World, job: Job) -> bool:
         return False
     if _is_bound_unasked(world, vm) and not _all_migrations_overlap(world):
         return True
-    cold = state.cold_before_advance if state.cold_in_doubt is None else state.cold_in_doubt
-    if not cold or not (state.cold_before_loss or cold > state.terms[0][0]):
+    cold = state.gaps.cold_before_advance if state.gaps.cold_in_doubt is None else state.gaps.cold_in_doubt
+    if not cold or not (state.gaps.cold_before_loss or cold > state.terms[0][0]):
         return False
     bindings = claims.bindings_to(proofs.port_id(vm), since=cold, changed=True)
     told = (claims.provenance("ips", binding) for binding in bindings)
@@ -85,7 +87,7 @@ def may_be_between_hosts(world: World, job: Job) -> bool:
 def _all_migrations_overlap(world: World) -> bool:
     """Then every VM is on some host, and the roll call that `possible_holders` waits for finds it."""
     state, rows = world.state, world.state.map.reported_hosts
-    sources = (state.sources[id] for id, row in rows.items() if row.kind not in ("switch", "storage"))
+    sources = (state.fleet.sources[id] for id, row in rows.items() if row.kind not in ("switch", "storage"))
     return all(source.retired or made.would_show(world, source) for source in sources)
 
 
@@ -104,9 +106,9 @@ def unheard_in_reach(world: World, job: Job) -> list[str]:
     """Hosts that may have its VM with no binding to show it. The subnet may do without them, but one that is off keeps
     its VMs."""
     state, name = world.state, job.request.subnet
-    if job.ip or not state.cold_before_advance or not (subnet := world.topology.subnet(name)):
+    if job.ip or not state.gaps.cold_before_advance or not (subnet := world.topology.subnet(name)):
         return []
-    is_newer = name in state.map.added_subnets and name not in state.added_before_loss
+    is_newer = name in state.map.added_subnets and name not in state.gaps.added_before_loss
     only_if_certain = is_newer or verdicts.trusted_registrar(world, subnet) is not None
     reach = world.cover.reach(subnet)
     return made.unheard_since_a_loss(world, reach.missing + reach.attested, certain=only_if_certain)

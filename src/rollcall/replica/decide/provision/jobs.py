@@ -25,7 +25,7 @@ from rollcall.replica.facts.fleet import ranges, sessions
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source, Task
 from rollcall.replica.facts.requests import terms
-from rollcall.replica.facts.requests.state import Created, Job
+from rollcall.replica.facts.requests.state import Created, Job, Phase
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.grants import made, proofs
 from rollcall.replica.rules.world import World
@@ -36,17 +36,19 @@ MAX_TAKEN = 8
 # The problems that leave the outcome uncertain.
 _UNDECIDED = "host-retired", "abandoned", "made-before", "history-lost"
 _LOST, _ABANDONED, _MADE_BEFORE, _HISTORY_LOST = _UNDECIDED
+_AWAITS_ANSWERS = "no roll call of every hypervisor has shown that it made nothing"
+_RESTORED = "the store may have been restored from a copy made while the request was under way"
 
 
 def outcome(state: State, request: Provision) -> Provisioned | None:
     terms.check(state, request)
-    if (problem := state.refused.get(request.request)) and not terms.predates_refusal(state, request):
+    if (problem := state.requests.refused.get(request.request)) and not terms.predates_refusal(state, request):
         lost = problem.code in _UNDECIDED
         return Provisioned(vm=request.vm, outcome="uncertain" if lost else "refused", problem=problem)
-    found = state.created.get(request.vm)
+    found = state.requests.created.get(request.vm)
     if not found or found.terms != terms.digest(request):
         return None
-    if found.by_request and request.request not in state.created_terms:
+    if found.by_request and request.request not in state.requests.created_terms:
         return None
     port = proofs.port_id(request.vm)
     return Provisioned(vm=request.vm, outcome="created", host=found.host, port=port, ip=found.ip, proof=found.proof)
@@ -55,29 +57,33 @@ def outcome(state: State, request: Provision) -> Provisioned | None:
 def ask(world: World, entry: entries.Ask) -> None:
     request, who = entry.request, sys.intern(entry.who)
     state, id, digest = world.state, request.request, terms.digest(request)
-    job, new = state.jobs.get(request.vm), Job(request, [id], state.index, state.generation, who=who, wary=entry.wary)
-    new.met_a_vm, new.heedful = bool(world.claims.find("vms", (request.vm,))), entry.heedful
+    job, new = state.requests.jobs.get(request.vm), Job(request, [id], state.index, state.epoch.generation, who=who)
+    new.met_a_vm = bool(world.claims.find("vms", (request.vm,)))
     if terms.is_reused(state, request) or terms.is_forgotten(state, request):
-        if id not in state.open_terms:  # Or the first caller would be woken before its outcome.
+        if id not in state.requests.open_terms:  # Or the first caller would be woken before its outcome.
             world.effects.finished.append(id)
     elif answer := outcome(state, request):
         if answer.outcome == "created":
-            terms.keep(state, state.created_terms, id, digest, MAX_CREATED)
+            terms.keep(state, state.requests.created_terms, id, digest, MAX_CREATED)
         world.effects.finished.append(id)
-    elif (found := state.created.get(request.vm)) and found.terms == digest and made.stands(world, request.vm, found):
-        terms.keep(state, state.created_terms, id, digest, MAX_CREATED)
+    elif (
+        (found := state.requests.created.get(request.vm))
+        and found.terms == digest
+        and made.stands(world, request.vm, found)
+    ):
+        terms.keep(state, state.requests.created_terms, id, digest, MAX_CREATED)
         world.effects.finished.append(id)
-    elif (job and terms.digest(job.request) != digest) or request.vm in state.created:
-        why, may_be_lost = f"Another request has VM id {request.vm}", new.wary and made.may_have_other_maker(world, new)
+    elif (job and terms.digest(job.request) != digest) or request.vm in state.requests.created:
+        why, may_be_lost = f"Another request has VM id {request.vm}", made.may_have_other_maker(world, new)
         _conclude(world, new, history_lost(request.vm, [why]) if may_be_lost else _vm_exists(why))
     else:
-        state.open_terms[id] = digest
-        if id not in (job := state.jobs.setdefault(request.vm, new)).ids:
+        state.requests.open_terms[id] = digest
+        if id not in (job := state.requests.jobs.setdefault(request.vm, new)).ids:
             job.ids.append(id)
         # A choice from before a cold start knew nothing of what a lost history has left.
-        if job is new and (choice := entry.choice) and not 0 < entry.chosen_at < state.cold:
+        if job is new and (choice := entry.choice) and not 0 < entry.chosen_at < state.gaps.cold:
             job.asked -= 1  # No agent hears of this entry before the request has arrived, so it will do as a call.
-            state.choices[request.vm] = choice
+            state.requests.choices[request.vm] = choice
             sessions.call(world, choice.call)
 
 
@@ -88,14 +94,14 @@ def _vm_exists(why: str) -> Problem:
 def try_choices(world: World) -> None:
     """Reserve with the entry that brings the last answer. Waiting for the planner would cost another commit."""
     state, agent = world.state, world.topology.agent
-    for vm, choice in list(state.choices.items()):
-        job = state.jobs[vm]
+    for vm, choice in list(state.requests.choices.items()):
+        job = state.requests.jobs[vm]
         while choice.call and (source := agent(choice.call[-1])) and source.round > job.asked:
             choice.call.pop()
         if choice.call or state.awaits_vouching or proofs.answering(world, choice.host, "hypervisor", job.asked):
             continue
-        if job.heedful and _needs_the_planner(world, job, choice.host):
-            del state.choices[vm]
+        if _needs_the_planner(world, job, choice.host):
+            del state.requests.choices[vm]
         else:
             reserve(world, entries.Reserve(vm, job.asked, job.tries, choice.host, choice.ip))
 
@@ -106,19 +112,17 @@ def _needs_the_planner(world: World, job: Job, host: str) -> bool:
     subnet = world.topology.subnet(request.subnet)
     return bool(
         not subnet
-        or not (world.state.has_settled and job.generation == world.state.generation)
+        or not (world.state.epoch.has_settled and job.generation == world.state.epoch.generation)
         or world.claims.bindings_to(proofs.port_id(request.vm), since=0, changed=True)
         or proofs.may_no_longer_be_shared(world, request)
-        or proofs.check_host(world, subnet, host, job, wary=True)
+        or proofs.check_host(world, subnet, host, job)
         or not all(each.is_sure for each in world.spaces.possible_neighbours(subnet))
     )
 
 
 def _waiting(state: State, entry: entries.Reserve | entries.Refuse) -> Job | None:
-    job = state.jobs.get(entry.vm)
-    return (
-        job if job and not (job.orders or job.doubt) and (job.asked, job.tries) == (entry.asked, entry.tries) else None
-    )
+    job = state.requests.jobs.get(entry.vm)
+    return job if job and job.phase is Phase.WAITING and (job.asked, job.tries) == (entry.asked, entry.tries) else None
 
 
 def refuse(world: World, entry: entries.Refuse) -> None:
@@ -145,8 +149,8 @@ def reserve(world: World, entry: entries.Reserve) -> None:
     if not (job := _waiting(world.state, entry)) or _doubts_history(world, job):
         return
     job.tries += 1
-    world.state.choices.pop(entry.vm, None)
-    grant = proofs.check_request(world, job, wary=False)
+    world.state.requests.choices.pop(entry.vm, None)
+    grant = proofs.check_request(world, job)
     if isinstance(grant, list):
         return
     if proofs.check_host(world, grant.subnet, entry.host, job) or not ranges.holds(grant.supply.spans, entry.ip):
@@ -154,11 +158,12 @@ def reserve(world: World, entry: entries.Reserve) -> None:
     if proofs.check_address(world, grant.subnet, entry.ip, job):
         return
     job.exported &= job.host == entry.host
-    job.host, job.ip, job.proof, job.generation = entry.host, entry.ip, grant.supply.proof, world.state.generation
+    job.host, job.ip, job.proof, job.generation = entry.host, entry.ip, grant.supply.proof, world.state.epoch.generation
     overlapping = [subnet for subnet, spans in grant.supply.registrars if ranges.holds(spans, job.ip)]
     job.bound_in = [subnet.name for subnet in overlapping]
     job.volume_ids = list(world.claims.names.all(job.request.volume))
     job.orders = _orders(job, grant, overlapping)
+    job.enter(Phase.ORDERED)
     world.reserved.add(job)
     _issue(world, job)
 
@@ -202,11 +207,13 @@ def _orders(job: Job, grant: proofs.Grant, overlapping: list[Subnet]) -> list[tu
 def _issue(world: World, job: Job) -> None:
     host, order = job.orders[0]
     source = proofs.commandable(world, host, "host")
-    if isinstance(source, Source) and world.state.reports_count and job.generation == world.state.generation:
+    if isinstance(source, Source) and world.state.reports_count and job.generation == world.state.epoch.generation:
         job.exported |= order.action == "export"
         if order.action == "bind":
-            earlier = world.state.own_bindings.get(job.request.vm, {})
-            remember(world.state.own_bindings, job.request.vm, {job.ip: world.state.index} | earlier, MAX_REFUSED)
+            earlier = world.state.requests.own_bindings.get(job.request.vm, {})
+            remember(
+                world.state.requests.own_bindings, job.request.vm, {job.ip: world.state.index} | earlier, MAX_REFUSED
+            )
         asks = order.action == "create" and source.tells_intents
         source.tasks.append(Task(order, source.session, vm=job.request.vm, intent="awaited" if asks else ""))
         world.changed(source)
@@ -220,12 +227,13 @@ def _requeue(world: World, job: Job) -> None:
         return
     world.reserved.remove(job)
     job.orders, job.asked = [], world.state.index
+    job.enter(Phase.WAITING)
 
 
 def _fail(world: World, job: Job, problem: Problem) -> None:
     world.reserved.remove(job)
-    del world.state.jobs[job.request.vm]
-    world.state.choices.pop(job.request.vm, None)
+    del world.state.requests.jobs[job.request.vm]
+    world.state.requests.choices.pop(job.request.vm, None)
     if job.left:
         evidence = [*problem.evidence, *(f"It leaves {each}." for each in job.left)]
         next_step = f"{problem.next_step} `rollcall plan leftovers` removes what it leaves.".lstrip()
@@ -237,14 +245,14 @@ def _conclude(world: World, job: Job, problem: Problem | None) -> None:
     """Give each of the job's requests its one outcome."""
     state, request, digest = world.state, job.request, terms.digest(job.request)
     if not problem or problem.code in (_LOST, _ABANDONED, _MADE_BEFORE):
-        state.own_bindings.pop(request.vm, None)
+        state.requests.own_bindings.pop(request.vm, None)
     for id in job.ids:
-        state.open_terms.pop(id, None)
+        state.requests.open_terms.pop(id, None)
         if problem:
-            remember(state.refused, id, problem, MAX_REFUSED)
-            terms.keep(state, state.refused_terms, id, digest, MAX_REFUSED)
+            remember(state.requests.refused, id, problem, MAX_REFUSED)
+            terms.keep(state, state.requests.refused_terms, id, digest, MAX_REFUSED)
         else:
-            terms.keep(state, state.created_terms, id, digest, MAX_CREATED)
+            terms.keep(state, state.requests.created_terms, id, digest, MAX_CREATED)
     world.effects.finished += job.ids
     if problem:
         what = f"{'Lost track of' if problem.code in _UNDECIDED else 'Refused'} VM {request.vm[:100]}: {problem.code}"
@@ -272,7 +280,7 @@ def settle(world: World, source: Source, report: Report, restarted: bool) -> Non
             same = task.session == source.session or (
                 outcome and (outcome.done or outcome.reason.startswith(UNCERTAIN))
             )
-            job = world.state.jobs[task.vm]
+            job = world.state.requests.jobs[task.vm]
             if task.order.again and not (outcome and outcome.done):
                 _settle_again(world, job, source, outcome if task.session == source.session else None)
                 continue
@@ -291,9 +299,14 @@ def settle(world: World, source: Source, report: Report, restarted: bool) -> Non
 def _settle_again(world: World, job: Job, source: Source, outcome: Outcome | None) -> None:
     """Whatever became of this order, the one before it may have made something."""
     if not outcome or (source.unfit and not outcome.reason.startswith(UNCERTAIN)):
-        _doubt(world, job, f"the agent on {source.host} has restarted, and {made.AWAITS_ANSWERS}")
+        _doubt(world, job, Phase.UNHEARD, f"the agent on {source.host} has restarted, and {_AWAITS_ANSWERS}")
     elif world.claims.current("vms", (job.request.vm,)):
-        _doubt(world, job, f"{source.host} would not finish it: {outcome.reason.removeprefix(UNCERTAIN)[:300]}")
+        _doubt(
+            world,
+            job,
+            Phase.UNCERTAIN,
+            f"{source.host} would not finish it: {outcome.reason.removeprefix(UNCERTAIN)[:300]}",
+        )
     else:
         job.create_unheard = False
         _settle_order(world, job, source, outcome, forgotten=False)
@@ -309,7 +322,7 @@ def _made_nothing(job: Job, task: Task, outcome: Outcome | None) -> bool:
 def _give_leave(world: World, source: Source, task: Task) -> None:
     """A create may have waited long at its agent, which begins it on hearing that this report is saved. If the grant no
     longer holds, a new session sees to it that it never hears so."""
-    job = world.state.jobs[task.vm]
+    job = world.state.requests.jobs[task.vm]
     if world.state.reports_count and made.may_begin(world, job):
         task.intent, job.had_leave = "saved", True
     else:
@@ -325,11 +338,11 @@ def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | Non
     if order.action == "create" and outcome and outcome.done:
         _succeed(world, job)
     elif job.create_unheard and order.action == "create" and _awaits_answers(world, source, outcome, forgotten):
-        _doubt(world, job, f"the agent on {source.host} has restarted, and {made.AWAITS_ANSWERS}")
+        _doubt(world, job, Phase.UNHEARD, f"the agent on {source.host} has restarted, and {_AWAITS_ANSWERS}")
     elif order.action == "create" and outcome and uncertain:
-        _doubt(world, job, f"on {source.host}, {outcome.reason[len(UNCERTAIN) : 300]}")
+        _doubt(world, job, Phase.UNCERTAIN, f"on {source.host}, {outcome.reason[len(UNCERTAIN) : 300]}")
     elif order.action == "create" and not outcome and (forgotten or made.has_trace(world, job)):
-        _doubt(world, job, f"the agent on {source.host} has lost its record of the order")
+        _doubt(world, job, Phase.UNCERTAIN, f"the agent on {source.host} has lost its record of the order")
     elif not outcome or (outcome.done and not proofs.still_holds(world, job)):
         _requeue(world, job)
     elif outcome.done:
@@ -352,36 +365,39 @@ def _awaits_answers(world: World, source: Source, outcome: Outcome | None, forgo
 
 def _succeed(world: World, job: Job, *, is_unordered: bool = False) -> None:
     world.reserved.remove(job)
-    del world.state.jobs[job.request.vm]
+    del world.state.requests.jobs[job.request.vm]
     digest, lost = terms.digest(job.request), is_unordered or made.is_after_a_loss(world, job)
-    index = world.state.index if job.heedful else 0
-    record = Created(digest, sys.intern(job.host), job.ip, job.proof, by_request=True, after_a_loss=lost, index=index)
-    for forgotten in remember(world.state.created, job.request.vm, record, MAX_CREATED):
+    record = Created(
+        digest, sys.intern(job.host), job.ip, job.proof, by_request=True, after_a_loss=lost, index=world.state.index
+    )
+    for forgotten in remember(world.state.requests.created, job.request.vm, record, MAX_CREATED):
         terms.spend_vm_id(world.state, forgotten)
     _conclude(world, job, None)
 
 
-def _doubt(world: World, job: Job, why: str) -> None:
+def _doubt(world: World, job: Job, phase: Phase, why: str) -> None:
     """No further order is sent, and what the job has reserved stays so."""
-    job.doubt = why
-    world.state.choices.pop(job.request.vm, None)
+    job.enter(phase, why)
+    world.state.requests.choices.pop(job.request.vm, None)
     confirm(world, job.request.vm)
 
 
 def _doubts_history(world: World, job: Job) -> bool:
     """Puts the job in doubt if it may have been carried out in a history that the store has lost."""
     state = world.state
-    if job.revived and (state.rolled_back or job.rolled_back or made.has_trace(world, job)):
-        _doubt(world, job, made.RESTORED)
-    elif job.revived and job.revived_in != state.generation:  # The advance may have come before any agent could object.
-        _doubt(world, job, f"{made.RESTORED}, and {made.AWAITS_ANSWERS}")
+    if job.revived and (state.gaps.rolled_back or job.rolled_back or made.has_trace(world, job)):
+        _doubt(world, job, Phase.RESTORED, _RESTORED)
+    elif (
+        job.revived and job.revived_in != state.epoch.generation
+    ):  # The advance may have come before any agent could object.
+        _doubt(world, job, Phase.UNHEARD, f"{_RESTORED}, and {_AWAITS_ANSWERS}")
     elif job.create_unheard and made.has_trace(world, job):
-        _doubt(world, job, "an agent had no record of its create, but its port has been reported")
-    return bool(job.doubt)
+        _doubt(world, job, Phase.UNCERTAIN, "an agent had no record of its create, but its port has been reported")
+    return job.in_doubt
 
 
 def confirm(world: World, vm: str) -> None:
-    if not ((job := world.state.jobs.get(vm)) and job.doubt):
+    if not ((job := world.state.requests.jobs.get(vm)) and job.in_doubt):
         return
     step = made.next_step(world, job)
     if step == "confirm" and (found := made.whole(world, job)):
@@ -392,13 +408,15 @@ def confirm(world: World, vm: str) -> None:
     elif step == "disown":
         _fail(world, job, _made_before(vm))
     elif step == "order-again":
-        job.doubt, job.tries = "", job.tries + 1
-        job.generation = job.revived_in = world.state.generation
+        job.enter(Phase.ORDERED)
+        job.tries += 1
+        job.generation = job.revived_in = world.state.epoch.generation
         host, order = job.orders[0]
         job.orders = [(host, msgspec.structs.replace(order, id=_order_id(job, "create"), again=True))]
         _issue(world, job)
     elif step == "requeue":
-        job.doubt, job.revived_in = "", world.state.generation
+        job.enter(Phase.ORDERED if job.orders else Phase.WAITING)  # As before the doubt.
+        job.revived_in = world.state.epoch.generation
         _requeue(world, job)
     elif step == "close" and world.claims.find("vms", (vm,)):  # An older VM, so every history has refused it.
         _fail(world, job, _vm_exists(f"An older VM has id {vm}"))
@@ -423,7 +441,7 @@ def abandon_tasks(world: World, source: Source) -> None:
         if task.plan:
             runs.abandon(world, task, problem)
         elif task.order.action == "create":
-            _fail(world, world.state.jobs[task.vm], problem)
+            _fail(world, world.state.requests.jobs[task.vm], problem)
         else:
-            _requeue(world, world.state.jobs[task.vm])
+            _requeue(world, world.state.requests.jobs[task.vm])
     source.tasks = []

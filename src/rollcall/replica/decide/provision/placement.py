@@ -11,7 +11,7 @@ from rollcall.replica.decide.provision import inherited
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
-from rollcall.replica.facts.requests.state import Choice, Job
+from rollcall.replica.facts.requests.state import Choice, Job, Phase
 from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.roll import ANSWERING, FRESH, LOST
 from rollcall.replica.rules.grants import made, proofs
@@ -90,7 +90,7 @@ def _answered(world: World, calls: Calls) -> bool:
 
 def _waits_its_turn(world: World, job: Job) -> bool:
     """Its create is queued at an agent that answers, which is no interruption."""
-    source = world.topology.agent(job.host) if job.orders and not job.doubt else None
+    source = world.topology.agent(job.host) if job.phase is Phase.ORDERED else None
     if not (source and source.reachable):
         return False
     return any(task.vm == job.request.vm and task.intent == "awaited" for task in source.tasks)
@@ -104,9 +104,9 @@ def _would_refuse(world: World, host: str, subnet: Subnet) -> bool:
 
 def _new_draft(world: World, vm: str, now: float) -> Draft:
     """A job that came with a choice needs the planner only if that fails, or takes long."""
-    if not (choice := world.state.choices.get(vm)):
+    if not (choice := world.state.requests.choices.get(vm)):
         return Draft(now)
-    job = world.state.jobs[vm]
+    job = world.state.requests.jobs[vm]
     return Draft(now, (job.asked, job.tries), now + LOOK_AGAIN_S, hosts=[choice.host], chosen_at=now)
 
 
@@ -125,13 +125,13 @@ class Placement:
 
     def _note_backlog(self, world: World, now: float) -> None:
         roll = world.cover.roll()
-        backlog = len(world.state.backup_missing) + roll.owing + roll.count(FRESH)
+        backlog = len(world.state.backup.missing) + roll.owing + roll.count(FRESH)
         if backlog < self._backlog or now > self._planned_at + STALL_S:
             self._busy_at = now
         self._backlog, self._planned_at = backlog, now
 
     def plan(self, world: World, now: float, calls: Calls) -> list[entries.Planned]:
-        if jobs := world.state.jobs:
+        if jobs := world.state.requests.jobs:
             self._note_backlog(world, now)
         if len(jobs) > FEW_JOBS and now < self._next_plan_at:
             return []
@@ -142,11 +142,11 @@ class Placement:
             job = jobs[vm]
             if job.host and (not draft.placed_at or _waits_its_turn(world, job)):
                 draft.placed_at = now
-            if looks and job.doubt and now >= draft.look_at:
+            if looks and job.in_doubt and now >= draft.look_at:
                 looks -= 1
                 draft.look_at, draft.calls = now + max(LOOK_AGAIN_S, PAUSE_PER_LOOK_S * len(jobs)), None
                 planned += [entries.Confirm(vm)] if made.next_step(world, job) else []
-            elif looks and not (job.orders or job.doubt) and self._is_due(world, job, draft, now):
+            elif looks and job.phase is Phase.WAITING and self._is_due(world, job, draft, now):
                 looks -= 1
                 planned += self._look_at(world, job, draft, now, calls)
             if not job.orders and draft.calls:
@@ -157,9 +157,9 @@ class Placement:
     def choose(self, world: World, request: Provision) -> Choice | None:
         """On any replica, before the request is logged. None unless all that it lacks is a call of a few hosts."""
         state = world.state
-        if not state.has_settled or state.awaits_vouching or len(state.choices) >= MOST_CHOICES:
+        if not state.epoch.has_settled or state.awaits_vouching or len(state.requests.choices) >= MOST_CHOICES:
             return None
-        job = Job(request, [], 0, state.generation)
+        job = Job(request, [], 0, state.epoch.generation)
         if inherited.possible_holders(world, job) is not None or proofs.may_no_longer_be_shared(world, request):
             return None
         if inherited.may_be_between_hosts(world, job):
@@ -168,11 +168,11 @@ class Placement:
             return None
         if inherited.is_any_unheard(world):  # The registrar's answer may yet bring a binding to its port.
             return None
-        if state.cold_before_loss:  # An answer may yet name a host that the lost history has used.
+        if state.gaps.cold_before_loss:  # An answer may yet name a host that the lost history has used.
             return None
         if not all(each.is_sure for each in world.spaces.possible_neighbours(grant.subnet)):
             return None  # Only the planner waits for their proofs.
-        if request.host and proofs.check_host(world, grant.subnet, request.host, job, wary=True):
+        if request.host and proofs.check_host(world, grant.subnet, request.host, job):
             return None
         hosts = [request.host] if request.host else self._choose_host(world, grant.subnet, job, [])
         if not hosts or not isinstance(ip := self._address(world, grant, job, Draft(0)), str):
@@ -205,7 +205,7 @@ class Placement:
 
     def _step(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> entries.Planned | None:
         request = job.request
-        if job.host and (now > (draft.placed_at or now) + STALE_S or job.generation != world.state.generation):
+        if job.host and (now > (draft.placed_at or now) + STALE_S or job.generation != world.state.epoch.generation):
             interrupted = Obstacle("interrupted", f"A fault interrupted the work on {job.host}", "Try again.")
             return entries.Refuse(request.vm, job.asked, job.tries, interrupted.problem())
         misfit = (None if job.host else proofs.foreign_backup(world)) or proofs.doubt_of_sharing(world, job)
@@ -233,7 +233,7 @@ class Placement:
         if obstacle.passing or not obstacle.hosts:
             return obstacle.passing
         early = (
-            not world.state.has_settled and world.cover.awaits_reports()
+            not world.state.epoch.has_settled and world.cover.awaits_reports()
         )  # Any of them may place a host or add a subnet.
         return early or all(self._due_back(world, host, now) for host in obstacle.hosts)
 
@@ -247,9 +247,9 @@ class Placement:
     def _host(self, world: World, subnet: Subnet, job: Job, draft: Draft, now: float, calls: Calls) -> str | Obstacle:
         """A host that has room, and has answered since the request came."""
         if fixed := job.request.host or (job.host if job.exported else ""):
-            obstacle = proofs.check_host(world, subnet, fixed, job, wary=True)
+            obstacle = proofs.check_host(world, subnet, fixed, job)
             return obstacle or proofs.answering(world, fixed, "hypervisor", job.asked) or fixed
-        draft.hosts = [host for host in draft.hosts if not proofs.check_host(world, subnet, host, job, wary=True)]
+        draft.hosts = [host for host in draft.hosts if not proofs.check_host(world, subnet, host, job)]
         if not draft.hosts or now > draft.chosen_at + PROBE_S:
             draft.chosen_at = now
             draft.hosts += self._choose_host(world, subnet, job, draft.hosts)
@@ -277,7 +277,7 @@ class Placement:
                 hosts.pop()
                 if host in tried or ((refuses := _would_refuse(world, host, subnet)) and (last_resort or tried)):
                     continue
-                if not proofs.check_host(world, subnet, host, job, wary=True):
+                if not proofs.check_host(world, subnet, host, job):
                     if not refuses:
                         return [host]
                     last_resort = [host]  # Its refusal says what to change.

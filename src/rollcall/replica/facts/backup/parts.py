@@ -11,30 +11,30 @@ from rollcall.replica.facts.state import State
 
 
 def belongs(state: State, backup: str, number: int) -> bool:
-    if requests.is_being_read(state.backup):
-        return backup == state.backup and 0 <= number < requests.MAX_PARTS
-    return backup in (state.backup, state.backup_read_as or state.backup) and 0 <= number < state.backup_parts
+    if requests.is_being_read(state.backup.id):
+        return backup == state.backup.id and 0 <= number < requests.MAX_PARTS
+    return backup in (state.backup.id, state.backup.read_as or state.backup.id) and 0 <= number < state.backup.parts
 
 
 def wanted(state: State, backup: str, number: int) -> bool:
-    return belongs(state, backup, number) and (number in state.backup_missing or number >= state.backup_parts)
+    return belongs(state, backup, number) and (number in state.backup.missing or number >= state.backup.parts)
 
 
 def continues(state: State, order: requests.Rebuild) -> bool:
     """Whether the order names the backup that was being read, and has room for the parts that came of it."""
-    is_same = requests.is_being_read(state.backup) and order.read_as == state.backup
+    is_same = requests.is_being_read(state.backup.id) and order.read_as == state.backup.id
     is_named = order.backup != "" and not requests.is_being_read(order.backup)
-    return is_same and is_named and order.parts >= state.backup_parts - 1
+    return is_same and is_named and order.parts >= state.backup.parts - 1
 
 
 def last_part(state: State) -> entries.BackupPart | None:
     """The leader's, once only that is missing."""
-    is_due = state.backup_read_as and state.backup_missing == {state.backup_parts}
-    return entries.BackupPart(state.backup, state.backup_parts, b"") if is_due else None
+    is_due = state.backup.read_as and state.backup.missing == {state.backup.parts}
+    return entries.BackupPart(state.backup.id, state.backup.parts, b"") if is_due else None
 
 
 def would_finish(state: State, entry: entries.Entry) -> bool:
-    if not isinstance(entry, entries.BackupPart) or requests.is_being_read(state.backup):
+    if not isinstance(entry, entries.BackupPart) or requests.is_being_read(state.backup.id):
         return False
-    is_own = belongs(state, entry.backup, entry.number) and state.backup_missing == {entry.number}
+    is_own = belongs(state, entry.backup, entry.number) and state.backup.missing == {entry.number}
     return is_own or entry == last_part(state)

@@ -1,7 +1,7 @@
 """An agent has taken over rows that may be another machine's. What its first report lacks may be on that one.
 
-A second machine gets a source of its own (see `stand_ins`). So this is for agents that name no place, for a host that
-has too many sources, and for logs from before that rule.
+A second machine gets a source of its own (see `stand_ins`). So this is for agents that name no place, and for a host
+that has too many sources.
 
 Each such VM or port gets a flight. If it lacks volumes or bindings, the host is unsure of those. Both end when the
 first machine reports again, or by the operator's word.
@@ -81,5 +81,5 @@ def _set(facts: Facts, host: str, records: list[Displaced]) -> None:
     known.pop(host, None)
     if records:
         known[host] = records
-    state.changed_index = state.index
+    state.fleet.changed_index = state.index
     facts.topology.redoubt(host)

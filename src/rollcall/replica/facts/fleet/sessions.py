@@ -35,11 +35,11 @@ def position(state: State) -> Position:
 def renew(facts: Facts, renewal: Renew) -> None:
     state = facts.state
     facts.effects.gateways.setdefault(renewal.gateway, {})
-    known = renewal.gateway in state.gateways or not renewal.seen.index
-    if renewal.gateway in state.expired or not known or nonce_at(state, renewal.seen.index) != renewal.seen.nonce:
+    known = renewal.gateway in state.fleet.gateways or not renewal.seen.index
+    if renewal.gateway in state.fleet.expired or not known or nonce_at(state, renewal.seen.index) != renewal.seen.nonce:
         expire(facts, renewal.gateway)
         return
-    gateway = state.gateways.setdefault(renewal.gateway, Gateway())
+    gateway = state.fleet.gateways.setdefault(renewal.gateway, Gateway())
     for number, item in renewal.behind:
         if item > gateway.items and (connection := gateway.connections.get(number)):
             set_quiet(facts, connection, True)
@@ -48,7 +48,7 @@ def renew(facts: Facts, renewal: Renew) -> None:
 def keep_leases(facts: Facts, holders: Holders) -> None:
     state = facts.state
     state.at = holders.at or state.at
-    for name, gateway in sorted(state.gateways.items()):
+    for name, gateway in sorted(state.fleet.gateways.items()):
         more_s = holders.elapsed_s + (holders.gap_s if gateway.silent_s else 0)
         gateway.silent_s = holders.silent_s.get(name, gateway.silent_s + more_s)
         if gateway.silent_s > RUN_OUT_S or (holders.names is not None and name not in holders.names):
@@ -56,11 +56,11 @@ def keep_leases(facts: Facts, holders: Holders) -> None:
 
 
 def expire(facts: Facts, name: str) -> None:
-    if gateway := facts.state.gateways.get(name):
+    if gateway := facts.state.fleet.gateways.get(name):
         # Newcomers first, so that none takes over a source only to be dropped in turn.
         for connection in [connection for connection in gateway.connections.values() if not connection.source]:
             close(facts, connection)
-        sources, contested, touch = facts.state.sources, [], facts.topology.touch_source
+        sources, contested, touch = facts.state.fleet.sources, [], facts.topology.touch_source
         for connection in gateway.connections.values():
             source = sources[connection.source]
             source.gateway, source.quiet = "", False
@@ -72,19 +72,16 @@ def expire(facts: Facts, name: str) -> None:
                 contested.append(source.host)
         for host in contested:
             _admit(facts, host)
-        del facts.state.gateways[name]
-    remember(facts.state.expired, name, facts.state.index, MAX_EXPIRED)
+        del facts.state.fleet.gateways[name]
+    remember(facts.state.fleet.expired, name, facts.state.index, MAX_EXPIRED)
     facts.effects.gateways[name] = {}
 
 
 def open_connection(facts: Facts, gateway: str, opened: Opened) -> None:
     state, hello = facts.state, opened.hello
-    connection = Connection(
-        gateway, opened.connection, hello, opened.serial, by_machine=opened.by_machine, timed=opened.timed
-    )
-    connection.wary = opened.wary
-    state.gateways[gateway].connections[opened.connection] = connection
-    if opened.serial in state.revoked:
+    connection = Connection(gateway, opened.connection, hello, opened.serial)
+    state.fleet.gateways[gateway].connections[opened.connection] = connection
+    if opened.serial in state.epoch.revoked:
         facts.effects.barred.append(hello.host)  # The gateway misses the notice if it is changing stores.
         return drop(facts, connection, "its certificate is revoked", barred=True)
     _hear_of(state, hello.generation)
@@ -104,7 +101,7 @@ def open_connection(facts: Facts, gateway: str, opened: Opened) -> None:
 
 
 def _hear_of(state: State, generation: int) -> None:
-    state.highest_generation = max(state.highest_generation, min(generation, MAX_HEARD_GENERATION))
+    state.epoch.highest_generation = max(state.epoch.highest_generation, min(generation, MAX_HEARD_GENERATION))
 
 
 def _admit(facts: Facts, host: str) -> None:
@@ -132,8 +129,8 @@ def _admit(facts: Facts, host: str) -> None:
 
 def _vacancy(newcomer: Connection, silent: list[Source], has_room: bool) -> Source | None:
     """The source that it takes over. If that may be another machine's, see `displaced`."""
-    if not (silent and newcomer.by_machine):
-        return next(iter(silent), None)
+    if not silent:
+        return None
     place = Place.parse(newcomer.hello.place)
     own = [source for source in silent if place.is_same_machine(Place.parse(source.place))]
     unplaced = [source for source in silent if not (place.kernel and Place.parse(source.place).kernel)]
@@ -151,19 +148,19 @@ def _stand_in(facts: Facts, silent: Source) -> Source:
 def _new_source(facts: Facts, host: str) -> Source:
     """An agent that comes back from retirement repeats its journal, and what it had told before is no news."""
     state, peers = facts.state, facts.topology.sources.get(host)
-    state.last_source += 1
-    source = Source(state.last_source, host)
-    for earlier in state.sources.values() if peers or has_reported(facts, host) else ():
+    state.fleet.last_source += 1
+    source = Source(state.fleet.last_source, host)
+    for earlier in state.fleet.sources.values() if peers or has_reported(facts, host) else ():
         if earlier.retired and earlier.host == host:
             source.last_passage = earlier.last_passage or source.last_passage
             source.last_numbered = earlier.last_numbered or source.last_numbered
-    state.sources[source.id] = source
+    state.fleet.sources[source.id] = source
     facts.topology.add_source(source)
     return source
 
 
 def connection_of(state: State, source: Source) -> Connection | None:
-    return state.gateways[source.gateway].connections[source.connection] if source.gateway else None
+    return state.fleet.gateways[source.gateway].connections[source.connection] if source.gateway else None
 
 
 def _seat(facts: Facts, connection: Connection, source: Source) -> None:
@@ -174,13 +171,13 @@ def _seat(facts: Facts, connection: Connection, source: Source) -> None:
         if old.hello.boot != hello.boot and (old.hello.place != hello.place or not (hello.place or hello.generation)):
             source.usurped = state.index
         _forget(facts, old, Standing(old.number, ended="a newer connection has replaced it"))
-    if connection.by_machine and not source.last_report:
+    if not source.last_report:
         source.place = connection.hello.place
     connection.source = source.id
     source.boot, source.attempt = connection.hello.boot, connection.hello.attempt
     source.gateway, source.connection, source.quiet = connection.gateway, connection.number, False
-    if host in state.attested:
-        state.attested[host] = False
+    if host in state.operator.attested:
+        state.operator.attested[host] = False
     if state.map.retired.pop(host, None) or host not in facts.topology.hosts:
         facts.topology.locate(host)
     grant(facts, source)
@@ -192,8 +189,8 @@ def grant(facts: Facts, source: Source) -> None:
     connection = connection_of(state, source)
     source.session = source.sequence = source.baseline = 0
     if source.lapse:
-        source.lapse.past = bool(connection) and not state.ordered
-    if connection and state.ordered:
+        source.lapse.past = bool(connection) and not state.epoch.ordered
+    if connection and state.epoch.ordered:
         _begin_session(state, source, connection)
     facts.changed(source)
 
@@ -207,18 +204,18 @@ def regrant(facts: Facts, sources: Iterable[Source]) -> None:
                 facts.topology.touch_source(source)
             source.session = source.sequence = source.baseline = 0
             waiting.append(str(source.id))
-    facts.state.chores.append(Chore("grant", waiting))
+    facts.state.operator.chores.append(Chore("grant", waiting))
 
 
 def grant_waiting(facts: Facts, ids: list[str]) -> list[str]:
     """One that has connected again meanwhile has its session already."""
     state = facts.state
-    for source in map(state.sources.__getitem__, map(int, ids)):
+    for source in map(state.fleet.sources.__getitem__, map(int, ids)):
         if not source.gateway or source.session or source.blind:
             continue
         if source.lapse:
             facts.topology.touch_source(source)
-        _begin_session(state, source, state.gateways[source.gateway].connections[source.connection])
+        _begin_session(state, source, state.fleet.gateways[source.gateway].connections[source.connection])
         facts.notify(source.gateway, source.connection)
     return []
 
@@ -235,17 +232,17 @@ def _stop_waiting(facts: Facts, connection: Connection) -> None:
 
 
 def _forget(facts: Facts, connection: Connection, notice: Standing | None) -> None:
-    del facts.state.gateways[connection.gateway].connections[connection.number]
+    del facts.state.fleet.gateways[connection.gateway].connections[connection.number]
     if notice:
         facts.effects.gateways.setdefault(connection.gateway, {})[connection.number] = notice
 
 
 def close(facts: Facts, connection: Connection, notice: Standing | None = None) -> None:
-    if connection.number not in facts.state.gateways[connection.gateway].connections:
+    if connection.number not in facts.state.fleet.gateways[connection.gateway].connections:
         return
     _forget(facts, connection, notice)
     _stop_waiting(facts, connection)
-    if source := facts.state.sources.get(connection.source):
+    if source := facts.state.fleet.sources.get(connection.source):
         source.gateway, source.quiet = "", False
         grant(facts, source)
         _admit(facts, source.host)
@@ -258,13 +255,13 @@ def drop(facts: Facts, connection: Connection, why: str, barred: bool = False) -
 def set_quiet(facts: Facts, connection: Connection, quiet: bool) -> None:
     state = facts.state
     connection.quiet = quiet
-    if source := state.sources.get(connection.source):
+    if source := state.fleet.sources.get(connection.source):
         source.quiet = quiet
         if not quiet:
             source.resumed = source.called = state.index
-            if source.host in state.attested:
-                state.attested[source.host] = False
-            state.round_wanted = state.index
+            if source.host in state.operator.attested:
+                state.operator.attested[source.host] = False
+            state.fleet.round_wanted = state.index
         facts.changed(source)
     _admit(facts, connection.hello.host)
 
@@ -282,7 +279,7 @@ def end_session(facts: Facts, source: Source, message: Blinded | Declined) -> No
         source.lapse = Lapse("declined", f"{message.code[:40]} (it remembers {message.generation})")
         _hear_of(state, message.generation)
         if (not message.unproven or _may_lack_a_receipt(facts, source.host)) and _knows_better(state, source, message):
-            state.rolled_back = source.host
+            state.gaps.rolled_back = source.host
     else:
         return
     source.session = source.sequence = source.baseline = 0
@@ -291,29 +288,33 @@ def end_session(facts: Facts, source: Source, message: Blinded | Declined) -> No
 
 def begin_receipts(facts: Facts, secret: bytes) -> None:
     state = facts.state
-    if state.signed and not state.secret:
-        state.secret, state.receipts_from = secret, state.index
+    if state.epoch.signed and not state.epoch.secret:
+        state.epoch.secret, state.epoch.receipts_from = secret, state.index
         call(facts, None)
 
 
 def _may_lack_a_receipt(facts: Facts, host: str) -> bool:
     """It has not answered since the secret began. The store may be a copy from before that, with another secret."""
-    since = facts.state.receipts_from
+    since = facts.state.epoch.receipts_from
     return since > 0 and all(source.round < since for source in facts.topology.sources.get(host, ()))
 
 
 def _knows_better(state: State, source: Source, declined: Declined) -> bool:
     """It remembers more of this store than the store does, or has gone on from this generation to a later one."""
-    if declined.code == "continuity" and declined.generation == state.generation:
+    if declined.code == "continuity" and declined.generation == state.epoch.generation:
         return True
-    obeyed = source.obeys and source.last_report is not None and source.last_report.generation == state.generation
-    return bool(state.signed) and declined.generation > state.generation and (declined.code == "continuity" or obeyed)
+    obeyed = source.obeys and source.last_report is not None and source.last_report.generation == state.epoch.generation
+    return (
+        bool(state.epoch.signed)
+        and declined.generation > state.epoch.generation
+        and (declined.code == "continuity" or obeyed)
+    )
 
 
 def mark_overdue(facts: Facts, ids: list[int]) -> None:
     """One that has caught up since the leader looked is called again, and is back with its answer."""
     state = facts.state
-    for source in filter(None, map(state.sources.get, ids)):
+    for source in filter(None, map(state.fleet.sources.get, ids)):
         if source.gateway:
             source.overdue, source.called = True, state.index
             facts.changed(source)
@@ -322,7 +323,7 @@ def mark_overdue(facts: Facts, ids: list[int]) -> None:
 def answer(facts: Facts, sources: Iterable[Source], called: int) -> None:
     """They have scanned since this call, and the ledger holds all that they saw."""
     state, answered, host_of = facts.state, facts.topology.answered, facts.topology.host_of
-    of_everyone, counts = called <= state.round, state.reports_count
+    of_everyone, counts = called <= state.fleet.round, state.reports_count
     for source in sources:
         if source.baseline and source.session < called and (of_everyone or called <= source.called):
             if called > source.round:
@@ -346,11 +347,13 @@ def _widen_window(state: State, source: Source) -> None:
 
 def standing(state: State, connection: Connection) -> Standing:
     challenge = connection.challenge if connection.challenge > connection.proved else 0
-    source = state.sources.get(connection.source)
+    source = state.fleet.sources.get(connection.source)
     if not source or not source.session:
         return Standing(connection.number, challenge=challenge, quiet=connection.quiet)
     tasks = source.tasks
-    orders = [task.order for task in tasks if task.session == source.session] if tasks and not state.rolled_back else []
+    orders = (
+        [task.order for task in tasks if task.session == source.session] if tasks and not state.gaps.rolled_back else []
+    )
     return Standing(
         connection.number,
         source.session,
@@ -368,7 +371,7 @@ def standing(state: State, connection: Connection) -> Standing:
 def call(facts: Facts, hosts: list[str] | None) -> None:
     """Call a round, numbered by the current index, of these hosts or of everyone."""
     if hosts is None:
-        facts.state.round, facts.effects.everyone = facts.state.index, True
+        facts.state.fleet.round, facts.effects.everyone = facts.state.index, True
     for host in hosts or ():
         for source in facts.topology.sources.get(host, ()):
             source.called = facts.state.index

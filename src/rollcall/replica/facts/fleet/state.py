@@ -40,9 +40,6 @@ class Connection(msgspec.Struct, array_like=True):
     quiet: bool = False
     challenge: int = 0
     proved: int = 0
-    by_machine: bool = False  # As in `Opened`.
-    timed: bool = False  # Likewise,
-    wary: bool = False  # and so is this.
 
 
 class Gateway(msgspec.Struct):
@@ -174,10 +171,21 @@ class Map(msgspec.Struct):
     # By host of a roster: the switches that had stopped leading to it by then, and have not led to it since.
     pulled_before_roster: dict[str, list[str]] = {}
     excused: dict[str, int] = {}  # By host: when it was last attested, readmitted or retired. A seal may rest on that.
-    # Whether the two above are kept, a word on a rack leaves out who has left it, and a backup's holds outlast an older
-    # release. The first decision or call that says so turns it on, so that the log before it keeps its meaning.
-    wary: bool = False
 
     def listed(self, host: str) -> list[HostRow]:
         """Its rows in the lists that the operator gave, the best first."""
         return [each[host] for each in (self.roster_hosts, self.backup_hosts, self.observed_hosts) if host in each]
+
+
+class Fleet(msgspec.Struct):
+    """Who is connected, and the roll calls. A round's number is the index of the entry that called it."""
+
+    gateways: dict[str, Gateway] = {}
+    expired: dict[str, int] = {}  # Gateways whose lease has ended, and when. None of them is admitted again.
+    sources: dict[int, Source] = {}
+    last_source: int = 0
+    round: int = 0  # The last call of everyone.
+    round_wanted: int = 0  # The last baseline or return: no cover until everyone answers a later call.
+    seal_call: int = 0  # The last round that was called for a seal.
+    removed_index: int = 0  # When something last left a host.
+    changed_index: int = 0  # When any row last changed.

@@ -60,7 +60,7 @@ class Topology:
         self._hosts: dict[str, Host] = {}  # Those that are expected.
         self._racks: dict[str, dict[str, None]] = {}
         self._records: dict[str, Host] = {}
-        self.host_of: list[Host] = [Host("", 0)] * (max(state.sources, default=0) + 1)  # By source.
+        self.host_of: list[Host] = [Host("", 0)] * (max(state.fleet.sources, default=0) + 1)  # By source.
         self.places: list[Host] = []  # Every record, and by the same places:
         self.names: list[str] = []
         self.host_racks: list[str] = []
@@ -91,7 +91,7 @@ class Topology:
         # By a report's rows of subnets, packed: who reports each, and the registrars that they name.
         self._alike: dict[bytes, tuple[tuple[set[int], ...], tuple[str, ...]]] = {}
         self._empty_racks: tuple[str, ...] | None = None
-        for source in state.sources.values():
+        for source in state.fleet.sources.values():
             host = self.host_of[source.id] = self.record(source.host)
             if not source.retired:
                 self.sources.setdefault(source.host, host.sources).append(source)
@@ -109,7 +109,7 @@ class Topology:
         for rows in self.map.reported_subnets.values():
             for subnet, reporters in rows.items():
                 for reporter in list(reporters):
-                    self._report_subnet(state.sources[reporter], subnet)
+                    self._report_subnet(state.fleet.sources[reporter], subnet)
 
     @property
     def hosts(self) -> dict[str, Host]:
@@ -528,7 +528,7 @@ class Topology:
 
     def reporters(self, subnet: str) -> list[Source]:
         rows = self.map.reported_subnets.get(subnet, {})
-        return [self._state.sources[source] for source in sorted(set().union(*rows.values()))]
+        return [self._state.fleet.sources[source] for source in sorted(set().union(*rows.values()))]
 
     def empty_racks(self) -> tuple[str, ...]:
         """Racks that a subnet reaches, but in which no agent is known."""

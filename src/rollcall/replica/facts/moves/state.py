@@ -2,6 +2,8 @@
 
 import msgspec
 
+from rollcall.model.tables import Key
+
 
 class Stay(msgspec.Struct, array_like=True, gc=False):
     """A time that a VM, or a port with no VM, has spent on one host."""
@@ -19,7 +21,6 @@ class Stay(msgspec.Struct, array_like=True, gc=False):
     destination: str = ""
     came: int = 0  # The report with this index showed that it had come, or had been started. 0: not recorded.
     came_after: int = 0  # That was after the call with this index. If it ended midway: its migration began after it.
-    wary: bool = False  # It ended midway, and only a stay in which the VM has run can be its arrival.
     in_a_loss: bool = False  # A lost history may have been told of a migration. After a restore, it ended midway.
     dormant: bool = False  # Since `migrating-in` it has only been `stopped`, as an aborted migration's copy may be.
 
@@ -27,3 +28,10 @@ class Stay(msgspec.Struct, array_like=True, gc=False):
 class Itinerary(msgspec.Struct, array_like=True):
     stays: list[Stay] = []  # Each host's are in order.
     marks: list[str] = []  # Of the passages that they come from, so that a repeat does not count twice.
+
+
+class Moves(msgspec.Struct):
+    itineraries: dict[str, dict[str, Itinerary]] = msgspec.field(default_factory=lambda: {"vms": {}, "ports": {}})
+    bygone: dict[tuple[str, str], None] = {}  # Itineraries whose rows history has dropped, oldest first.
+    vanished: dict[str, int] = {}  # By subnet: when one of its addresses last left a host. It may be on another.
+    own_exports: dict[Key, int] = {}  # By volume and client: when the provision that made it was asked for.

@@ -33,7 +33,7 @@ def take_passages(facts: Facts, source: Source, saved: SavedReport) -> set[Trave
     heard = max(names.index(last) + 1 if last in names else 0 for last in (source.last_passage, source.last_numbered))
     news = set()
     for passage, mark in zip(passages[heard:], marks[heard:], strict=True):
-        itinerary, mark = facts.state.itineraries[passage.table].get(passage.id), f"{source.host} {mark}"
+        itinerary, mark = facts.state.moves.itineraries[passage.table].get(passage.id), f"{source.host} {mark}"
         if not (itinerary and mark in itinerary.marks):
             if passage.found and (passage.table, passage.id) not in news:
                 _infer_arrival(facts, source, saved, passage)
@@ -77,10 +77,10 @@ def take_untold(
             elif saved.displaces and not why and _has_stopped(power, after.get(thing)):
                 saved.displaces.stopped[thing] = power or ""
             may_have_left = thing not in after or _has_stopped(power, after[thing])
-            cold = state.cold if state.rolled_back else state.cold_before_advance
+            cold = state.gaps.cold if state.gaps.rolled_back else state.gaps.cold_before_advance
             is_lost = not why and may_have_left and _spans_a_loss(facts, source, cold)
             _follow_untold(facts, source, saved, Passage(*thing, power, after.get(thing), why, midway=is_lost))
-            if not (why or is_lost) and may_have_left and _spans_a_loss(facts, source, state.cold):
+            if not (why or is_lost) and may_have_left and _spans_a_loss(facts, source, state.gaps.cold):
                 for stay in flights.stays_of(state, *thing):  # Another agent may yet object.
                     stay.in_a_loss |= (stay.host, stay.left, stay.why) == (source.host, saved.origin.log_index, "")
 
@@ -88,17 +88,17 @@ def take_untold(
 def note_loss(facts: Facts) -> None:
     """A cold start that not every agent has vouched for was a restore, or nobody can now prove that it was. Some
     hosts may have reported before, and one with an old or empty disk would not have objected."""
-    for table, itineraries in facts.state.itineraries.items():
+    for table, itineraries in facts.state.moves.itineraries.items():
         for name, itinerary in itineraries.items():
             for stay in itinerary.stays:
                 if stay.in_a_loss and not stay.why and stay.left:
-                    stay.why, stay.wary, stay.came_after = flights.MIDWAY, True, stay.after
+                    stay.why, stay.came_after = flights.MIDWAY, stay.after
                     facts.claims.touch(table, (name,))
 
 
 def note_no_loss(facts: Facts) -> None:
     """Every agent has vouched for the history so far, so a later loss casts no doubt on what has vanished by now."""
-    for itineraries in facts.state.itineraries.values():
+    for itineraries in facts.state.moves.itineraries.values():
         for itinerary in itineraries.values():
             for stay in itinerary.stays:
                 stay.in_a_loss &= bool(stay.why)
@@ -107,11 +107,10 @@ def note_no_loss(facts: Facts) -> None:
 def _spans_a_loss(facts: Facts, source: Source, cold: int) -> bool:
     """This is its first report since what may have been a restore. An agent forgets a departure once it is saved, so
     only the lost history may have had the cause. If a destination has each VM first, a roll call finds it anyway."""
-    state, last = facts.state, source.last_report
+    last = source.last_report
     if not (last and last.generation and last.log_index < cold):
         return False
-    is_wary = state.gateways[source.gateway].connections[source.connection].wary
-    return is_wary and "overlap" not in _about(facts, source, "migrations")
+    return "overlap" not in _about(facts, source, "migrations")
 
 
 def _has_stopped(before: str | None, after: str | None) -> bool:
@@ -151,7 +150,7 @@ def settle(facts: Facts, source: Source, saved: SavedReport, resumed: dict[Trave
 
 def _go_on(facts: Facts, thing: Traveller, stay: Stay) -> None:
     """Makes it its host's one open stay."""
-    itinerary = facts.state.itineraries[thing[0]].setdefault(thing[1], Itinerary())
+    itinerary = facts.state.moves.itineraries[thing[0]].setdefault(thing[1], Itinerary())
     itinerary.stays = [*(other for other in itinerary.stays if other.left or other.host != stay.host), stay]
     facts.claims.touch(thing[0], thing[1:])
 
@@ -165,7 +164,7 @@ def _doubt_definition(facts: Facts, host: str, passage: Passage) -> None:
             continue
         if passage.after is None and passage.why != "migrated":
             record.travellers[thing] = power
-            itinerary = facts.state.itineraries[passage.table].setdefault(passage.id, Itinerary())
+            itinerary = facts.state.moves.itineraries[passage.table].setdefault(passage.id, Itinerary())
             first = next((stay for stay in itinerary.stays if (stay.host, stay.left) == (host, record.index)), None)
             if not first:
                 itinerary.stays.insert(0, first := Stay(host, landed=True, ran=True, left=record.index))
@@ -175,13 +174,12 @@ def _doubt_definition(facts: Facts, host: str, passage: Passage) -> None:
 def _follow(facts: Facts, source: Source, saved: SavedReport, passage: Passage, mark: str) -> None:
     if facts.state.map.displaced:
         _doubt_definition(facts, source.host, passage)
-    itineraries, before, after = facts.state.itineraries[passage.table], passage.before, passage.after
+    itineraries, before, after = facts.state.moves.itineraries[passage.table], passage.before, passage.after
     itinerary = itineraries.get(passage.id) or Itinerary()
     stays = itinerary.stays
     stay = next((stay for stay in stays if stay.host == source.host and not stay.left), None)
     arriving = before in (None, "migrating-in")
     is_aborted = bool(stay and mark and before == "migrating-in" and not (stay.landed or passage.why or passage.midway))
-    connection = facts.state.gateways[source.gateway].connections[source.connection]
     if stay:
         stays.remove(stay)
     elif after is not None and not arriving:
@@ -190,21 +188,20 @@ def _follow(facts: Facts, source: Source, saved: SavedReport, passage: Passage, 
         stay = Stay(source.host, seen=arriving, aliases=tuple(passage.aliases or _about(facts, source, "aliases")))
     powers = {before, after} - {None, "migrating-in"}
     stay.landed |= bool(powers) or passage.why == "migrated"
-    stay.dormant |= connection.wary and before == "migrating-in" and not stay.ran
+    stay.dormant |= before == "migrating-in" and not stay.ran
     stay.dormant &= powers <= {"stopped"}
     stay.ran |= bool(powers - {"stopped"}) or before == "migrating-in"
     if after is None:
         stay.left, stay.after = saved.origin.log_index, saved.origin.after
         stay.why = flights.MIDWAY if passage.midway else passage.why
-        stay.wary, stay.in_a_loss = passage.midway and connection.wary, passage.midway and not mark
+        stay.in_a_loss = passage.midway and not mark
         stay.left_by, stay.destination = passage.migration, passage.destination
-        if is_aborted and connection.by_machine:
+        if is_aborted:
             stay.why = flights.ABORTED
     elif arriving:
         stay.came_by = passage.migration or stay.came_by
-    if connection.timed:
-        _note_beginning(facts, source, saved, passage, stay)
-    is_retold = connection.timed and _is_retold(facts, source, saved, passage)
+    _note_beginning(facts, source, saved, passage, stay)
+    is_retold = _is_retold(facts, source, saved, passage)
     if not (is_retold or any(_is_same_flight(stay, other) for other in stays)):
         stays.append(stay)
     if stay.why == "migrated" and stay.destination:
@@ -290,9 +287,9 @@ def take_returns(facts: Facts, source: Source, saved: SavedReport, removed: Tabl
 def has_reported(facts: Facts, retired_host: str) -> bool:
     """If so, its own report had taken the place of what the backup says of it."""
     state, topology = facts.state, facts.topology
-    if _reported.get(topology, (-1,))[0] != state.written_off:
-        hosts = {source.host for source in state.sources.values() if source.retired and source.last_report}
-        _reported[topology] = state.written_off, hosts
+    if _reported.get(topology, (-1,))[0] != state.operator.written_off:
+        hosts = {source.host for source in state.fleet.sources.values() if source.retired and source.last_report}
+        _reported[topology] = state.operator.written_off, hosts
     return retired_host in _reported[topology][1]
 
 
@@ -308,7 +305,7 @@ def retired_holders(facts: Facts, vm: str) -> dict[str, int]:
 
 def note_retirement(facts: Facts, vms: set[str]) -> None:
     """Of hosts that held these, by their own word or the backup's."""
-    itineraries = facts.state.itineraries["vms"]
+    itineraries = facts.state.moves.itineraries["vms"]
     for vm in sorted(vms & itineraries.keys()):
         if any(map(flights.is_counted, stays := itineraries[vm].stays)) and _add_losses(facts, vm, stays):
             facts.claims.touch("vms", (vm,))
@@ -326,7 +323,7 @@ def _is_all_told(facts: Facts, stays: list[Stay]) -> bool:
     ended may be the arrival for a departure that some host has yet to tell."""
     if sum(not stay.left for stay in stays) != 1:
         return False
-    heard, served = facts.state.proofs.get("vms", NO_PROOF).round, dict(_order(stays).arrivals)
+    heard, served = facts.state.evidence.proofs.get("vms", NO_PROOF).round, dict(_order(stays).arrivals)
     return not any(stay.seen and stay.left > heard and place not in served for place, stay in enumerate(stays))
 
 

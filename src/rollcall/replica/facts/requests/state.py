@@ -1,18 +1,43 @@
 """What is stored of requests for VMs."""
 
+from enum import Enum
+
 import msgspec
 
 from rollcall.model.protocol.agent import Order
 from rollcall.model.requests import Provision
+from rollcall.model.views import Problem
+
+
+class Phase(Enum):
+    """Where a job stands. In the last three it is in *doubt*: no order is in flight, and its reservation stands."""
+
+    WAITING = "waiting"  # For the planner. It has no orders, and holds nothing.
+    ORDERED = "ordered"  # It holds a host and an address, and the first of its orders is in flight.
+    UNHEARD = "unheard"  # A create may have been forgotten. A roll call of every hypervisor can show that none ran.
+    UNCERTAIN = "uncertain"  # A create may have made part of a VM.
+    RESTORED = "restored"  # A history that the store has lost may have carried it out.
+
+
+_DOUBTS = {Phase.UNHEARD, Phase.UNCERTAIN, Phase.RESTORED}
+# A job can also end in any phase, with its outcome. One that may have made a VM leaves its phase in no other way.
+TRANSITIONS: dict[Phase, set[Phase]] = {
+    Phase.WAITING: {Phase.WAITING, Phase.ORDERED, *_DOUBTS},
+    Phase.ORDERED: {Phase.WAITING, *_DOUBTS},
+    Phase.UNHEARD: {Phase.WAITING, Phase.ORDERED},
+    Phase.UNCERTAIN: set(),
+    Phase.RESTORED: set(),
+}
 
 
 class Job(msgspec.Struct):
-    """A VM being provisioned. With no `orders` it waits for the planner, and no command of it is in flight."""
+    """A VM being provisioned."""
 
     request: Provision
     ids: list[str]  # Every request that waits for it.
     asked: int
     generation: int
+    phase: Phase = Phase.WAITING
     tries: int = 0
     host: str = ""
     ip: str = ""
@@ -24,15 +49,22 @@ class Job(msgspec.Struct):
     volume_ids: list[str] = []  # Every id of its volume.
     who: str = ""  # The first caller.
     left: list[str] = []  # Its bindings and exports, in words.
-    doubt: str = ""  # Why nobody knows whether it made its VM. No order of it is then in flight.
+    doubt: str = ""  # Why it is in doubt, for people to read.
     revived: bool = False  # It was open at a cold start, so a history that is lost may have carried it out.
     create_unheard: bool = False  # A create was sent, of which its agent had no record. An old disk has none either.
     revived_in: int = 0  # The generation at the first cold start at which it was open.
     rolled_back: bool = False  # It was revived in a store that then proved to be rolled back.
     had_leave: bool = False  # An agent has been let begin its create.
-    wary: bool = False  # It allows for another request with its VM id in a lost history. Not in a log of 0.4.0.
     met_a_vm: bool = False  # A VM with its id had been reported when it was asked. History may drop that row since.
-    heedful: bool = False  # It allows for a loss from before it was asked. Unset only in logs from before that rule.
+
+    @property
+    def in_doubt(self) -> bool:
+        return self.phase in _DOUBTS
+
+    def enter(self, phase: Phase, doubt: str = "") -> None:
+        if phase not in TRANSITIONS[self.phase]:
+            raise RuntimeError(f"the job for VM {self.request.vm} cannot go from {self.phase} to {phase}")
+        self.phase, self.doubt = phase, doubt
 
 
 class Choice(msgspec.Struct, array_like=True):
@@ -50,4 +82,19 @@ class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
     proof: str
     by_request: bool = False  # Its requests' ids are in `created_terms`. Versions before 0.4.0 kept none.
     after_a_loss: bool = False  # A lost history may have made it, and for another request.
-    index: int = 0  # Of the entry that concluded it. 0 unless its job was `heedful`.
+    index: int = 0  # Of the entry that concluded it. 0 if a release before 0.4.0 made it.
+
+
+class Requests(msgspec.Struct):
+    jobs: dict[str, Job] = {}  # By VM.
+    choices: dict[str, Choice] = {}  # By VM, for jobs that have had no try yet.
+    created: dict[str, Created] = {}  # By VM.
+    refused: dict[str, Problem] = {}  # By request id.
+    # A digest of each request id's first terms: of those under way, of those that made a VM, and of `refused`.
+    open_terms: dict[str, bytes] = {}
+    created_terms: dict[str, bytes] = {}
+    refused_terms: dict[str, bytes] = {}
+    spent_ids: dict[int, bytes] = {}  # Six bytes for each id that is no longer kept. See `terms`.
+    # By VM id and address: when a request that has made nothing first ordered that binding, since what may have been a
+    # restore.
+    own_bindings: dict[str, dict[str, int]] = {}

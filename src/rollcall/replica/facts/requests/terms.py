@@ -20,26 +20,31 @@ def digest(request: Provision | Decision) -> bytes:
 
 def is_reused(state: State, request: Provision | Decision) -> bool:
     if isinstance(request, Decision):
-        first = state.decided_terms.get(request.id)
+        first = state.operator.decided_terms.get(request.id)
     else:
         id = request.request
-        refused = None if predates_refusal(state, request) else state.refused_terms.get(id)
-        first = state.open_terms.get(id) or state.created_terms.get(id) or refused
+        refused = None if predates_refusal(state, request) else state.requests.refused_terms.get(id)
+        first = state.requests.open_terms.get(id) or state.requests.created_terms.get(id) or refused
     return first is not None and first != digest(request)
 
 
 def predates_refusal(state: State, request: Provision) -> bool:
     """These terms made their VM under a release that kept no request ids. Other terms under this id came later."""
-    made, refused = state.created.get(request.vm), state.refused_terms.get(request.request)
+    made, refused = state.requests.created.get(request.vm), state.requests.refused_terms.get(request.request)
     return bool(made and refused and not made.by_request and refused != made.terms == digest(request))
 
 
 def made_without_ids(state: State, request: Provision) -> list[tuple[str, Created]]:
     """The VMs that an unknown id may have made, under a release that kept no request ids. They are the oldest."""
     id = request.request
-    if id in state.open_terms or id in state.created_terms or id in state.refused or request.vm in state.created:
+    if (
+        id in state.requests.open_terms
+        or id in state.requests.created_terms
+        or id in state.requests.refused
+        or request.vm in state.requests.created
+    ):
         return []
-    return list(takewhile(lambda each: not each[1].by_request, state.created.items()))
+    return list(takewhile(lambda each: not each[1].by_request, state.requests.created.items()))
 
 
 def check_unlike(request: Provision, earlier: Iterable[tuple[str, Created]]) -> None:
@@ -62,12 +67,12 @@ def _mark(id: str, kind: int) -> tuple[int, bytes]:
 
 def _spend(state: State, id: str, kind: int) -> None:
     bucket, mark = _mark(id, kind)
-    state.spent_ids[bucket] = state.spent_ids.get(bucket, b"") + mark
+    state.requests.spent_ids[bucket] = state.requests.spent_ids.get(bucket, b"") + mark
 
 
 def _is_spent(state: State, id: str, kind: int) -> bool:
     bucket, mark = _mark(id, kind)
-    return mark in state.spent_ids.get(bucket, b"")
+    return mark in state.requests.spent_ids.get(bucket, b"")
 
 
 def spend_vm_id(state: State, vm: str) -> None:
@@ -89,20 +94,22 @@ def note_departure(state: State, name: str) -> bool:
 def keep(state: State, memory: dict[str, bytes], id: str, terms: bytes, limit: int) -> None:
     """An id whose terms make room leaves a mark for good, so that a late repeat never counts as new."""
     for old in remember(memory, id, terms, limit):
-        _spend(state, old, memory is state.decided_terms)
+        _spend(state, old, memory is state.operator.decided_terms)
 
 
 def is_forgotten(state: State, request: Provision | Decision) -> bool:
     """It has had its outcome, which is no longer kept."""
     if isinstance(request, Decision):
-        id, is_known = request.id, request.id in state.decided_terms
-        if id in state.decided or any(chore.id == id for chore in state.chores):
+        id, is_known = request.id, request.id in state.operator.decided_terms
+        if id in state.operator.decided or any(chore.id == id for chore in state.operator.chores):
             return False
     else:
         id = request.request
-        if id in state.open_terms or id in state.refused:
+        if id in state.requests.open_terms or id in state.requests.refused:
             return False
-        is_known = id in state.refused_terms or (id in state.created_terms and request.vm not in state.created)
+        is_known = id in state.requests.refused_terms or (
+            id in state.requests.created_terms and request.vm not in state.requests.created
+        )
     return is_known or _is_spent(state, id, isinstance(request, Decision))
 
 

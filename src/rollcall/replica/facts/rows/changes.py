@@ -32,13 +32,13 @@ class _Endings(dict[str, Ending]):
 
 
 def change_rows(facts: Facts, saved: SavedReport) -> None:
-    source, report = facts.state.sources[saved.origin.source], saved.report
+    source, report = facts.state.fleet.sources[saved.origin.source], saved.report
     known = facts.claims.length("ips")
     _change_rows(facts, saved)
     if facts.topology.registrars and not saved.origin.first:
         ports = blocks.decode([*report.removed, *report.added], ("ports",)).get("ports", ())
         cards.changed(facts.claims, source, {row[0] for row in ports}, known)
-    if source.tasks or (facts.state.own_exports and report.removed):
+    if source.tasks or (facts.state.moves.own_exports and report.removed):
         _note_own_exports(facts, source, saved)
     facts.claims.recast_guests(source)
     if facts.claims.may_bind(source):
@@ -54,15 +54,15 @@ def _note_own_exports(facts: Facts, source: Source, saved: SavedReport) -> None:
         for packed in (report.removed, report.added)
     )
     for key in gone.keys() - new.keys():
-        state.own_exports.pop(key, None)
+        state.moves.own_exports.pop(key, None)
     for task in source.tasks:
         if task.vm and task.order.action == "export":
-            job = state.jobs[task.vm]
+            job = state.requests.jobs[task.vm]
             for volume, client in (key for key in new if key not in gone and key[0] in job.volume_ids):
                 own = claims.names.own("attachments", (volume,))
                 was_used = claims.find("attachments", own) or facts.backup.find("attachments", own)
                 if was_used and facts.topology.hosts_named(client) == [job.host]:
-                    state.own_exports[volume, client] = job.asked
+                    state.moves.own_exports[volume, client] = job.asked
 
 
 def _end_guests_claims(facts: Facts, source: Source, saved: SavedReport) -> None:
@@ -84,8 +84,8 @@ def _end_guests_claims(facts: Facts, source: Source, saved: SavedReport) -> None
 
 def _change_rows(facts: Facts, saved: SavedReport) -> None:
     claims, state, report, origin = facts.claims, facts.state, saved.report, saved.origin
-    source, index = state.sources[origin.source], origin.log_index
-    state.changed_index = state.index
+    source, index = state.fleet.sources[origin.source], origin.log_index
+    state.fleet.changed_index = state.index
     travelled = stays.take_passages(facts, source, saved) if report.passages else set()
     if origin.first and not report.departures:  # Nearly every report of a rebuild.
         return claims.add(report.added, origin)
@@ -100,7 +100,9 @@ def _change_rows(facts: Facts, saved: SavedReport) -> None:
     )
     was_registrar = {subnet: facts.topology.binds(source.id, subnet) for subnet in subnets}
 
-    ending = _Endings(Ending(index, "", origin.after, origin.at, state.proofs.get("vms", NO_PROOF).round)).__getitem__
+    ending = _Endings(
+        Ending(index, "", origin.after, origin.at, state.evidence.proofs.get("vms", NO_PROOF).round)
+    ).__getitem__
     causes = {(table, row): why for why, tables in departures for table, rows in tables.items() for row in rows}
     any_left = removals.end_rows(claims, source, removed, arrivals, causes, ending)
     thinned = [row[0] for tables in (removed, *(left for _, left in departures)) for row in tables.get("ips", ())]
@@ -112,9 +114,9 @@ def _change_rows(facts: Facts, saved: SavedReport) -> None:
     claims.add(report.added, origin)
     for subnet in dict.fromkeys(thinned):
         if not facts.topology.binds(source.id, subnet):
-            state.vanished[subnet], any_left = max(state.vanished.get(subnet, 0), index), True
+            state.moves.vanished[subnet], any_left = max(state.moves.vanished.get(subnet, 0), index), True
     if any_left:
-        state.removed_index = max(state.removed_index, index)
+        state.fleet.removed_index = max(state.fleet.removed_index, index)
     if saved.displaces:
         if lacking := _volumes_lacking(removed, arrivals, causes):
             saved.displaces.volumes = sorted(lacking)
@@ -147,7 +149,7 @@ def _change_rows(facts: Facts, saved: SavedReport) -> None:
             # What only the machine remembers may be older than any call, and than rows that history has dropped.
             ended = ending(cause) if departure.version else replace(ending(cause), after=0)
             claims.add_history(departure.blocks, origin, ended, only=passed)
-            state.removed_index = max(state.removed_index, index)
+            state.fleet.removed_index = max(state.fleet.removed_index, index)
     repeated.difference_update(travellers(removed), travellers(arrivals))
     stays.take_untold(facts, source, saved, left, arrivals, travelled | repeated)
     stays.take_returns(facts, source, saved, removed, travellers(arrivals))

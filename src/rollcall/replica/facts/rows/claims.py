@@ -101,7 +101,7 @@ class Claims(Reported):
         parcel = expected.popleft() if expected else self._intake.expect(blocks)
         lot, source, revealer = (
             parcel.lot or self._intake.wait(parcel),
-            self._state.sources[origin.source],
+            self._state.fleet.sources[origin.source],
             self._revealer,
         )
         facts = summary.decode(lot.summary(parcel.number))

@@ -44,7 +44,7 @@ def remember(claims: Reported, table: str, rows: list[Claim]) -> None:
 def thin(facts: Facts, most: int) -> None:
     """Whatever is no longer remembered by name counts as if it were any resource."""
     notes = facts.claims.notes
-    floor = facts.state.proofs.get("ips", NO_PROOF).round - 1  # Every host has answered a call since.
+    floor = facts.state.evidence.proofs.get("ips", NO_PROOF).round - 1  # Every host has answered a call since.
     if len(notes.dropped) > most:
         floor = max(floor, sorted(notes.dropped.values())[-most - 1])
     notes.dropped_floor = max(notes.dropped_floor, min(floor, notes.dropped_to))

@@ -47,10 +47,6 @@ class Notes(msgspec.Struct):
     dropped_floor: int = 0  # No other resource lost a claim that ended after this index,
     dropped_to: int = 0  # and none at all one that ended after this.
     outdated: dict[str, dict[Key, int]] = {}  # Those told of again, by a row not known to be newer than that.
-    # Whether what a row leaves out, a host or a subnet's network, is sought in other rows. The first entry that says so
-    # turns it on, so that the log before it keeps its meaning.
-    thorough: bool = False
-    across: bool = False  # Likewise: whether each `unbind` is put to `unbinding`, and a `detach` to its volume's node.
 
 
 class Reported:
@@ -77,7 +73,7 @@ class Reported:
         return self._find(table, key)
 
     def _find(self, table: str, key: Key, by_parent: bool = False) -> list[Claim]:
-        sources, ending, typed = self._state.sources, self.notes.endings[table].get, TYPED[table]
+        sources, ending, typed = self._state.fleet.sources, self.notes.endings[table].get, TYPED[table]
         return [
             Claim(number, typed(row), sources[source], _ROLE_NAMES[role], ending(number))
             for number, row, source, role in self.columns.look_up(table, key, by_parent)
@@ -113,7 +109,7 @@ class Reported:
     @claims_by_table
     def at(self, table: str, numbers: Iterable[int]) -> list[Claim]:
         """Forgotten rows are left out."""
-        status, endings, sources = self.status[table].cells, self.notes.endings[table], self._state.sources
+        status, endings, sources = self.status[table].cells, self.notes.endings[table], self._state.fleet.sources
         source, role, cast = self.source[table].cells, self.role.cells, table == "ips"
         kept = [number for number in numbers if status[number] != FORGOTTEN]
         return [

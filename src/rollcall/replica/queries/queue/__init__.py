@@ -16,7 +16,7 @@ _TROUBLES = ("conflict:", "moving:", "like:")  # How the ids of conflicts, moves
 
 
 def _lines(world: World, *, grouped: bool, like: str = "", id: str = "") -> list[Line]:
-    if not world.state.ordered:
+    if not world.state.epoch.ordered:
         return []
     everything = Scopes(world, names=1 << 30).all()
     scopes = {scope.scope: scope for scope in everything if scope.state != "complete"}

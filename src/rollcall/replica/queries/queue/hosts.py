@@ -58,7 +58,7 @@ _HOST_ADVICE = {
 
 def store_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
     state = world.state
-    if state.rolled_back:
+    if state.gaps.rolled_back:
         title = "The store was rolled back, and provisions nothing"
         item = make_item("rolled-back", "", title, [verdicts.why_not_counting(world)], [command("epoch", "advance")])
         yield blocking(item, list(scopes.values()))
@@ -115,7 +115,7 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
         cabled = next((known.rack for switch in switches if (known := world.topology.hosts.get(switch))), "")
         return view.status, view.rack or cabled
     if view.status == "declined":
-        return None if world.state.rolled_back else ("declined", "")
+        return None if world.state.gaps.rolled_back else ("declined", "")
     if view.attested:
         return "returned", view.rack
     source = world.topology.agent(view.host)
@@ -123,7 +123,7 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
         return "displaced", view.host
     if source and source.reachable and source.unfit:
         return "unfit", ""
-    if source and source.reachable and world.state.signed and (source.legacy or not source.obeys):
+    if source and source.reachable and world.state.epoch.signed and (source.legacy or not source.obeys):
         return "legacy" if source.legacy else "stale-generation", ""
     return ("unsure", "") if view.host in world.topology.unsure and source and source.reachable else None
 
@@ -146,7 +146,7 @@ def host_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem
         advice = "attested" if cause_name == "silent" and all(view.attested for view in views) else cause_name
         items.append(item)
         advices[item.id] = _HOST_ADVICE[advice]
-        if not world.state.roster and advice in ("silent", "blind") and _is_lone_switch(world, views):
+        if not world.state.operator.roster and advice in ("silent", "blind") and _is_lone_switch(world, views):
             advices[item.id] = [*advices[item.id], _SILENT_SWITCH]
     for rack in world.topology.empty_racks():
         title = f"A subnet reaches rack {rack}, but no agent is known there"

@@ -15,7 +15,7 @@ _ADVICE = [
 
 
 def provision_items(world: World) -> Iterator[QueueItem]:
-    if not (doubted := [job for job in world.state.jobs.values() if job.doubt]):
+    if not (doubted := [job for job in world.state.requests.jobs.values() if job.in_doubt]):
         return
     named = [job.request.vm for job in doubted[:3]]
     evidence = [f"VM {job.request.vm}: {job.doubt}." for job in doubted[:3]] + _ADVICE

@@ -15,7 +15,7 @@ _ORPHAN_ADVICE = [
 def subnet_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
     orphans: dict[str, list[str]] = {}
     for subnet in filter(None, map(world.topology.subnet, world.topology.subnet_names())):
-        if subnet.registrar in world.state.map.retired and subnet.name not in world.state.sealed:
+        if subnet.registrar in world.state.map.retired and subnet.name not in world.state.operator.sealed:
             orphans.setdefault(subnet.registrar, []).append(subnet.name)
         if subnet.contradicted:
             rows = sorted(world.state.map.reported_subnets[subnet.name])

@@ -94,7 +94,7 @@ class Troubles:
 
     def _group(self, like: Like, causes: list[Cause]) -> QueueItem:
         title, rules = conflicts.CLASSES[like]
-        rules = tuple(rule for rule in rules if self._world.state.backup or rule not in ("backup", "other"))
+        rules = tuple(rule for rule in rules if self._world.state.backup.id or rule not in ("backup", "other"))
         rules = tuple(rule for rule in rules if plans.can_keep(self._world, self._steps, causes, rule))
         evidence = [f"Such as: {self._item(cause).title}." for cause in causes[:3]]
         commands = [command("queue", "--like", like)]

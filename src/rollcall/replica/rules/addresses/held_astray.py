@@ -28,8 +28,6 @@ class HeldAstray:
     def find(self, networks: Iterable[str], ip: str) -> list[Claim[IpRow]]:
         """Ended ones too. It is exact, although what is kept only grows: replicas ask at different times."""
         claims, found = self._claims, list[Claim]()
-        if not claims.notes.across:
-            return found
         self._refresh()
         for network in filter(None, networks):
             if names := self._strays_on(network):

@@ -87,7 +87,7 @@ class Spaces:
         names, changed = claims.redescribed, set[str]()
         if self._numbering != claims.numbering:
             self._numbering, self._basis = claims.numbering, None
-        basis = state.backup, state.backup_index, bool(state.backup_missing)
+        basis = state.backup.id, state.backup.index, bool(state.backup.missing)
         stated = {name: self._stated(name) for name in names}
         if basis != self._basis or (None in stated.values() and any(not stated[n] for n in names if n in self._rows)):
             if basis != self._basis:
@@ -169,7 +169,7 @@ class Spaces:
         return changed
 
     def _strays_on(self, network: str) -> list[tuple[str, int]]:
-        if self._state.backup_missing:  # It describes most subnets, and its last part pairs them all again.
+        if self._state.backup.missing:  # It describes most subnets, and its last part pairs them all again.
             return []
         return [each for each in self._placed.get(network, ()) if each[0] not in self._on.get(network, ())]
 
@@ -275,7 +275,7 @@ class Spaces:
 
     def networks(self, subnet: Subnet) -> tuple[str, ...]:
         """The one that its row states, or else those that its ports and its other rows show. With none, it is any."""
-        if subnet.row.network or not self._claims.notes.thorough:
+        if subnet.row.network:
             return (subnet.row.network,)
         return self._shown_networks(subnet.name, ranges.version(subnet.row.cidr))
 
@@ -288,8 +288,7 @@ class Spaces:
 
     def neighbours(self, subnet: Subnet) -> list[Neighbour]:
         """The subnets that overlap this one on its network. One that nobody describes may have any range."""
-        found = self._by_claims(subnet)
-        return self._with_witnesses(subnet, found) if self._claims.notes.across else found
+        return self._with_witnesses(subnet, self._by_claims(subnet))
 
     def _with_witnesses(self, subnet: Subnet, found: list[Neighbour]) -> list[Neighbour]:
         """Adds those that do not state its network, but under which a port on it holds an address."""
@@ -315,11 +314,9 @@ class Spaces:
         return [found[name] for name in sorted(found)]
 
     def possible_neighbours(self, subnet: Subnet, sample: Sample | None = None, ip: str = "") -> list[Neighbour]:
-        """Also those that may be neighbours, since one of the two states no network. Stored logs were written
-        without them, so `apply` asks only for a `heedful` job. Thousands may have one range, so whoever asks for each
-        subnet takes a `sample`."""
-        found = self._with_witnesses(subnet, self._by_claims(subnet))
-        found = [each for each in found if not ip or ranges.holds(each.spans, ip)]
+        """Also those that may be neighbours, since one of the two states no network. Thousands may have one range,
+        so whoever asks for each subnet takes a `sample`."""
+        found = [each for each in self.neighbours(subnet) if not ip or ranges.holds(each.spans, ip)]
         if not (self._loose and subnet.name and self._index_ranges()):
             return found
         others: dict[str, Extent] = {}
@@ -518,8 +515,6 @@ class Spaces:
         """Also of a subnet that shares its network, or may, although one of the two does not state that."""
         if self.is_gateway((subnet.name, ip)):
             return True
-        if not self._claims.notes.thorough:
-            return False
         ours = set(self.networks(subnet))
         for name in self._loose if subnet.row.network else self.mates(subnet):
             if ip in self.gateways(name) and (other := self._topology.subnet(name)):

@@ -111,7 +111,7 @@ class Batch:
         found |= rows.any(naming & (holder >= 0) & (parents != parents[holder]))
         left = np.flatnonzero(rows.claim & ~rows.current & (holder >= 0) & (sources != sources[holder]))
         endings = map(claims.notes.endings[table].__getitem__, rows.rows[left].tolist())
-        holders = map(self._state.sources.__getitem__, sources[holder[left]].tolist())
+        holders = map(self._state.fleet.sources.__getitem__, sources[holder[left]].tolist())
         ended = np.fromiter(map(attrgetter("log_index"), endings), np.int64, len(left))
         return found | rows.any(left[ended > np.fromiter(map(attrgetter("round"), holders), np.int64, len(left))])
 

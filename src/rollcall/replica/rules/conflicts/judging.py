@@ -65,7 +65,7 @@ class Judging:
             claims.calmed_addresses.clear()
         for table, keys in claims.calmed.items():
             if keys:
-                travellers = self._state.itineraries.get(table, ())
+                travellers = self._state.moves.itineraries.get(table, ())
                 claims.touched[table].update(troubles.noted(table, keys), (key for key in keys if key[0] in travellers))
                 keys.clear()
         self._let_go()
@@ -78,7 +78,7 @@ class Judging:
     def _find_answered(self) -> None:
         awaited = self._troubles.awaited
         for number, names in list(awaited.items()):
-            source = self._state.sources[number]
+            source = self._state.fleet.sources[number]
             if source.round == self._rounds.get(number) and not source.retired:
                 continue
             self._rounds[number] = source.round
@@ -208,7 +208,7 @@ class Judging:
 
     def _sort(self, table: str, keys: set[Key]) -> tuple[list[list[Key]], set[Key]]:
         """Those that need judging: in kinds, and those that are like no other."""
-        travellers = self._state.itineraries["ports"]
+        travellers = self._state.moves.itineraries["ports"]
         alone = self._spaces.may_have_rivals(keys) if table == "ips" else {key for key in keys if key[0] in travellers}
         batch = batches.Batch(self._state, self._claims, table, list(keys - alone if alone else keys))
         kinds, others = batch.sort(self._troubles.noted(table, keys), self._topology.registrars)

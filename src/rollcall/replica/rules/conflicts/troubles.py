@@ -122,7 +122,7 @@ class Troubles:
 
     def calls(self) -> dict[str, int]:
         """The hosts that have to answer a call after these indexes."""
-        return {self._state.sources[n].host: max(self.awaited[n].values()) for n in sorted(self.awaited)}
+        return {self._state.fleet.sources[n].host: max(self.awaited[n].values()) for n in sorted(self.awaited)}
 
     def keys(self) -> dict[str, list[Key]]:
         """Judging these again, after a restore, rebuilds all that is kept here."""
@@ -256,7 +256,7 @@ class Troubles:
         """The backup's rows for an address, if they matter."""
         if len({claim.row.port for claim in rows}) > 1 and any(hides_sharing(claim.row) for claim in rows):
             self.shared_on_record.add(key)
-            return [] if self._state.backup_missing else self._backup.find("ips", key)
+            return [] if self._state.backup.missing else self._backup.find("ips", key)
         self.shared_on_record.discard(key)
         return []
 
@@ -295,7 +295,7 @@ class Troubles:
         if len(attached) > 1 or away:
             self.shared_volumes.add(key[0])
             self._claims.watched_keys.switch("volumes", key[0], True)
-            listed = [] if self._state.backup_missing else self._backup.find("volumes", key)
+            listed = [] if self._state.backup.missing else self._backup.find("volumes", key)
             known = [claim.row for claim in claims] or listed
             shareable = all(unpack_attributes(claim.row.attributes).get("shareable") == "true" for claim in attached)
             if not shareable and not (known and all(is_multiattach(row, listed) for row in known)):

@@ -67,7 +67,7 @@ def _mention(rows: list[Claim], listed_at: int = 0) -> Mention:
 def _listed_at(world: World, backup: Sequence[Row]) -> int:
     """When the last of these rows of ips came. One that a replacement only repeats is no news."""
     state = world.state
-    return max((state.listed_since.get(row[:3], state.backup_index) for row in backup), default=0)
+    return max((state.operator.listed_since.get(row[:3], state.backup.index) for row in backup), default=0)
 
 
 def anywhere(world: World, table: str) -> Windows:
@@ -87,24 +87,24 @@ def remember(world: World, entry: entries.Entry | None) -> None:
     What it waits for does not depend on how far keys are judged, so every replica looks at the same entries.
     """
     state = world.state
-    decided = state.decisions[-1].index if state.decisions else 0
-    news = _has_answers(entry) or (decided == state.index and (state.has_settled or not state.granting))
-    if state.reports_count and state.round and news:
+    decided = state.audit.decisions[-1].index if state.audit.decisions else 0
+    news = _has_answers(entry) or (decided == state.index and (state.epoch.has_settled or not state.granting))
+    if state.reports_count and state.fleet.round and news:
         _prove_tables(world)
     if not _may_prove(world):
         return
     everyone = world.cover.progress()
     occasion = (everyone.round, everyone.unfenced, decided)
-    if occasion != state.proofs_sought:
+    if occasion != state.evidence.proofs_sought:
         # Subnets are many, and a roll call that follows no departure or return proves nothing new of them.
-        moved = max(state.removed_index, state.round_wanted, decided) >= state.proofs_sought[0]
-        state.proofs_sought = occasion
+        moved = max(state.fleet.removed_index, state.fleet.round_wanted, decided) >= state.evidence.proofs_sought[0]
+        state.evidence.proofs_sought = occasion
         _prove_tables(world)
-        if state.proofs.get("ips", NO_PROOF).index == state.index:  # That is newer than any subnet's own.
-            state.subnet_proofs, state.subnets_due = {}, (0, 0)
+        if state.evidence.proofs.get("ips", NO_PROOF).index == state.index:  # That is newer than any subnet's own.
+            state.evidence.subnet_proofs, state.evidence.subnets_due = {}, (0, 0)
         elif moved:
-            state.subnets_due = state.subnets_due[0], len(world.topology.subnet_names())
-    if state.subnets_due[1]:
+            state.evidence.subnets_due = state.evidence.subnets_due[0], len(world.topology.subnet_names())
+    if state.evidence.subnets_due[1]:
         _prove_some_subnets(world)
 
 
@@ -118,32 +118,32 @@ def _has_answers(entry: entries.Entry | None) -> bool:
 
 def is_due(world: World) -> bool:
     """Whether `remember` has work left that waits only for another entry."""
-    return bool(world.state.subnets_due[1]) and _may_prove(world)
+    return bool(world.state.evidence.subnets_due[1]) and _may_prove(world)
 
 
 def _may_prove(world: World) -> bool:
     state = world.state
-    return state.has_settled and state.reports_count and world.cover.progress().answered()
+    return state.epoch.has_settled and state.reports_count and world.cover.progress().answered()
 
 
 def _prove_tables(world: World) -> None:
     roll = world.cover.roll()
     for table in JUDGED:
-        if not world.state.has_settled and not all(map(roll.has_answered, HOLDERS[table])):  # A quick no.
+        if not world.state.epoch.has_settled and not all(map(roll.has_answered, HOLDERS[table])):  # A quick no.
             continue
         windows = anywhere(world, table)
         if windows.whole() and (not windows.unfenced or table in ("ips", "volumes")):
-            world.state.proofs[table] = proof_now(world, windows)
+            world.state.evidence.proofs[table] = proof_now(world, windows)
 
 
 def _prove_some_subnets(world: World) -> None:
     state, names = world.state, world.topology.subnet_names()
-    first, left = state.subnets_due
+    first, left = state.evidence.subnets_due
     some = names[first : first + min(left, SUBNETS_PER_ENTRY)]
     for subnet in filter(None, map(world.topology.subnet, some)):
         if (windows := world.cover.reach(subnet)).whole():
-            state.subnet_proofs[subnet.name] = proof_now(world, windows)
-    state.subnets_due = ((first + len(some)) % len(names) if some else 0), (left - len(some) if names else 0)
+            state.evidence.subnet_proofs[subnet.name] = proof_now(world, windows)
+    state.evidence.subnets_due = ((first + len(some)) % len(names) if some else 0), (left - len(some) if names else 0)
 
 
 def has_answered(world: World, host: str) -> bool:
@@ -157,7 +157,9 @@ def unheard_holders(world: World, table: str, backup: Sequence[Row]) -> tuple[st
 
 
 def _remembered(world: World, table: str, subnet: str = "") -> Proof:
-    return max(world.state.proofs.get(table, NO_PROOF), world.state.subnet_proofs.get(subnet, NO_PROOF))
+    return max(
+        world.state.evidence.proofs.get(table, NO_PROOF), world.state.evidence.subnet_proofs.get(subnet, NO_PROOF)
+    )
 
 
 def last_proof(world: World, windows: Windows, table: str, subnet: str = "") -> Proof:
@@ -186,15 +188,15 @@ def joint_proof(world: World, hosts: list[str], after: int) -> Proof:
 
 def forget_proofs(world: World) -> None:
     """After a rollback: the entries that were lost may have shown anything again."""
-    world.state.proofs, world.state.subnet_proofs = {}, {}
-    for source in world.state.sources.values():
+    world.state.evidence.proofs, world.state.evidence.subnet_proofs = {}, {}
+    for source in world.state.fleet.sources.values():
         source.windows = []
 
 
 def proven(world: World, proof: Proof, rows: list[Claim], backup: Sequence[Row]) -> Proof | None:
     """This proof, if it showed something that is in doubt now to be nowhere, and that has not been heard of since."""
     known = (rows or backup) and not any(not claim.ending and claim.row[2] for claim in rows)
-    mention = _mention(rows, world.state.backup_index if backup else 0)
+    mention = _mention(rows, world.state.backup.index if backup else 0)
     return proof if known and proof.index and mention.settled_by(proof) else None
 
 
@@ -218,7 +220,7 @@ def loose_ends(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[Ip
     the registrar says by now."""
     if not (rows or backup):
         return Mention()
-    freed, (loose, listed) = world.state.released.get((key[0], key[1]), 0), _loose_rows(world, rows, backup)
+    freed, (loose, listed) = world.state.operator.released.get((key[0], key[1]), 0), _loose_rows(world, rows, backup)
     listed_at = _listed_at(world, listed)
     return _mention([row for row in loose if _end(row) > freed], listed_at if listed_at > freed else 0)
 
@@ -227,22 +229,22 @@ def last_left(world: World, key: Key, rows: list[Claim[IpRow]]) -> int:
     """When the address last left a host, or 0 if it was released after a roll call since. Even a deleted port may have
     a copy that another host has yet to report."""
     state, left = world.state, _last_claim(rows)
-    release = state.releases.get(key[0], _NO_RELEASE)
+    release = state.operator.releases.get(key[0], _NO_RELEASE)
     unconfirmed = left >= min(release.round, release.index)  # One entry can both end a row and call the roll.
-    return left if unconfirmed and left > state.released.get((key[0], key[1]), 0) else 0
+    return left if unconfirmed and left > state.operator.released.get((key[0], key[1]), 0) else 0
 
 
 def accounted_after(world: World, host: str) -> int:
     """No release up to this log position frees what the backup puts on the host, which was then still to answer."""
-    return max(world.state.map.retired.get(host, 0), world.state.unheard_at_release.get(host, 0))
+    return max(world.state.map.retired.get(host, 0), world.state.operator.unheard_at_release.get(host, 0))
 
 
 def is_unreleased(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow]) -> bool:
     """A subnet's release frees just what could be released at that moment."""
     state = world.state
-    if key[1] in state.spared.get(key[0], ()):
+    if key[1] in state.operator.spared.get(key[0], ()):
         return True
-    release = state.releases.get(key[0], _NO_RELEASE)
+    release = state.operator.releases.get(key[0], _NO_RELEASE)
     freed = _freed(world, key)
     if any(not claim.ending or _end(claim) > freed for claim in rows) or not _frees(world, freed, backup):
         return True
@@ -252,7 +254,7 @@ def is_unreleased(world: World, key: Key, rows: list[Claim[IpRow]], backup: list
 def _freed(world: World, key: Key) -> int:
     """The last release of the address, or of its subnet."""
     state = world.state
-    return max(state.releases.get(key[0], _NO_RELEASE).index, state.released.get((key[0], key[1]), 0))
+    return max(state.operator.releases.get(key[0], _NO_RELEASE).index, state.operator.released.get((key[0], key[1]), 0))
 
 
 def _frees(world: World, release: int, backup: Sequence[Row]) -> bool:
@@ -266,14 +268,14 @@ def _frees(world: World, release: int, backup: Sequence[Row]) -> bool:
 def keep_releases(world: World) -> None:
     """Call before the backup is dropped, so that the same rows in another one do not undo them."""
     state, listed, claims = world.state, world.backup.columns, world.claims
-    if not (state.releases or state.released):
+    if not (state.operator.releases or state.operator.released):
         return
     unused = np.ones(len(listed.keys["ips"]), np.bool_)
     at, rows = under(claims.columns.index["ips"], view(listed.keys["ips"]))
     unused[at[view(claims.status["ips"])[rows] == CURRENT]] = False
     for row in sorted(listed.rows("ips", np.flatnonzero(unused), 4)):
         if _frees(world, _freed(world, row), [row]):
-            state.listed_since.setdefault(row[:3], state.backup_index)
+            state.operator.listed_since.setdefault(row[:3], state.backup.index)
 
 
 def _displaces_the_backup(world: World, table: str, device: Claim) -> bool:
@@ -301,8 +303,8 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
         kept += vanished if vanished and flights.unexplained(world.state, key[0], holders) else []
     if table != "ips":
         return kept
-    release = world.state.releases.get(key[0], _NO_RELEASE).proof
-    freed = world.state.released.get((key[0], key[1]), 0)
+    release = world.state.operator.releases.get(key[0], _NO_RELEASE).proof
+    freed = world.state.operator.released.get((key[0], key[1]), 0)
     loose = [row for row in _loose_rows(world, rows, [])[0] if _end(row) > freed]
     loose = [row for row in loose if not _mention([row]).settled_by(release)]
     kept += {row.role: row for row in sorted(loose, key=_end) if unclaimed or _end(row) >= proof.round}.values()
@@ -310,6 +312,6 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
         kept += {claim.role: claim for claim in ended}.values()  # It stays reserved.
     # A deletion accounts for its port in whatever else remains.
     named = {claim.row.port for claim in rows if claim in kept or not claim.ending}
-    named.update(row.port for row in backup if world.state.backup_index > max(release.index, freed))
+    named.update(row.port for row in backup if world.state.backup.index > max(release.index, freed))
     deletions = {claim.row.port: claim for claim in ended if claim.role == "claim" and _why(claim) == "deleted"}
     return kept + [claim for port, claim in deletions.items() if port in named]

@@ -34,7 +34,7 @@ SILENT, OFF = "silent", "attested"
 class Cables:
     def __init__(self, state: State, topology: Topology) -> None:
         self._state, self._topology = state, topology
-        self._roster = state.roster
+        self._roster = state.operator.roster
         # Each host's `facts` are what it adds to these. Most are by rack.
         self._serving, self._uplinks, self._uncabled, self._rostered = Pairs(), Pairs(), Pairs(), Pairs()
         self._missed, self._sent_here = Pairs(), Pairs()
@@ -56,8 +56,8 @@ class Cables:
     def refresh(self) -> bool:
         """Call before asking. Returns whether an answer may have changed."""
         topology = self._topology
-        if self._roster != self._state.roster:  # That places only hosts that are silent.
-            self._roster = self._state.roster
+        if self._roster != self._state.operator.roster:  # That places only hosts that are silent.
+            self._roster = self._state.operator.roster
             topology.rewired |= self._silent
             self._untraced.add("")
         if self._reach_changes != topology.reach_changes:
@@ -118,22 +118,21 @@ class Cables:
         """With no roster, a rack's gaps block it anyway."""
         return self._roster and any(rack in self._gaps for rack in racks)
 
-    def rival_racks(self, name: str, *, wary: bool) -> dict[str, str]:
+    def rival_racks(self, name: str) -> dict[str, str]:
         """Where a roster or a cable puts a host, if not in its rack on record, each with the witness.
 
-        A rack may use another's switch, so a cable says so only if the rack's own switch leads to others alone, and
-        no roster places the host. Stored logs are applied by that rule. Whoever chooses a host is `wary` as well: of a
-        roster that such a cable contradicts, and of a host that may have left its rack empty."""
+        A rack may use another's switch, so a cable says so only if the rack's own switch leads to others alone, or if
+        no roster places the host and it may have left its rack empty."""
         topology = self._topology
         host, rostered = topology.hosts[name], (row := topology.map.roster_hosts.get(name)) and row.rack
         if rostered and rostered != host.rack:
             return {rostered: "the roster"}
         racks = {self._rack_of(switch): switch for switch in topology.cables(name)}
-        if not racks or host.rack in racks or (rostered and not wary):
+        if not racks or host.rack in racks:
             return {}
         serving, own = self._serving[host.rack], self._own_switches(host.rack)
         if not any(serving[switch] > 1 for switch in own):
-            if rostered or not wary or self._shares_switches(host, racks.values()):
+            if rostered or self._shares_switches(host, racks.values()):
                 return {}
             racks = {rack: switch for rack, switch in racks.items() if self._serving[rack or ""].get(switch, 0) > 1}
         return {rack: f"its cable to {switch}" for rack, switch in racks.items() if rack}
@@ -152,7 +151,7 @@ class Cables:
         """The silent hosts that are on record in the rack but seem to have left, each with where to, if known."""
         topology, lost = self._topology, set(self._lost.get(rack, ()))
         silent = (host for host in topology.records(topology.racks.get(rack, ())) if rack and not host.answers)
-        found = {host.name: list(self.rival_racks(host.name, wary=True)) for host in silent}
+        found = {host.name: list(self.rival_racks(host.name)) for host in silent}
         return {name: racks for name, racks in found.items() if racks or name in lost}
 
     def disputed(self) -> list[str]:
@@ -164,7 +163,7 @@ class Cables:
             for rack in self._serving.by_owner:
                 found |= self._cabled_away(rack)
             heard = (hosts[name] for name in found if hosts[name].answers and hosts[name].kind == "hypervisor")
-            self._few["disputed"] = sorted(h.name for h in heard if h.rack and self.rival_racks(h.name, wary=True))
+            self._few["disputed"] = sorted(h.name for h in heard if h.rack and self.rival_racks(h.name))
         return self._few["disputed"]
 
     def _cabled_away(self, rack: str) -> set[str]:
@@ -210,7 +209,7 @@ class Cables:
     def _some(self, key: str, groups: Iterable[Iterable[str]]) -> list[str]:
         """Those that block come before those that are attested."""
         if key not in self._few:
-            off = self._state.attested
+            off = self._state.operator.attested
             self._few[key] = nsmallest(MOST_NAMED, chain.from_iterable(groups), lambda h: (off.get(h, False), h))
         return self._few[key]
 
@@ -288,14 +287,14 @@ class Cables:
         if given := self._roster_rack(name, host):
             facts.append((self._sent_here, given, name))
         elif not cables:
-            facts.append((self._adrift, OFF if self._state.attested.get(name) else SILENT, name))
+            facts.append((self._adrift, OFF if self._state.operator.attested.get(name) else SILENT, name))
             if pulled or not reported:  # No list need show a switch or a storage node that gave its own rack.
                 facts.append((self._missed, rack, name))
         return tuple(facts)
 
     def _trace(self, rack: str) -> tuple[list[str], list[str]]:
         """Its gaps, and the hosts that it has lost."""
-        topology, off = self._topology, self._state.attested
+        topology, off = self._topology, self._state.operator.attested
         self._blank.discard(rack)
         if rack not in topology.racks:
             return [], []
@@ -327,7 +326,9 @@ class Cables:
     def _is_off(self, rack: str, silent: list[str]) -> bool:
         """An operator who attests a whole rack with its switch speaks for whatever stands in it."""
         hosts = self._topology.racks[rack]
-        return bool(rack) and any(name in hosts for name in silent) and all(map(self._state.attested.get, hosts))
+        return (
+            bool(rack) and any(name in hosts for name in silent) and all(map(self._state.operator.attested.get, hosts))
+        )
 
     def _why_unlisted(self, rack: str) -> str:
         if not self.switches(rack):

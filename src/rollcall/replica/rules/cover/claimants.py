@@ -40,7 +40,7 @@ class Claimants:
             return None
         if number in self._unjudged:
             self._judge(number, subnet.racks)
-        return self._state.sources.get(self._strays.get(number, 0))
+        return self._state.fleet.sources.get(self._strays.get(number, 0))
 
     def strays(self) -> list[tuple[str, Source]]:
         """Every subnet with such a claim."""
@@ -48,7 +48,7 @@ class Claimants:
         names = self._claims.subnet_names
         for number in list(self._unjudged):
             self._judge(number, subnet.racks if (subnet := self._topology.subnet(names[number])) else ())
-        return [(names[number], self._state.sources[source]) for number, source in sorted(self._strays.items())]
+        return [(names[number], self._state.fleet.sources[source]) for number, source in sorted(self._strays.items())]
 
     @property
     def backlog(self) -> int:
@@ -80,7 +80,7 @@ class Claimants:
         if len(sources) > _FEW_SOURCES:
             return claims.note_all_claims()
         for source in sources:
-            rows = claims.numbers_of("ips", self._state.sources[source])
+            rows = claims.numbers_of("ips", self._state.fleet.sources[source])
             claims.note_claims(rows[view(claims.role)[rows] < BINDING])
         return None
 

@@ -118,7 +118,7 @@ class Cover:
 
     def in_storm(self) -> bool:
         """While thousands of reports are about to come, nothing counts as covered, and no cable is traced."""
-        return not self._state.has_settled and self.roll().owing > STORM_HOSTS
+        return not self._state.epoch.has_settled and self.roll().owing > STORM_HOSTS
 
     def _group(self, *key: Any) -> _Group:
         if (found := self._groups.get(key)) is None:
@@ -207,7 +207,7 @@ class Cover:
         """The switches on whose cables it rests that the racks hold nobody else. They too must answer a roll call."""
         return (
             []
-            if self._state.roster or self._storm
+            if self._state.operator.roster or self._storm
             else [switch for rack in racks for switch in self._cables.switches(rack)]
         )
 
@@ -256,10 +256,10 @@ class Cover:
         self._refresh_cables()
         return "" if self._storm else self._cables.describe(host)
 
-    def rival_racks(self, host: str, *, wary: bool = True) -> dict[str, str]:
+    def rival_racks(self, host: str) -> dict[str, str]:
         """Where the host is said to be other than in its rack on record, each with who says so."""
         self._refresh_cables()
-        return {} if self._storm else self._cables.rival_racks(host, wary=wary)
+        return {} if self._storm else self._cables.rival_racks(host)
 
     def absentees(self, rack: str) -> dict[str, list[str]]:
         """See `Cables.absentees`. A decision may rest on it, so it is exact even in a storm."""
@@ -292,13 +292,13 @@ class Cover:
     def hosts_whole(self) -> bool:
         """Whether every rack is accounted for. One that is attested as off, with its switch, is only excused."""
         self._refresh_cables()
-        return not self._fleet_gaps() and (self._state.roster or not self.kinds("switch").attested)
+        return not self._fleet_gaps() and (self._state.operator.roster or not self.kinds("switch").attested)
 
     def _fleet_gaps(self) -> list[str]:
         """With neither backup nor roster, whole racks may be unheard of."""
         state = self._state
         gaps = [*map(unknown_rack, self._topology.empty_racks()), *([STORM] if self._storm else self._cables.gaps())]
-        return gaps + [UNLISTED] * (not state.roster and not state.map.backup_hosts)
+        return gaps + [UNLISTED] * (not state.operator.roster and not state.map.backup_hosts)
 
     def everyone(self) -> Windows:
         return self.kinds("", *KINDS)
@@ -324,7 +324,7 @@ class Cover:
         if self._storm:
             return _IN_STORM
         found, (switches, parts) = self._group(Cover._of_kinds, "", *kinds), self._group(Cover._of_kinds, "switch")
-        if "switch" not in kinds and not self._state.roster:  # The list of hosts rests on their cables.
+        if "switch" not in kinds and not self._state.operator.roster:  # The list of hosts rests on their cables.
             found = _together(found, _Group(Windows(attested=switches.attested, baseline=switches.baseline), parts))
         if table == "volumes" and (others := self._serving_volumes(("", *kinds))):
             found = _together(found, _of(self._roll.part(others)))
@@ -373,15 +373,19 @@ class Cover:
         """Witnesses that are about to answer for the first time may yet name someone."""
         state = self._state
         fresh = (
-            () if state.has_settled else self._group(Cover._of_kinds, "switch", "storage").windows.fresh[:MOST_NAMED]
+            ()
+            if state.epoch.has_settled
+            else self._group(Cover._of_kinds, "switch", "storage").windows.fresh[:MOST_NAMED]
         )
-        if state.written_off > group.windows.baseline:
-            group = _Group(group.windows._replace(baseline=state.written_off), group.parts)
+        if state.operator.written_off > group.windows.baseline:
+            group = _Group(group.windows._replace(baseline=state.operator.written_off), group.parts)
         return group.lacking([*gaps, *fresh])
 
     def trusts_reach(self, subnet: Subnet) -> bool:
         """A reach that only the backup states may have been stretched since."""
-        narrow = subnet.racks and subnet.source != "backup" and subnet.name not in self._state.untrusted_reaches
+        narrow = (
+            subnet.racks and subnet.source != "backup" and subnet.name not in self._state.evidence.untrusted_reaches
+        )
         return bool(narrow) and not self._claimants.stray(subnet)
 
     @property
@@ -431,11 +435,11 @@ class Cover:
 
     def _refresh_cables(self) -> None:
         state, topology = self._state, self._topology
-        storm = not state.has_settled and self._roll.owing > STORM_HOSTS
+        storm = not state.epoch.has_settled and self._roll.owing > STORM_HOSTS
         if topology.unlocated or self._roll.is_stale or storm != self._storm:
             self._note_storm()
-        listed = state.roster, not state.map.backup_hosts
-        premises = (listed, state.has_settled, self._storm, state.written_off, topology.reach_changes)
+        listed = state.operator.roster, not state.map.backup_hosts
+        premises = (listed, state.epoch.has_settled, self._storm, state.operator.written_off, topology.reach_changes)
         if (not self._storm and self._cables.refresh()) or premises != self._premises:
             self._premises = premises
             self._racks.pop("", None)

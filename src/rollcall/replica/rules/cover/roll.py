@@ -117,7 +117,7 @@ class Roll:
     def marks(self, name: str, sources: list[Source]) -> int:
         """Of a host that is not reachable."""
         source = sources[0] if len(sources) == 1 else None
-        if self._state.attested.get(name):
+        if self._state.operator.attested.get(name):
             return ATTESTED
         if name in self._topology.map.retired:
             return 0
@@ -130,7 +130,9 @@ class Roll:
         if (
             source
             and source.gateway
-            and not (source.last_report or source.quiet or source.lapse or source.overdue or self._state.attested)
+            and not (
+                source.last_report or source.quiet or source.lapse or source.overdue or self._state.operator.attested
+            )
         ):
             return _NEWCOMER
         code = self.marks(name, sources) | _STATUS_CODES[host_status(sources)]

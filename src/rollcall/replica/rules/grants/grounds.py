@@ -40,9 +40,9 @@ class Promised:
 
     @cached_property
     def _jobs(self) -> list[Job]:
-        """In a log of 0.4.0 every job counts, and so does one that a lost history may have granted."""
-        jobs = self._world.state.jobs.values()
-        return [job for job in jobs if not self._granted_only or job.host or job.revived or not job.wary]
+        """A job also counts if a lost history may have granted it."""
+        jobs = self._world.state.requests.jobs.values()
+        return [job for job in jobs if not self._granted_only or job.host or job.revived]
 
     @cached_property
     def _ports(self) -> set[str]:
@@ -160,8 +160,8 @@ class Grounds:
         return Witnesses(join([named, *anywhere]), None if anywhere else sorted(hosts))
 
     def _contested(self, step: Approval) -> list[str]:
-        """The volumes that it takes from one VM because another has them. A log from before `across` knows of none."""
-        if step.action != "detach" or not self._world.claims.notes.across:
+        """The volumes that it takes from one VM because another has them."""
+        if step.action != "detach":
             return []
         kept = [row for row in _rows(step.kept, "attachments") if self._stands("attachments", row)]
         return [row[0] for row in _rows(step.rows, "attachments") if any(row[1] != other[1] for other in kept)]
@@ -221,10 +221,7 @@ class Grounds:
         return ""
 
     def _to_any_unbind(self, step: Approval, row: IpRow) -> str:
-        """A log from before `across` knows only the other checks."""
         world = self._world
-        if not world.claims.notes.across:
-            return ""
         former: list[Claim]
         if step.kept:
             reason, port = unbinding.against_duplicate(world, row, _rows(step.kept, "ips")), row[2:3]
@@ -239,7 +236,7 @@ class Grounds:
         world, key = self._world, row_key(table, row)
         own = (claim for claim in world.claims.find(table, key) if _among(row, [claim.row]))
         left = max((end.log_index for claim in own if (end := claim.ending) and end.why != "changed"), default=-1)
-        runs = (run for run in world.state.runs.values() if run.uncertain_since > left)
+        runs = (run for run in world.state.plans.runs.values() if run.uncertain_since > left)
         steps = (contents(signed, Approval) for run in runs for signed in run.uncertain)
         return any(_among(row, step.rows.get(table, [])) for step in steps)
 
@@ -271,7 +268,7 @@ class Grounds:
                 return f"VM {vm} has left {host} since the draft, and may still need"
         if self._tidies:
             return "a provision under way needs" * self._promised.volume(row[0])
-        jobs = (world.state.jobs[vm] for vm in world.reserved.volumes.get(row[0], ()))
+        jobs = (world.state.requests.jobs[vm] for vm in world.reserved.volumes.get(row[0], ()))
         return "a provision under way needs" * any(job.host in clients for job in jobs)
 
     def _has_left_since(self, step: Approval, claim: Claim) -> bool:

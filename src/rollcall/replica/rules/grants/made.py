@@ -9,13 +9,10 @@ from rollcall.model.tables import row_key, unpack_attributes
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import terms
-from rollcall.replica.facts.requests.state import Created, Job
+from rollcall.replica.facts.requests.state import Created, Job, Phase
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
-
-AWAITS_ANSWERS = "no roll call of every hypervisor has shown that it made nothing"
-RESTORED = "the store may have been restored from a copy made while the request was under way"
 
 
 def has_trace(world: World, job: Job) -> bool:
@@ -39,7 +36,7 @@ def by_a_lost_request(world: World, job: Job) -> bool:
 
 def is_after_a_loss(world: World, job: Job) -> bool:
     """It was open in a copy. The lost history may have refused it, and made its VM id for another request."""
-    return job.wary and job.revived and bool(job.rolled_back or world.state.rolled_back)
+    return job.revived and bool(job.rolled_back or world.state.gaps.rolled_back)
 
 
 def _has_ordered_a_create(job: Job) -> bool:
@@ -51,7 +48,7 @@ def is_unordered(world: World, job: Job) -> bool:
 
     A mere power cut loses no order, so a lost history has made that port, perhaps before the request came.
     """
-    return job.heedful and job.revived and _has_unordered_port(world, job)
+    return job.revived and _has_unordered_port(world, job)
 
 
 def _has_unordered_port(world: World, job: Job) -> bool:
@@ -100,9 +97,9 @@ def _has_other_volumes(world: World, job: Job) -> bool:
 def _is_any_unheard_since(world: World, cold: int) -> bool:
     """Whether a hypervisor has not reported since this cold start. `apply` reads this, so it uses no planner's note."""
     state, kinds = world.state, world.state.map.reported_hosts
-    return any(index <= cold and _is_never_heard(world, name) for name, index in state.never_heard.items()) or any(
+    return any(index <= cold and _is_never_heard(world, name) for name, index in state.gaps.never_heard.items()) or any(
         last.log_index < cold and last.generation and (row := kinds.get(source.id)) and row.kind == "hypervisor"
-        for source in state.sources.values()
+        for source in state.fleet.sources.values()
         if (last := source.last_report) and not source.retired
     )
 
@@ -110,15 +107,15 @@ def _is_any_unheard_since(world: World, cold: int) -> bool:
 def all_have_vouched(world: World) -> bool:
     """For this history, since the last cold start. After an advance none can object, so any doubt is final."""
     state = world.state
-    reports = [each.last_report for each in state.sources.values() if each.last_report and not each.retired]
-    return bool(reports) and all(last.log_index > state.cold for last in reports)
+    reports = [each.last_report for each in state.fleet.sources.values() if each.last_report and not each.retired]
+    return bool(reports) and all(last.log_index > state.gaps.cold for last in reports)
 
 
 def _met_only_power_cuts(world: World, job: Job) -> bool:
     """Every agent has vouched for each cold start that the job was open at, and none has told of its VM."""
-    if not job.heedful or job.rolled_back or has_trace(world, job):
+    if job.rolled_back or has_trace(world, job):
         return False
-    return all_have_vouched(world) and not _is_any_unheard_since(world, world.state.cold)
+    return all_have_vouched(world) and not _is_any_unheard_since(world, world.state.gaps.cold)
 
 
 def _may_have_met_a_lost_vm(world: World, job: Job) -> bool:
@@ -127,7 +124,7 @@ def _may_have_met_a_lost_vm(world: World, job: Job) -> bool:
     The planner allows for the same. `apply` may not read the notes by which that rules out some harmless cases.
     """
     state, vm = world.state, job.request.vm
-    if _is_any_unheard_since(world, cold := state.cold_before_advance):
+    if _is_any_unheard_since(world, cold := state.gaps.cold_before_advance):
         return True
     # Whenever a host is named, it may have been put in during a lost history. A store's first cold start loses nothing.
     if cold > state.terms[0][0] and any(_is_never_heard(world, name) for name in world.topology.hosts):
@@ -141,15 +138,17 @@ def _may_have_met_a_lost_vm(world: World, job: Job) -> bool:
 def may_have_other_maker(world: World, asking: Job) -> bool:
     """Whether this request may have made its VM in a lost history, although another request has the id now."""
     state, vm = world.state, asking.request.vm
-    if job := state.jobs.get(vm):
-        if asking.heedful and _may_have_met_a_lost_vm(world, job):
+    if job := state.requests.jobs.get(vm):
+        if _may_have_met_a_lost_vm(world, job):
             return True
-        in_a_copy = job.revived and not (asking.heedful and _met_only_power_cuts(world, job))
-        return in_a_copy or bool(state.rolled_back) or (not job.host and by_a_lost_request(world, asking))
-    created = state.created[vm]
+        in_a_copy = job.revived and not _met_only_power_cuts(world, job)
+        return in_a_copy or bool(state.gaps.rolled_back) or (not job.host and by_a_lost_request(world, asking))
+    created = state.requests.created[vm]
     # A lost history has told it `created` if it had the maker's terms. A store's first cold start loses nothing.
-    is_in_a_copy = bool(state.rolled_back) or max(created.index, state.terms[0][0]) < state.cold_before_advance
-    return created.after_a_loss or (asking.heedful and is_in_a_copy and created.terms == terms.digest(asking.request))
+    is_in_a_copy = (
+        bool(state.gaps.rolled_back) or max(created.index, state.terms[0][0]) < state.gaps.cold_before_advance
+    )
+    return created.after_a_loss or (is_in_a_copy and created.terms == terms.digest(asking.request))
 
 
 def _has_other_terms(world: World, job: Job) -> bool:
@@ -174,8 +173,8 @@ def _is_never_heard(world: World, name: str) -> bool:
 def note_never_heard(world: World) -> None:
     """At a cold start. In a history that is lost, such a host may have come up and been given a VM."""
     state = world.state
-    names = (name for name in sorted(world.topology.hosts) if state.signed and _is_never_heard(world, name))
-    state.never_heard = {name: state.never_heard.get(name, state.index) for name in names}
+    names = (name for name in sorted(world.topology.hosts) if state.epoch.signed and _is_never_heard(world, name))
+    state.gaps.never_heard = {name: state.gaps.never_heard.get(name, state.index) for name in names}
 
 
 def unheard_since_a_loss(world: World, among: Collection[str] | None = None, *, certain: bool = False) -> list[str]:
@@ -185,15 +184,15 @@ def unheard_since_a_loss(world: World, among: Collection[str] | None = None, *, 
     names rules out no other, since its VM may have moved. `certain` counts only a loss that an agent has proved.
     """
     state, kinds = world.state, world.state.map.reported_hosts
-    cold = state.cold_before_loss if certain else state.cold_before_advance
-    names = state.never_heard if among is None else filter(state.never_heard.__contains__, among)
-    never: Iterable[str] = (name for name in names if state.never_heard[name] <= cold)
-    if state.cold_before_loss:  # Whenever it is named, it may have been put in during the history that is lost.
+    cold = state.gaps.cold_before_loss if certain else state.gaps.cold_before_advance
+    names = state.gaps.never_heard if among is None else filter(state.gaps.never_heard.__contains__, among)
+    never: Iterable[str] = (name for name in names if state.gaps.never_heard[name] <= cold)
+    if state.gaps.cold_before_loss:  # Whenever it is named, it may have been put in during the history that is lost.
         never = world.topology.hosts if among is None else among
     theirs = (source for name in among or () for source in world.topology.sources.get(name, ()))
     return [name for name in never if _is_never_heard(world, name)] + [
         source.host
-        for source in (state.sources.values() if among is None else theirs)
+        for source in (state.fleet.sources.values() if among is None else theirs)
         if (last := source.last_report) and last.log_index < cold and last.generation
         if not source.retired
         if (row := kinds.get(source.id)) and row.kind == "hypervisor"
@@ -208,15 +207,17 @@ def next_step(world: World, job: Job) -> Literal["", "confirm", "disown", "order
         return "disown"
     if whole(world, job):
         return "confirm"
-    if job.doubt == RESTORED:  # The lost history may have refused it, or made a VM that is gone. So it never goes on.
+    if (
+        job.phase is Phase.RESTORED
+    ):  # The lost history may have refused it, or made a VM that is gone. So it never goes on.
         return "close" if job.rolled_back and _is_nowhere(world, job) else ""
     source = proofs.commandable(world, job.host, "hypervisor") if job.orders else None
     can_order = isinstance(source, Source) and source.tells_intents and world.state.reports_count
-    if can_order and job.doubt.endswith(AWAITS_ANSWERS) and _awaits_start(world, job):
+    if can_order and job.phase is Phase.UNHEARD and _awaits_start(world, job):
         return "order-again"
     if not _never_began(world, job):
         return ""
-    if job.rolled_back and world.state.map.wary:  # As for `RESTORED`.
+    if job.rolled_back:  # As for a job that is `RESTORED`.
         return "close"
     agent = world.topology.agent(job.host) if job.had_leave and job.orders else None
     if not (agent and would_show(world, agent) and job.orders[0][1].action == "create"):
@@ -246,7 +247,7 @@ def _awaits_start(world: World, job: Job) -> bool:
 
 def _never_began(world: World, job: Job) -> bool:
     """Its agent or the store may have forgotten a create, but no hypervisor has told of the VM."""
-    return job.doubt.endswith(AWAITS_ANSWERS) and _is_nowhere(world, job)
+    return job.phase is Phase.UNHEARD and _is_nowhere(world, job)
 
 
 def _is_nowhere(world: World, job: Job) -> bool:
@@ -282,5 +283,5 @@ def whole(world: World, job: Job) -> tuple[str, str] | None:
     if not (ran and ips and attached and has_trace(world, job)):
         return None
     # A further try on another host usually gets the same address.
-    is_same_try = job.ip in ips and (job.host in ran or not world.state.map.wary)
+    is_same_try = job.ip in ips and job.host in ran
     return host or (job.host if is_same_try else ran[0]), job.ip if job.ip in ips else ips[0]

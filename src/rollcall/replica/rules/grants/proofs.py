@@ -53,9 +53,9 @@ def open_for_business(world: World) -> Obstacle | None:
     state = world.state
     if state.reports_count:
         return None
-    passing = not state.rolled_back and (state.signed is not None or not state.ordered)
-    next_step = "Run `rollcall epoch advance`." if state.rolled_back else "Run `rollcall rebuild`."
-    code = "rolled-back" if state.rolled_back else "not-rebuilt"
+    passing = not state.gaps.rolled_back and (state.epoch.signed is not None or not state.epoch.ordered)
+    next_step = "Run `rollcall epoch advance`." if state.gaps.rolled_back else "Run `rollcall rebuild`."
+    code = "rolled-back" if state.gaps.rolled_back else "not-rebuilt"
     return Obstacle(code, f"Provisioning is closed: {verdicts.why_not_counting(world)}", next_step, passing=passing)
 
 
@@ -74,7 +74,7 @@ def commandable(world: World, host: str, role: str) -> Source | Obstacle:
     if not source or not source.reachable:
         next_step = f"Restore it; `{command('explain', 'host', host)}` says more."
         return Obstacle("host-unreachable", f"The {role} {host} does not answer", next_step, (host,))
-    if host in state.attested:
+    if host in state.operator.attested:
         next_step = f"Run `{command('readmit', '--host', host)}`."
         return Obstacle("host-attested", f"{host} was attested as off", next_step)
     if source.legacy:
@@ -117,16 +117,16 @@ def address_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacl
     return found if isinstance(found, Obstacle) else found.proof
 
 
-def supply(world: World, subnet: Subnet, after: int, ip: str = "", *, wary: bool = True) -> Supply | Obstacle:
+def supply(world: World, subnet: Subnet, after: int, ip: str = "") -> Supply | Obstacle:
     """An address needs the proof of every subnet that has it. Where one is lacking, the rest of the range may do.
 
-    If `wary`, that goes for those that may be on its network too. They may be other tenants', so none binds it."""
+    That goes for those that may be on its network too. They may be other tenants', so none binds it."""
     if isinstance(proof := _own_proof(world, subnet, after), Obstacle) and proof.call == ():
         return proof
     spans, registrars = world.spaces.allocatable(subnet), []
     waits = [proof] if isinstance(proof, Obstacle) else []
     sample = Sample(("proof", after), lambda name: _is_blocked(world, name, after))
-    near = world.spaces.possible_neighbours(subnet, sample) if wary else world.spaces.neighbours(subnet)
+    near = world.spaces.possible_neighbours(subnet, sample)
     for name, theirs, is_sure in near:
         if not (ranges.holds(theirs, ip) if ip else ranges.common(spans, theirs)):
             continue
@@ -167,7 +167,7 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
     if subnet.contradicted:
         return Obstacle("subnet-conflict", f"Agents describe subnet {name} differently", "See `rollcall queue`.")
     if subnet.registrar in world.topology.map.retired:
-        if name not in state.sealed:
+        if name not in state.operator.sealed:
             message = f"Subnet {name} has lost its registrar {subnet.registrar}, which is retired"
             return Obstacle("subnet-blocked", message, f"Start another, or run `{command('seal', name)}`.")
     elif subnet.registrar:
@@ -175,10 +175,10 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
             return obstacle
         if not world.topology.registrars.get(name):
             message = f"{subnet.registrar} no longer serves subnet {name}"
-            return Obstacle("subnet-gone", message, "Choose another subnet.", passing=not state.has_settled)
+            return Obstacle("subnet-gone", message, "Choose another subnet.", passing=not state.epoch.has_settled)
     if fresh := verdicts.yet_to_answer(world, subnet):
         return Obstacle("subnet-blocked", "The first roll call is still under way", "Try again.", fresh, passing=True)
-    if name in state.sealed:
+    if name in state.operator.sealed:
         return _sealed_proof(world, subnet)
     if verdicts.trusted_registrar(world, subnet):
         return "registrar"
@@ -187,7 +187,7 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
 
 def _has_not_vouched(world: World, host: str) -> bool:
     reports = (source.last_report for source in world.topology.sources.get(host, ()))
-    return host in world.topology.hosts and not any(each and each.log_index > world.state.cold for each in reports)
+    return host in world.topology.hosts and not any(each and each.log_index > world.state.gaps.cold for each in reports)
 
 
 def _answered_since(world: World, host: str, index: int) -> bool:
@@ -197,7 +197,7 @@ def _answered_since(world: World, host: str, index: int) -> bool:
 def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
     """A seal may rest on the word that a host is off or gone. Once it is on again, its first report must come first."""
     state = world.state
-    if state.sealed[subnet.name] < state.cold and not verdicts.trusted_registrar(world, subnet):
+    if state.operator.sealed[subnet.name] < state.gaps.cold and not verdicts.trusted_registrar(world, subnet):
         silent = world.cover.reach(subnet).missing
         if any(_has_not_vouched(world, host) for host in silent):
             message = (
@@ -206,10 +206,12 @@ def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
             )
             next_step = "Restore it, attest that it is off (`rollcall attest`), or add a range (`rollcall subnet add`)."
             return Obstacle("subnet-blocked", message, next_step, silent)
-    if (state.once_attested or state.map.excused) and subnet.name not in state.map.added_subnets:
+    if (state.operator.once_attested or state.map.excused) and subnet.name not in state.map.added_subnets:
         reach, excused = world.cover.reach(subnet), state.map.excused
         owing = (host for host in reach.missing if host in excused and not _answered_since(world, host, excused[host]))
-        if back := tuple(dict.fromkeys([*(host for host in reach.unheard if host in state.once_attested), *owing])):
+        if back := tuple(
+            dict.fromkeys([*(host for host in reach.unheard if host in state.operator.once_attested), *owing])
+        ):
             message = f"Subnet {subnet.name} was sealed while a host was off that is back, but has yet to report"
             passing = bool(world.cover.host(back[0]).fresh)
             return Obstacle("subnet-blocked", message, "See `rollcall queue`.", back, passing=passing)
@@ -219,8 +221,8 @@ def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
 def cover_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
     state, name, reach = world.state, subnet.name, world.cover.reach(subnet)
     if reach.missing:
-        suspended = (world.has_unbound(name) and name not in state.untrusted_registrars) or (
-            world.claimants.stray(subnet) is not None and name not in state.untrusted_reaches
+        suspended = (world.has_unbound(name) and name not in state.evidence.untrusted_registrars) or (
+            world.claimants.stray(subnet) is not None and name not in state.evidence.untrusted_reaches
         )
         message = f"No address of subnet {name} is known to be free: silent hosts could hold any"
         next_step = (
@@ -247,7 +249,7 @@ def _is_held(world: World, key: Key, rows: list[Claim[IpRow]], listed: list[IpRo
     """The job's own export looks like a trace of a VM that the grant found gone, so from then on only news counts."""
     if not (job.exported and job.orders and key[1] == job.ip):
         return verdicts.is_held(world, key, rows, listed)
-    is_relisted = bool(listed) and world.state.backup_index >= job.asked
+    is_relisted = bool(listed) and world.state.backup.index >= job.asked
     news = is_relisted or any(not row.ending or row.ending.log_index >= job.asked for row in rows)
     return news and verdicts.is_held(world, key, rows, listed)
 
@@ -317,7 +319,7 @@ def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
     next_step = "Use a random UUID (version 4) as its id, and this as its name; or see `rollcall queue`."
     if silent := _silent_hypervisors(world, "vms") or verdict.waiting_for:
         message = f"A VM with id {vm} may be on a host that has not answered"
-        return Obstacle("vm-id-unproven", message, next_step, silent, passing=not world.state.has_settled)
+        return Obstacle("vm-id-unproven", message, next_step, silent, passing=not world.state.epoch.has_settled)
     if not windows.answered(job.asked) or verdict.state != "absent":
         message = f"Not every hypervisor has said whether it has a VM with id {vm}"
         return Obstacle("vm-id-unproven", message, next_step, (), True, None, max(job.asked, windows.baseline))
@@ -331,7 +333,9 @@ def storage_node(world: World, job: Job) -> str | Obstacle:
     verdict = verdicts.judge(world, "volumes", (volume,))
     if verdict.state != "live":
         message = f"Volume {volume} is {verdict.state}: {verdict.because}"
-        return Obstacle("volume-unknown", message, next_step, verdict.waiting_for, passing=not world.state.has_settled)
+        return Obstacle(
+            "volume-unknown", message, next_step, verdict.waiting_for, passing=not world.state.epoch.has_settled
+        )
     row = verdict.shown[0].row
     if hosts := hosts_resting_on(world, volume):
         return Obstacle("volume-taken", f"A disk of a VM on {min(hosts)} rests on volume {volume}", next_step)
@@ -392,7 +396,9 @@ def _shares(world: World, attachment: Claim[AttachmentRow]) -> bool:
     if "shareable" in about or "protocol" in about:  # Its host describes the disk. A base is shared only for reading.
         return about.get("shareable") == "true" and "backing-store" not in about.get("features", "").split()
     volume, vm = attachment.row[:2]
-    return vm in world.state.created or any(row.vm == vm for row in world.backup.find("attachments", (volume,)))
+    return vm in world.state.requests.created or any(
+        row.vm == vm for row in world.backup.find("attachments", (volume,))
+    )
 
 
 def doubt_of_sharing(world: World, job: Job) -> Obstacle | None:
@@ -430,9 +436,9 @@ def describe_dispute(rack: str, rivals: dict[str, str]) -> str:
     return f"it is on record in rack {rack}, but {others}"
 
 
-def _check_reach(world: World, subnet: Subnet, host: str, rack: str, wary: bool) -> Obstacle | None:
+def _check_reach(world: World, subnet: Subnet, host: str, rack: str) -> Obstacle | None:
     """The subnet must reach every rack that the host is said to be in."""
-    rivals = world.cover.rival_racks(host, wary=wary) if rack else {}
+    rivals = world.cover.rival_racks(host) if rack else {}
     reached = [each in subnet.racks for each in (rack, *rivals)]
     if all(reached):
         return None
@@ -446,15 +452,14 @@ def _check_reach(world: World, subnet: Subnet, host: str, rack: str, wary: bool)
     return Obstacle("host-out-of-reach", message, next_step)
 
 
-def check_host(world: World, subnet: Subnet, host: str, job: Job, *, wary: bool = False) -> Obstacle | None:
-    """`wary` is for whoever chooses the host. See `Cables.rival_racks`."""
+def check_host(world: World, subnet: Subnet, host: str, job: Job) -> Obstacle | None:
     request, known = job.request, world.topology.hosts.get(host)
     if not known or known.kind not in ("hypervisor", ""):
         return Obstacle("host-invalid", f"{host} is not a known hypervisor", "See `rollcall hosts`.")
     source = commandable(world, host, "hypervisor")
     if isinstance(source, Obstacle):
         return source
-    if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack, wary)):
+    if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack)):
         return obstacle
     vcpus, ram = room(world, source, request.vm)
     if vcpus < request.vcpus or ram < request.ram_mb:
@@ -481,8 +486,8 @@ class Grant(NamedTuple):
     shared: bool  # The volume is multi-attach.
 
 
-def check_request(world: World, job: Job, *, wary: bool = True) -> Grant | list[Obstacle]:
-    """All that does not depend on the choice of host and address. Only `apply` is not `wary`: see `supply`."""
+def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
+    """All that does not depend on the choice of host and address."""
     request = job.request
     if obstacle := open_for_business(world) or check_vm_id(world, request.vm):
         return [obstacle]
@@ -496,7 +501,7 @@ def check_request(world: World, job: Job, *, wary: bool = True) -> Grant | list[
         check_host(world, subnet, request.host, job) if request.host else None,
         storage := storage_node(world, job) if request.volume else "",
         answering(world, storage, "storage node", job.asked) if storage and isinstance(storage, str) else None,
-        free := supply(world, subnet, job.asked, request.ip, wary=wary),
+        free := supply(world, subnet, job.asked, request.ip),
         answering(world, binder, "registrar", job.asked) if binder else None,
         _prove_vm_id(world, job),
     ]

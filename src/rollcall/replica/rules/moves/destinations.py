@@ -23,14 +23,14 @@ def presumed_gone(world: World, vm: str) -> int:
     listed = {row.host for row in world.backup.find("vms", (vm,))} if found else set()
     unseen = [_BEFORE_ANY_CALL] if listed - {stay.host for stay in found} else []
     last = max([0, *counted, *unseen, *stays.retired_holders(world, vm).values()])
-    return last if last > world.state.abandoned.get(vm, 0) else 0
+    return last if last > world.state.operator.abandoned.get(vm, 0) else 0
 
 
 def exports(world: World, vm: str, volume: str, left: int) -> list[Claim[ExportRow]]:
     """Those that may have stood when it left, to a host on which it has not been since they were made."""
     if latecomers.is_shared(world, volume):
         return []
-    itinerary = world.state.itineraries["vms"].get(vm)
+    itinerary = world.state.moves.itineraries["vms"].get(vm)
     last_on: dict[str, float] = {row.host: 0 for row in world.backup.find("vms", (vm,))}
     last_on |= {stay.host: stay.left or inf for stay in (itinerary.stays if itinerary else ())}
 

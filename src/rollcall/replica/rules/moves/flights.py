@@ -24,8 +24,8 @@ _UNTOLD = 1 << 62  # When a stay on a retired host ended.
 
 def stays_of(state: State, table: str, name: str) -> list[Stay]:
     """Without those that had ended when an operator abandoned it."""
-    itinerary = state.itineraries[table].get(name)
-    abandoned = (state.abandoned if table == "vms" else state.abandoned_ports).get(name, 0)
+    itinerary = state.moves.itineraries[table].get(name)
+    abandoned = (state.operator.abandoned if table == "vms" else state.operator.abandoned_ports).get(name, 0)
     return [stay for stay in itinerary.stays if not 0 < stay.left <= abandoned] if itinerary else []
 
 
@@ -34,7 +34,7 @@ def is_open(state: State, table: str, name: str, rows: list[Claim]) -> bool:
     stays = stays_of(state, table, name)
     for claim in rows if table == "vms" else ():
         ending = claim.ending
-        lost = ending and ending.why == "retired" and ending.log_index > state.abandoned.get(name, 0)
+        lost = ending and ending.why == "retired" and ending.log_index > state.operator.abandoned.get(name, 0)
         told = ending and any(stay.host == claim.source.host and stay.left > ending.log_index for stay in stays)
         # It may have got away before its host was lost. A host that has come back says so itself.
         if ending and lost and not told and claim.row[POWER] == "migrating-out":
@@ -68,7 +68,7 @@ def _follows(stays: list[Stay], stay: Stay, flight: Stay) -> bool:
     """It surely outlasted the stay that ended midway, and is not known to have been there before the migration. One
     that only began later may be an aborted copy, or a visit from which the VM came back unseen. One that never
     ran may be what an aborted migration has left, however late it goes."""
-    if 0 < stay.came <= flight.came_after or (flight.wary and (stay.dormant or not (stay.landed and stay.ran))):
+    if 0 < stay.came <= flight.came_after or stay.dormant or not (stay.landed and stay.ran):
         return False
     return stay.came_after > flight.left or _ends_later(stays, stay, flight)
 

@@ -83,7 +83,7 @@ def _with_traces(world: World, side: Columns, vms: Hashes) -> tuple[Flags, Flags
     owners, rows = children(world, side, "attachments", vms)
     volumes = view(side.keys["attachments"])[rows]
     odd = within(volumes, np.fromiter(world.claims.names.hashes, np.uint64))
-    odd |= within(volumes, hashed([key[0] for key in world.state.own_exports]))
+    odd |= within(volumes, hashed([key[0] for key in world.state.moves.own_exports]))
     sure[owners[within(volumes, unexplained(world, volumes[~odd]))]] = doubtful[owners[odd]] = True
     doubtful[owners[within(volumes, attached(world, volumes))]] = True
     return sure, doubtful
@@ -134,7 +134,7 @@ def among_returned(vms: list[str], world: World, stretch: slice) -> Suspects:
     """Those that left with no cause, and may have been back before their host reported. No row ended to show that."""
     found = []
     for vm in vms[stretch]:
-        stays = itinerary.stays if (itinerary := world.state.itineraries["vms"].get(vm)) else []
+        stays = itinerary.stays if (itinerary := world.state.moves.itineraries["vms"].get(vm)) else []
         vanished = {stay.host for stay in stays if stay.left and stay.why in NO_CAUSE}
         if vanished and any(stay.seen and stay.host in vanished for stay in stays):
             found.append(vm)
@@ -154,7 +154,7 @@ def among_unreported(world: World, stretch: slice) -> Suspects:
     doubtful |= sure & odd
     sure &= ~odd
     names = _names(listed, rows[sure])
-    told = [vm for vm in names if vm in state.itineraries["vms"] or vm in state.abandoned]
+    told = [vm for vm in names if vm in state.moves.itineraries["vms"] or vm in state.operator.abandoned]
     names = sorted({*names} - {*told})
     return Suspects(_subnets(world, names), told + _names(listed, rows[doubtful & ~sure]))
 

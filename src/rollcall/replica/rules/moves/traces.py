@@ -59,7 +59,7 @@ def _unsure(world: World) -> set[str]:
 
 def _is_unlisted(world: World) -> bool:
     """With neither backup nor roster, there may be a storage node that nothing names."""
-    return not (world.state.roster or world.state.map.backup_hosts)
+    return not (world.state.operator.roster or world.state.map.backup_hosts)
 
 
 def heard_until(world: World) -> int:
@@ -81,7 +81,7 @@ def is_in_doubt(ending: Ending) -> bool:
 
 def awaited(world: World, table: str, key: Key, rows: list[Claim], backup: Sequence[Row]) -> tuple[str, ...]:
     """The hosts that may have a trace of the VM which had this unclaimed resource, and have not answered since."""
-    heard = world.cover.kinds("", *_NO_VMS).whole(world.state.removed_index) and not _unsure(world)
+    heard = world.cover.kinds("", *_NO_VMS).whole(world.state.fleet.removed_index) and not _unsure(world)
     for vm in () if heard and not _is_unlisted(world) else _users(world, table, key, rows, backup):
         if (hosts := witnesses_of(world, vm)) and key in belongings(world, vm)[table]:
             return hosts
@@ -169,7 +169,7 @@ def _to_destinations(world: World, vm: str) -> list[Claim[ExportRow]]:
 def searched_until(world: World) -> int:
     """The last call that the hypervisors have answered. A binding that ended later is still a trace, since its VM may
     have arrived just before, on a host that has yet to say so."""
-    return max(world.state.proofs.get("vms", NO_PROOF).round, world.cover.kinds("", "hypervisor").round)
+    return max(world.state.evidence.proofs.get("vms", NO_PROOF).round, world.cover.kinds("", "hypervisor").round)
 
 
 def awaiting_exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:
@@ -182,7 +182,7 @@ def exports_for(world: World, volume: str, left: Leaving) -> list[Claim[ExportRo
 
 def is_made_later(world: World, export: Claim[ExportRow], left: Leaving) -> bool:
     """The store made it for another VM, which was asked for only after this one had left."""
-    return left.told < world.state.own_exports.get((export.row.volume, export.row.client), 0)
+    return left.told < world.state.moves.own_exports.get((export.row.volume, export.row.client), 0)
 
 
 def explaining(world: World, volume: str) -> set[int]:
@@ -227,7 +227,7 @@ def _left_with_no_cause(world: World, vm: str) -> Leaving | None:
     """If a host has it, that may be a forgotten copy. This matters only to what the copy lacks."""
     rows = world.claims.find("vms", (vm,))
     holders = [claim.source.host for claim in rows if not claim.ending]
-    if vm in world.state.itineraries["vms"]:
+    if vm in world.state.moves.itineraries["vms"]:
         ended = flights.unexplained(world.state, vm, holders)
         left = latecomers.leaving(ended) if ended else None
     else:
@@ -237,7 +237,7 @@ def _left_with_no_cause(world: World, vm: str) -> Leaving | None:
 
 def _left_unseen(world: World, vm: str, rows: list[Claim[VmRow]], holders: list[str]) -> bool:
     """What a silent host may hold is unknown for that reason, and what a retired one held is written off."""
-    if vm in world.state.abandoned or (rows and not holders):
+    if vm in world.state.operator.abandoned or (rows and not holders):
         return False
     if holders and any(world.claims.children_of(table, vm) for table in ("ports", "attachments")):
         return False  # What is reported of it has taken the place of what the backup gives it.

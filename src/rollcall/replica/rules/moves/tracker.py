@@ -57,7 +57,7 @@ class Tracker:
             for search, side in sides
             for first in range(0, len(side.keys["vms"]) * world.state.reports_count, _STRETCH)
         ]
-        travellers = list(world.state.itineraries["vms"]) if world.state.reports_count else []
+        travellers = list(world.state.moves.itineraries["vms"]) if world.state.reports_count else []
         returned = partial(suspects.among_returned, travellers)
         self._searches += [(returned, slice(at, at + _ITINERARIES)) for at in range(0, len(travellers), _ITINERARIES)]
 
@@ -71,8 +71,8 @@ class Tracker:
     def _present_grounds(self) -> object:
         """All else that the rule reads. Any change of it may concern any VM."""
         world, state, everyone = self._world, self._world.state, self._world.cover.everyone()
-        rows = world.claims.numbering, world.claims.notes.sweeps, state.backup_index, state.reports_count
-        decided = state.decisions[-1].index if state.decisions else 0
+        rows = world.claims.numbering, world.claims.notes.sweeps, state.backup.index, state.reports_count
+        decided = state.audit.decisions[-1].index if state.audit.decisions else 0
         return rows, decided, len(world.topology.hosts), everyone.unheard, everyone.attested
 
     def step(self) -> bool:

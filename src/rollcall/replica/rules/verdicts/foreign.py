@@ -29,7 +29,7 @@ def once_reported(world: World) -> list[str]:
     evidence = []
     if min(len(agents), len(known.backup_hosts)) >= FEWEST_HOSTS and agents.keys().isdisjoint(known.backup_hosts):
         evidence.append(_apart("hosts", len(known.backup_hosts), list(known.backup_hosts), len(agents), sorted(agents)))
-    if min(running - len(state.created), listed) >= FEWEST_VMS:  # Our own are in no backup.
+    if min(running - len(state.requests.created), listed) >= FEWEST_VMS:  # Our own are in no backup.
         old = [row[0] for row in world.backup.columns.rows("vms", slice(_SHOWN))]
         evidence.append(_apart("VMs", listed, old, running, vms))
     return evidence
@@ -48,7 +48,7 @@ def is_bare(world: World) -> bool:
 
 def _is_in_question(world: World) -> bool:
     state, known = world.state, world.state.map
-    if not state.backup or state.backup == state.trusted_backup or state.backup_missing:
+    if not state.backup.id or state.backup.id == state.backup.trusted or state.backup.missing:
         return False
     return known.reported_subnets.keys().isdisjoint(known.backup_subnets)
 

@@ -37,6 +37,6 @@ def addresses(world: World) -> list[Key]:
 def hold_again(world: World) -> None:
     """Call once a backup is whole. What it holds is news even if an earlier one listed it, unless released by name."""
     state = world.state
-    for row in _held_rows(world) if state.listed_since and state.map.wary else ():
-        if row[:2] not in state.released:
-            state.listed_since.pop(row[:3], None)
+    for row in _held_rows(world) if state.operator.listed_since else ():
+        if row[:2] not in state.operator.released:
+            state.operator.listed_since.pop(row[:3], None)

@@ -104,11 +104,11 @@ def in_any_subnet(world: World, key: Key) -> Verdict | None:
 
 def why_not_counting(world: World) -> str:
     state = world.state
-    if state.rolled_back:
-        return f"this store was rolled back: {state.rolled_back} remembers a later history"
-    if not state.ordered:
+    if state.gaps.rolled_back:
+        return f"this store was rolled back: {state.gaps.rolled_back} remembers a later history"
+    if not state.epoch.ordered:
         return "no rebuild has been ordered"
-    return "the backup is not all in yet" if state.signed else "the rebuild only observes, which proves nothing"
+    return "the backup is not all in yet" if state.epoch.signed else "the rebuild only observes, which proves nothing"
 
 
 def _stems(text: str, table: str, key: Key, found: Trouble) -> str:
@@ -219,14 +219,14 @@ def _clients(world: World, parties: _Parties) -> Windows:
     storage = world.cover.hosts(nodes, table="attachments") if nodes else absences.anywhere(world, "volumes")
     if not storage.whole():
         return absences.anywhere(world, "attachments")
-    changed = Windows(baseline=max(parties.changed, world.state.written_off))
+    changed = Windows(baseline=max(parties.changed, world.state.operator.written_off))
     return join((storage, world.cover.hosts(parties.clients, table="attachments"), changed))
 
 
 def trusted_registrar(world: World, subnet: Subnet) -> Source | None:
     """The registrar, if it answers and nothing suggests that addresses are used without it."""
     source = world.topology.agent(subnet.registrar)
-    doubted = subnet.name in world.state.untrusted_registrars
+    doubted = subnet.name in world.state.evidence.untrusted_registrars
     doubted = doubted or "ips" in world.topology.unsure.get(subnet.registrar, ())
     if not source or not source.covered or doubted or not world.topology.binds(source.id, subnet.name):
         return None
@@ -237,7 +237,7 @@ def trusted_registrar(world: World, subnet: Subnet) -> Source | None:
 
 def yet_to_answer(world: World, subnet: Subnet) -> tuple[str, ...]:
     """Agents that could still show the subnet's reach or registrar to be wrong, and are about to answer."""
-    if world.state.has_settled:
+    if world.state.epoch.has_settled:
         return ()
     if world.cover.in_storm():
         return (STORM,)

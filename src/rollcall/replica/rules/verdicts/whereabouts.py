@@ -19,10 +19,10 @@ def hosts(world: World, table: str, backup: Sequence[Row]) -> list[str]:
 
 
 def _of_row(world: World, table: str, row: Row) -> list[str]:
-    own, thorough = [row[HOST_COLUMN[table]]], world.claims.notes.thorough
+    own = [row[HOST_COLUMN[table]]]
     if table == "ips":  # Its port outranks its own word, which may only say who saw it.
-        return _of_parent(world, table, row) or (own if thorough else [])
-    return _of_parent(world, table, row) if thorough and own == [""] and table in PARENT_TABLE else own
+        return _of_parent(world, table, row) or own
+    return _of_parent(world, table, row) if own == [""] and table in PARENT_TABLE else own
 
 
 def _of_parent(world: World, table: str, row: Row) -> list[str]:
@@ -32,6 +32,6 @@ def _of_parent(world: World, table: str, row: Row) -> list[str]:
 
 def may_be_anywhere(world: World, attachment: AttachmentRow) -> bool:
     """Neither the backup nor any report has said where its VM is."""
-    if not world.claims.notes.thorough or hosts(world, "attachments", [attachment]):
+    if hosts(world, "attachments", [attachment]):
         return False
     return not world.claims.find("vms", (attachment.vm,))

@@ -1,0 +1,12 @@
+"""What is stored of the backup besides its rows."""
+
+import msgspec
+
+
+class BackupState(msgspec.Struct):
+    id: str = ""
+    trusted: str = ""  # The id of one that the operator vouches for, however foreign it seems.
+    read_as: str = ""  # Its name while it was being read.
+    parts: int = 0
+    missing: set[int] = set()  # The parts still to come.
+    index: int = 0  # Of the entry that named it.
