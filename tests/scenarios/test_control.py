@@ -77,7 +77,7 @@ def test_ceph_a_second_rebuild_from_the_same_backup_fences_the_first():
     agent.intercept = lambda message: sent.append(message) or message
     line, order = agent.core.lines[0], wire.Order("o", "create", "x", vm_rows("x", "hv1"))
     agent.ends[0].other.send(wire.Command(line.session.number, first.epoch.generation, 99, position, order))
-    agent.ends[0].other.send(wire.Welcome(line.attempt, 10**6, first.signed, 99, position.nonce, position, b""))
+    agent.ends[0].other.send(wire.Welcome(line.attempt, 10**6, first.epoch.signed, 99, position.nonce, position, b""))
     sim.clock.run(0.1)
     assert reasons(agent) == {"older-generation": 1}
     assert [message.code for message in sent if isinstance(message, wire.Declined)] == ["older-generation"]
