@@ -29,7 +29,7 @@ run_in_lab() {
     return $status
 }
 export -f run_in_lab
-export scratch
+export scratch ROLLCALL_LAB_SHARED=$scratch/shared  # See lab/shared.py.
 if ! printf '%s\0' "${files[@]}" | xargs -0 -n 1 -P $((jobs > 1 ? jobs : 1)) bash -c 'run_in_lab "$1"' lab; then
     cat "$scratch/failed" >&2
     exit 1

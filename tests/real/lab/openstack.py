@@ -11,6 +11,7 @@ from tests.real.lab.ceph import start_ceph
 from tests.real.lab.database import Database
 from tests.real.lab.hypervisor import hypervisor, start_ovs
 from tests.real.lab.nodes import Node, lab_folder, wait_for
+from tests.real.lab.shared import made_once
 
 PACKAGES = Path("/usr/lib/python3/dist-packages")
 # The ones that the disaster takes. Identities and images have a backup that is good enough.
@@ -124,10 +125,19 @@ class Cloud:
             self.wait_for_log(node, "nova-compute", f"Running periodic task ComputeManager.{task}", mark, times=2)
 
     def _create_databases(self):
+        """Labs with the same release and settings, so also the same drivers, copy one set of migrated databases."""
+        projects = ("keystone", "glance", "placement", "nova", "neutron", "cinder")
+        settings = [self._config(self.controller, project).read_text() for project in projects]
+        release = sorted(str(path) for project in projects for path in PACKAGES.glob(f"*{project}-*-info"))
+        made = made_once("\n".join([*release, *settings]), self._migrate_databases)
+        shutil.copytree(made / "fernet", self.controller.folder / "fernet")
+        self.database.create_from(made / "mariadb")
+        here = f"REPLACE(database_connection, '{(made / 'socket').read_text()}', '{self.database.socket}')"
+        self.database.execute(f"UPDATE nova_api.cell_mappings SET database_connection = {here}")
+
+    def _migrate_databases(self, out):
         self.database.create()
         self.database.execute("".join(f"CREATE DATABASE {name};" for name in LOST_DATABASES + KEPT_DATABASES))
-        for project in ("keystone", "glance", "placement", "nova", "neutron", "cinder"):
-            self._config(self.controller, project)
         together(
             self._create_cells,
             lambda: self.run("neutron-db-manage", "upgrade", "heads"),
@@ -136,6 +146,9 @@ class Cloud:
             lambda: self.run("glance-manage", "db_sync"),
             self._create_identity,
         )
+        self.database.move_to(out / "mariadb")
+        shutil.move(self.controller.folder / "fernet", out / "fernet")
+        (out / "socket").write_text(str(self.database.socket))
 
     def _create_cells(self):
         for step in ("api_db sync", "cell_v2 map_cell0", "cell_v2 create_cell --name cell1", "db sync"):
