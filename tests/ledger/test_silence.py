@@ -4,9 +4,9 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
+from rollcall.replica.decide import proving
 from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff, explain, losses, plans, queue, readings
-from rollcall.replica.rules.cover import absences
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.ledger.test_model import everything
 
@@ -204,7 +204,7 @@ def test_a_subnets_own_reach_gives_a_proof_while_another_rack_is_dark():
 
 
 def test_subnets_are_proven_a_few_at_each_entry(monkeypatch):
-    monkeypatch.setattr(absences, "SUBNETS_PER_ENTRY", 2)
+    monkeypatch.setattr(proving, "SUBNETS_PER_ENTRY", 2)
     near = [PLAIN | {"subnet": f"s{n}", "network": f"n{n}", "racks": "r1"} for n in range(4)]
     desk = cloud(a=rows(subnets=near))
     proven = [sorted(desk.world.state.evidence.subnet_proofs)]

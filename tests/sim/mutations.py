@@ -13,6 +13,7 @@ from rollcall.model.machine import Scan
 from rollcall.model.views import Problem
 from rollcall.replica.control import inbox, node
 from rollcall.replica.decide import history as ledger_history
+from rollcall.replica.decide import proving
 from rollcall.replica.decide.operator import release
 from rollcall.replica.decide.plans import last_calls
 from rollcall.replica.decide.provision import jobs
@@ -133,7 +134,7 @@ RULES = {
     "5-attested": [(cover.Windows, "whole", cover.Windows.covered)],
     "5-unbound": [(absences, "loose_ends", lambda *_: absences.Mention())],
     "6-left-behind": [(latest, "overtaken", lambda *_: [])],
-    "6-remembered": [(absences, "remember", lambda *_: None)],
+    "6-remembered": [(proving, "remember", lambda *_: None)],
     "7-first-terms": [(terms, "is_reused", lambda *_: False)],
     "7-own-id": [(proofs, "_prove_vm_id", lambda *_: None)],
 }
@@ -193,7 +194,7 @@ FIXES = {
     "each departure needs its own arrival": [(flights, "open_flights", _unless_it_came_back)],
     "an end with no cause needs an arrival too": [(flights, "rival_flights", lambda stays: [])],
     "a search for an order is long enough": [(flights, "_MOST_TRIES", 10)],
-    "proofs wait for no other kind of host": [(absences, "_has_answers", lambda entry: False)],
+    "proofs wait for no other kind of host": [(proving, "_has_answers", lambda entry: False)],
     "an abandonment lasts as long as the stays": [(ledger_history, "_is_remembered", ledger_history._is_known)],
     "an awaited attachment may be anywhere": [(verdicts, "may_be_awaited", lambda *_: False)],
     "a latecomer explains no export": [(latecomers, "exports", lambda *_: [])],

@@ -1,8 +1,13 @@
 """Taking in a backup, part by part, and dropping the one before it."""
 
+import numpy as np
+
 from rollcall.model import requests
+from rollcall.replica.columns.column import view
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.backup import parts
+from rollcall.replica.facts.rows.chains import under
+from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.verdicts import left_out
 from rollcall.replica.rules.world import World
@@ -10,7 +15,7 @@ from rollcall.replica.rules.world import World
 
 def _finish(world: World) -> None:
     world.backup.finish()
-    left_out.hold_again(world)
+    _hold_again(world)
 
 
 def change_backup(world: World, order: requests.Rebuild) -> None:
@@ -19,7 +24,7 @@ def change_backup(world: World, order: requests.Rebuild) -> None:
         state.backup.read_as = state.backup.id
     else:
         state.backup.read_as = ""
-        absences.keep_releases(world)
+        _keep_releases(world)
         world.backup.clear()
         world.backup.foresee(order.rows)
         world.claims.columns.foresee({table: rows * 9 // 8 for table, rows in order.rows.items()})  # Some come twice.
@@ -44,3 +49,24 @@ def add(world: World, part: entries.BackupPart) -> None:
             _finish(world)
             world.backup_changed()
     world.effects.finished.append(entries.part_id(part.backup, part.number))
+
+
+def _keep_releases(world: World) -> None:
+    """Call before the backup is dropped, so that the same rows in another one do not undo them."""
+    state, listed, claims = world.state, world.backup.columns, world.claims
+    if not (state.operator.releases or state.operator.released):
+        return
+    unused = np.ones(len(listed.keys["ips"]), np.bool_)
+    at, rows = under(claims.columns.index["ips"], view(listed.keys["ips"]))
+    unused[at[view(claims.status["ips"])[rows] == CURRENT]] = False
+    for row in sorted(listed.rows("ips", np.flatnonzero(unused), 4)):
+        if absences.is_released(world, row):
+            state.operator.listed_since.setdefault(row[:3], state.backup.index)
+
+
+def _hold_again(world: World) -> None:
+    """Call once a backup is whole. What it holds is news even if an earlier one listed it, unless released by name."""
+    state = world.state
+    for row in left_out.held_rows(world) if state.operator.listed_since else ():
+        if row[:2] not in state.operator.released:
+            state.operator.listed_since.pop(row[:3], None)

@@ -5,17 +5,14 @@ from functools import partial
 from rollcall.model.protocol import gateway, leases, log
 from rollcall.model.protocol.agent import Proof, Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.decide import history, loading
+from rollcall.replica.decide import gaps, history, loading, proving
 from rollcall.replica.decide.operator import chores, decisions, order
 from rollcall.replica.decide.plans import runs
 from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import clock, entries
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.facts.moves import stays
 from rollcall.replica.facts.requests import terms
 from rollcall.replica.ledger import prefetch, reports
-from rollcall.replica.rules.cover import absences
-from rollcall.replica.rules.grants import made
 from rollcall.replica.rules.world import World
 
 
@@ -31,36 +28,21 @@ def apply(world: World, entry: log.Entry) -> None:
         _apply(world, content)
         chores.begin(world, known)
         world.claims.changed = True
-        absences.remember(world, content)
+        proving.remember(world, content)
         world.cover.keep_up()
     elif entry.kind != "member":
         state.store = state.store or entry.data.hex()
         state.terms.append((entry.index, entry.term, entry.data))
         world.effects.everyone = True
         if entry.kind == "cold":
-            start_cold(world)
+            gaps.start_cold(world)
     elif holders := leases.decode(entry.data):
         sessions.keep_leases(world, holders)
         clock.tick(state, holders)
-        absences.remember(world, None)
+        proving.remember(world, None)
         world.cover.keep_up()
     if state.plans.last_calls:
         runs.carry_on(world)
-
-
-def start_cold(world: World) -> None:
-    """Every disk may be old: believe no agent reachable until it vouches for this history."""
-    state = world.state
-    state.gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
-    if not state.gaps.rolled_back and made.all_have_vouched(world):
-        stays.note_no_loss(world)
-    state.gaps.cold = state.index
-    made.note_never_heard(world)
-    for job in state.requests.jobs.values():
-        if not job.revived:
-            job.revived, job.revived_in = True, state.epoch.generation
-    for name in list(state.fleet.gateways):
-        sessions.expire(world, name)
 
 
 def _apply(world: World, entry: entries.Entry) -> None:

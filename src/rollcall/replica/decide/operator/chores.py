@@ -8,12 +8,11 @@ has an entry of its own instead: the first is applied with the entry that asks f
 from collections.abc import Callable
 from functools import partial
 
-from rollcall.replica.decide import history
+from rollcall.replica.decide import history, proving
 from rollcall.replica.decide.operator import decisions, hosts, release, roster, subnets
 from rollcall.replica.decide.operator.common import Result
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.operator import Chore
-from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.moves import tracker
 from rollcall.replica.rules.world import World
 
@@ -32,7 +31,7 @@ KINDS: dict[str, tuple[int, _Work, _End | None]] = {
 
 
 def is_due(world: World) -> bool:
-    return bool(world.state.operator.chores or world.claims.notes.unswept) or absences.is_due(world)
+    return bool(world.state.operator.chores or world.claims.notes.unswept) or proving.is_due(world)
 
 
 def prepare(world: World) -> bool:

@@ -3,13 +3,10 @@
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Generation, Signed, canonical_serial, contents
-from rollcall.replica.decide import loading
+from rollcall.replica.decide import gaps, loading
 from rollcall.replica.decide.operator import lateness
 from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.facts.moves import stays
-from rollcall.replica.rules.cover import absences
-from rollcall.replica.rules.grants import made
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
 
@@ -104,26 +101,10 @@ def _checked_generation(world: World, signed: Signed, above: int = 0) -> Generat
 def _advance(world: World, signed: Signed) -> None:
     state, generation = world.state, _checked_generation(world, signed)
     lateness.note(state, [lateness.EPOCH])
-    if state.gaps.rolled_back:
-        absences.forget_proofs(world)
-        state.gaps.cold_before_loss = state.gaps.cold
-    if state.gaps.rolled_back or not made.all_have_vouched(world):
-        stays.note_loss(world)
-        state.gaps.cold_in_doubt = None
-        # The lost history may have made a VM with a binding that is in the copy.
-        state.requests.own_bindings = {
-            vm: own for vm, own in state.requests.own_bindings.items() if min(own.values()) > state.gaps.cold
-        }
-    elif state.gaps.cold_in_doubt is None:
-        state.gaps.cold_in_doubt = state.gaps.cold_before_advance
-    if state.gaps.rolled_back or not made.all_have_vouched(world):
-        for job in state.requests.jobs.values():
-            job.rolled_back |= job.revived
-    state.epoch.ordered, state.epoch.signed, state.gaps.rolled_back, state.epoch.has_settled = True, signed, "", False
-    state.epoch.generation = state.epoch.highest_generation = generation.number
-    if state.gaps.cold != state.gaps.cold_before_advance:
-        state.gaps.added_before_loss = list(state.map.added_subnets)
-    state.epoch.receipts_from, state.gaps.cold_before_advance = 0, state.gaps.cold
+    gaps.note_advance(world)
+    epoch = state.epoch
+    epoch.ordered, epoch.signed, epoch.has_settled, epoch.receipts_from = True, signed, False, 0
+    epoch.generation = epoch.highest_generation = generation.number
     state.operator.sealed, state.evidence.untrusted_registrars, state.evidence.untrusted_reaches = {}, {}, {}
     for source in state.fleet.sources.values():
         if source.counted:

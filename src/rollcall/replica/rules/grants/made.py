@@ -97,7 +97,7 @@ def _has_other_volumes(world: World, job: Job) -> bool:
 def _is_any_unheard_since(world: World, cold: int) -> bool:
     """Whether a hypervisor has not reported since this cold start. `apply` reads this, so it uses no planner's note."""
     state, kinds = world.state, world.state.map.reported_hosts
-    return any(index <= cold and _is_never_heard(world, name) for name, index in state.gaps.never_heard.items()) or any(
+    return any(index <= cold and is_never_heard(world, name) for name, index in state.gaps.never_heard.items()) or any(
         last.log_index < cold and last.generation and (row := kinds.get(source.id)) and row.kind == "hypervisor"
         for source in state.fleet.sources.values()
         if (last := source.last_report) and not source.retired
@@ -127,7 +127,7 @@ def _may_have_met_a_lost_vm(world: World, job: Job) -> bool:
     if _is_any_unheard_since(world, cold := state.gaps.cold_before_advance):
         return True
     # Whenever a host is named, it may have been put in during a lost history. A store's first cold start loses nothing.
-    if cold > state.terms[0][0] and any(_is_never_heard(world, name) for name in world.topology.hosts):
+    if cold > state.terms[0][0] and any(is_never_heard(world, name) for name in world.topology.hosts):
         return True
     bound = (each.row.ip for each in world.claims.bindings_to(proofs.port_id(vm), since=0, changed=True))
     return (_has_unordered_port(world, job) or any(ip != job.ip for ip in bound)) and not terms.is_spent_vm_id(
@@ -164,17 +164,10 @@ def _has_other_terms(world: World, job: Job) -> bool:
     return bool(vms and ips) and not is_as_asked
 
 
-def _is_never_heard(world: World, name: str) -> bool:
+def is_never_heard(world: World, name: str) -> bool:
     if not (host := world.topology.hosts.get(name)) or host.kind not in ("hypervisor", ""):
         return False
     return not any(source.last_report and source.last_report.generation for source in host.sources)
-
-
-def note_never_heard(world: World) -> None:
-    """At a cold start. In a history that is lost, such a host may have come up and been given a VM."""
-    state = world.state
-    names = (name for name in sorted(world.topology.hosts) if state.epoch.signed and _is_never_heard(world, name))
-    state.gaps.never_heard = {name: state.gaps.never_heard.get(name, state.index) for name in names}
 
 
 def unheard_since_a_loss(world: World, among: Collection[str] | None = None, *, certain: bool = False) -> list[str]:
@@ -190,7 +183,7 @@ def unheard_since_a_loss(world: World, among: Collection[str] | None = None, *, 
     if state.gaps.cold_before_loss:  # Whenever it is named, it may have been put in during the history that is lost.
         never = world.topology.hosts if among is None else among
     theirs = (source for name in among or () for source in world.topology.sources.get(name, ()))
-    return [name for name in never if _is_never_heard(world, name)] + [
+    return [name for name in never if is_never_heard(world, name)] + [
         source.host
         for source in (state.fleet.sources.values() if among is None else theirs)
         if (last := source.last_report) and last.log_index < cold and last.generation

@@ -22,7 +22,7 @@ def holder(world: World, listed: Sequence[Row]) -> str:
     return next((vm for vm in vms if not world.claims.current("vms", (vm,))), "")
 
 
-def _held_rows(world: World) -> list[Row]:
+def held_rows(world: World) -> list[Row]:
     if (backup := world.backup.columns) not in _held_addresses:
         texts, places = backup.values("ips", len(COLUMNS["ips"]))
         marked = np.array(["held_for" in text for text in texts], np.bool_)[places]
@@ -31,12 +31,4 @@ def _held_rows(world: World) -> list[Row]:
 
 
 def addresses(world: World) -> list[Key]:
-    return [row[:2] for row in _held_rows(world) if holder(world, [row])]
-
-
-def hold_again(world: World) -> None:
-    """Call once a backup is whole. What it holds is news even if an earlier one listed it, unless released by name."""
-    state = world.state
-    for row in _held_rows(world) if state.operator.listed_since else ():
-        if row[:2] not in state.operator.released:
-            state.operator.listed_since.pop(row[:3], None)
+    return [row[:2] for row in held_rows(world) if holder(world, [row])]
