@@ -3,6 +3,7 @@
 import re
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NoReturn
 
 from rollcall.backup.header import decode, malformed
 from rollcall.model.errors import BadInput
@@ -10,7 +11,8 @@ from rollcall.model.tables import COLUMNS, LIVE_ONLY
 
 TABLES = tuple(table for table in COLUMNS if table not in LIVE_ONLY)
 SUFFIXES = (".csv", ".tsv", ".txt")
-DUMP_SUFFIXES = (".sql", ".sql.gz")
+DUMP_SUFFIXES = (".sql", ".sql.gz", ".sql.bz2", ".sql.xz", ".sql.zst")
+EPOCH = "epoch.txt"
 MANIFEST = "manifest.json"
 SQL_MANIFEST = "manifest.csv"  # The table of that name in a SQL export, saved as its other tables are.
 SPREADSHEET_MARK = "for-spreadsheets.txt"
@@ -38,17 +40,17 @@ class Contents:
                 self._add_folder(path)
             elif not path.exists():
                 raise BadInput(f"{path} does not exist")
-            elif _is_dump(path):
+            elif is_dump(path):
                 self.dumps.append(path)
             elif not self._add_file(path):
-                raise BadInput(f"{path} is not a folder, a SQL dump (plain or gzipped) or one of {_EXPECTED}")
+                raise BadInput(f"{path} is not a folder, a SQL dump or one of {_EXPECTED}")
         except OSError as error:
             raise BadInput(f"cannot read {error.filename or path}: {error.strerror}") from error
 
     def _add_file(self, path: Path) -> bool:
         if (table := table_of(path)) in TABLES:
             self.tables.append((table, path))
-        elif path.name.lower() == "epoch.txt":
+        elif path.name.lower() == EPOCH:
             self.epochs.append(_read_epoch(path))
         else:
             return False
@@ -57,9 +59,11 @@ class Contents:
     def _add_folder(self, folder: Path) -> None:
         files = sorted(path for path in folder.iterdir() if not path.name.startswith((".", "~$", "lost+found")))
         refuse_marked(folder)
+        if any(map(is_database_file, files)):
+            refuse_physical(folder)
         others = [path for path in files if not self._add_file(path)]
         _check_tables(files)
-        dumps = list(filter(_is_dump, others))
+        dumps = list(filter(is_dump, others))
         if len(others) == len(files) and not dumps:
             inner = f"; did you mean {folder / 'backup'}?" if (folder / "backup").is_dir() else ""
             raise BadInput(f"{folder} holds no table that Rollcall knows ({_EXPECTED}){inner}")
@@ -74,7 +78,7 @@ class Contents:
         ]
         if strange := [path for path in unread if not (table_of(path) or _ASIDE.fullmatch(path.name.lower()))]:
             raise BadInput(
-                f"{strange[0]} would not be read: it is no SQL dump (plain or gzipped), and none of {_EXPECTED}",
+                f"{strange[0]} would not be read: it is no SQL dump, and none of {_EXPECTED}",
                 next_step="Rename or unpack it if it is a part of the backup, and else move it away.",
             )
         if unread:
@@ -91,22 +95,40 @@ def refuse_marked(folder: Path) -> None:
         )
 
 
+def is_database_file(path: Path) -> bool:
+    return path.suffix == ".ibd" or path.name in ("ibdata1", "aria_log_control", "backup-my.cnf")
+
+
+def refuse_physical(path: Path) -> NoReturn:
+    raise BadInput(
+        f"{path} is a copy of the database's own files, as mariadb-backup or xtrabackup makes, and no SQL dump",
+        evidence=[
+            "1. Unpack it into an empty DIR, an absolute path. For a stream: zcat -f FILE | mbstream -x -C DIR",
+            "2. mariadb-backup --prepare --target-dir=DIR",
+            "3. mariadbd --no-defaults --user=$USER --datadir=DIR --socket=DIR/sock --skip-networking "
+            "--skip-grant-tables &",
+            "4. mariadb-dump --socket=DIR/sock --all-databases > cloud.sql",
+        ],
+        next_step="Turn it into a dump by these steps, with the version of MariaDB or MySQL that wrote it. Give that.",
+    )
+
+
 def table_of(path: Path) -> str:
     stem = path.stem.lower()
     return stem if stem in COLUMNS and path.suffix.lower() in SUFFIXES else ""
 
 
-def _is_dump(path: Path) -> bool:
+def is_dump(path: Path) -> bool:
     """A dump may have any name. One called .sql is left to the reader of dumps, which says what is wrong with it."""
     if path.name.lower().endswith(DUMP_SUFFIXES):
         return True
     if table_of(path) or not path.is_file():
         return False
-    from rollcall.backup.openstack.dump.statements import (
-        begins_as_dump,  # Most backups have no dump, and start-up is on the clock.
+    from rollcall.backup.openstack.dump.unpacking import (
+        may_hold_a_dump,  # Most backups have no dump, and start-up is on the clock.
     )
 
-    return begins_as_dump(path)
+    return may_hold_a_dump(path)
 
 
 def _check_tables(files: list[Path]) -> None:

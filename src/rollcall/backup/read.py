@@ -70,7 +70,8 @@ def read_backup(
     `meanwhile` is called while a large backup is being read, once each file's header, quotes and end prove sound.
     After that, `on_block` gets the blocks in order, as they are made. A later one may yet show that a file is unsound.
 
-    `unchecked` takes an export's tables that no manifest counts. `exact_ids` keeps spaces around ids.
+    `unchecked` takes an export's tables with no manifest, and dumps that lack rows.
+    `exact_ids` keeps spaces around ids.
     """
     contents = Contents()
     for path in paths:
@@ -81,7 +82,7 @@ def read_backup(
             from rollcall.backup.openstack import convert  # Most backups have no dump, and start-up is on the clock.
 
             converted = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="rollcall-backup-")))
-            contents.notes += convert(contents.dumps, converted).notes
+            contents.notes += convert(contents.dumps, converted, unchecked=unchecked).notes
             contents.add(converted)
         sheets, notes, epoch = _open(contents.tables, pool, exact_ids), contents.notes, max(contents.epochs, default=0)
         if paths and not sheets and not contents.epochs:

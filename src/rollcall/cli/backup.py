@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from rollcall.cli.common import JsonOption, print_json, print_table, say
+from rollcall.cli.common import JsonOption, UncheckedOption, print_json, print_table, say
 from rollcall.model.errors import BadInput
 
 app = typer.Typer(no_args_is_help=True)
@@ -19,7 +19,7 @@ def backup() -> None:
 @app.command()
 def convert(
     files: Annotated[
-        list[Path], typer.Argument(metavar="FILE...", exists=True, dir_okay=False, help="Dumps, plain or gzipped.")
+        list[Path], typer.Argument(metavar="FILE...", exists=True, dir_okay=False, help="Dumps, or archives of them.")
     ],
     out: Annotated[Path, typer.Option("--out", metavar="DIR", file_okay=False, help="A new or empty folder.")],
     rename: Annotated[
@@ -30,6 +30,7 @@ def convert(
         list[str] | None,
         typer.Option(metavar="HOST", help="No agent will run here: leave out the host and what it holds. Repeatable."),
     ] = None,
+    unchecked: UncheckedOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Write a mysqldump of OpenStack's databases as CSV tables, for `rebuild --backup`."""
@@ -37,7 +38,9 @@ def convert(
 
     if out.exists() and any(out.iterdir()):
         raise BadInput(f"{out} is not empty", next_step="Choose a new folder, so that no older table is mixed in.")
-    converted = openstack.convert(files, out, rename=dict(map(_pair, rename or ())), skip=skip or ())
+    converted = openstack.convert(
+        files, out, rename=dict(map(_pair, rename or ())), skip=skip or (), unchecked=unchecked
+    )
     if as_json:
         print_json(converted)
         return

@@ -44,7 +44,7 @@ ConfigOption = Annotated[
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
 WhyOption = Annotated[str, typer.Option("--why", metavar="TEXT", help="Your reason, for the audit log.")]
 UncheckedOption = Annotated[
-    bool, typer.Option("--unchecked", help="Take an export's tables with no manifest: you know that they are whole.")
+    bool, typer.Option("--unchecked", help="Take an export with no manifest, or dumps that seem to lack rows.")
 ]
 ExactIdsOption = Annotated[bool, typer.Option("--exact-ids", help="Spaces around an id in a file are a part of it.")]
 

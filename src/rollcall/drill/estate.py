@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from rollcall.backup import read_rows
-from rollcall.backup.folder import TABLES, Contents, table_of
+from rollcall.backup.folder import TABLES, Contents, is_dump, table_of
 from rollcall.backup.ids import spaced_ids
 from rollcall.drill import events
 from rollcall.model.errors import BadInput
@@ -26,7 +26,7 @@ def backup_paths(estate: Path) -> list[Path]:
     """What to give the rebuild: nothing if the folder is missing or holds only blank files."""
     folder = estate / "backup"
     files = [path for path in folder.glob("*") if table_of(path) in TABLES or path.name == "epoch.txt"]
-    files += [*folder.glob("*.sql"), *folder.glob("*.sql.gz")]
+    files += filter(is_dump, folder.glob("*"))
     return [folder] if any(path.stat().st_size > 8 or path.read_bytes().strip() for path in files) else []
 
 

@@ -4,6 +4,7 @@ Nothing that can hold a password is listed, but for `CellMapping.database_connec
 `Attachment.connection_info`, which reach no output.
 """
 
+import re
 from typing import ClassVar
 
 import msgspec
@@ -147,6 +148,12 @@ class CellMapping(Record, frozen=True):
     id: str
     uuid: str
     database_connection: str
+
+    @property
+    def database(self) -> str:
+        """Its name, or nothing if the URL is a template such as {path}. The rest of the URL holds a password."""
+        named = re.search(r"/([\w$-]+)(?:\?[^@]*)?$", self.database_connection)
+        return named[1] if named else ""
 
 
 class InstanceMapping(Record, frozen=True):

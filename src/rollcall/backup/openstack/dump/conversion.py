@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from rollcall.backup.folder import UNFINISHED_MARK
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.contradictions import check_agreement
 from rollcall.backup.openstack.dump.databases import Database, Databases, unpack
 from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.openstack.dump.workers import map_in_processes
@@ -68,19 +69,26 @@ class _Piece(NamedTuple):
 
 
 def convert(
-    files: list[Path], out: Path, *, rename: Mapping[str, str] | None = None, skip: Collection[str] = ()
+    files: list[Path],
+    out: Path,
+    *,
+    rename: Mapping[str, str] | None = None,
+    skip: Collection[str] = (),
+    unchecked: bool = False,
 ) -> Converted:
     """Write the tables into the folder `out`. Nothing is written unless every dump is whole.
 
     The store waits for an agent on each host listed. `rename` maps OpenStack's name of a host to its agent's name.
     `skip` names hosts that will have no agent: they are left out, with their VMs and volumes.
-    What those VMs use stays held.
+    What those VMs use stays held. `unchecked` takes dumps that seem to lack rows.
     """
-    databases = Databases(files, READ)
+    databases = Databases(files, READ, unchecked=unchecked)
     missing = [service for service in ("nova", "neutron", "cinder") if not databases.all(service)]
     if len(missing) == 3:
         raise BadInput(f"no nova, neutron or cinder database is in {', '.join(map(str, files))}")
     _refuse_missing_cells(databases)
+    notes = [f"The dumps hold no {service} database." for service in missing] + databases.notes
+    notes += check_agreement(databases, unchecked=unchecked)
     cloud = _Cloud(databases, rename or {}, skip)
     tables = {
         "hosts": _pieces(cloud.hosts()),
@@ -102,8 +110,7 @@ def convert(
         raise
     sync(out)
     (out / UNFINISHED_MARK).unlink()
-    notes = [f"The dumps hold no {service} database." for service in missing] + cloud.notes
-    return Converted(rows, [*notes, *NOT_IN_A_DUMP, *_why_no_repair(databases)])
+    return Converted(rows, [*notes, *cloud.notes, *NOT_IN_A_DUMP, *_why_no_repair(databases)])
 
 
 def _why_no_repair(databases: Databases) -> list[str]:

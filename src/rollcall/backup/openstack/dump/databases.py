@@ -11,23 +11,32 @@ import zstandard
 
 from rollcall.backup.openstack.dump.statements import Statement, Wanted, read_dump
 from rollcall.backup.openstack.dump.workers import map_in_processes
-from rollcall.backup.openstack.schema import OF_SERVICE, ComputeNode, Instance, Record, SoftDeleted, Version
+from rollcall.backup.openstack.schema import (
+    OF_SERVICE,
+    CellMapping,
+    ComputeNode,
+    Instance,
+    Record,
+    SoftDeleted,
+    Version,
+)
 from rollcall.model.errors import BadInput
 
 R = TypeVar("R", bound=Record)
 D = TypeVar("D", bound=SoftDeleted)
 
 SIGNATURES = {service: kinds[0].table for service, kinds in OF_SERVICE.items()}
+_WITHOUT_COPIES = "To leave out a copy, restore the dump into an empty server, and dump the other databases from there."
 
 
 def is_deleted(record: SoftDeleted) -> bool:
     return record.deleted not in ("0", "")
 
 
-def _pack(statement: Statement) -> tuple[str, str, bool, bytes]:
+def _pack(statement: Statement) -> tuple[Path, str, str, bool, bytes]:
     packed = zstandard.compress(msgspec.msgpack.encode(statement.rows), 1)
     # The copy is needed: the result keeps the room that the uncompressed rows took.
-    return statement.database, statement.table, not statement.text, bytes(memoryview(packed))
+    return statement.place[0], statement.database, statement.table, not statement.text, bytes(memoryview(packed))
 
 
 def unpack(batch: bytes, kind: type[R]) -> list[R]:
@@ -61,19 +70,21 @@ class Database:
 
 
 class Databases:
-    def __init__(self, files: Iterable[Path], kinds: Iterable[type[Record]]) -> None:
+    def __init__(self, files: Iterable[Path], kinds: Iterable[type[Record]], *, unchecked: bool = False) -> None:
+        self.notes: list[str] = []
         self._all: list[Database] = []
         self._latest: dict[str | Path, Database] = {}  # By name, or by file for one that has none.
         wanted = {kind.table: _wanted(kind) for kind in kinds}
         for path in dict.fromkeys(files):
-            self._read(path, wanted)
+            self._read(read_dump(path, wanted, unchecked=unchecked))
         self._refuse_repeats()
+        self._leave_out_copies()
         self._refuse_bare_schemas()
         for database in self._all:
             _refuse_gaps(database, wanted.keys())
 
-    def _read(self, path: Path, wanted: dict[str, Wanted]) -> None:
-        for name, table, is_definition, packed in map_in_processes(_pack, read_dump(path, wanted)):
+    def _read(self, statements: Iterator[Statement]) -> None:
+        for path, name, table, is_definition, packed in map_in_processes(_pack, statements):
             database = self._latest.get(name or path)
             # A table that comes again is another database's: cells on different servers are often all called nova.
             if database is None or (table in database.origins and (is_definition or database.origins[table] != path)):
@@ -98,6 +109,23 @@ class Databases:
                     next_step="Give one dump of each database.",
                 )
 
+    def _leave_out_copies(self) -> None:
+        """A dump of all databases also has the copy made before an upgrade. nova_api names the true one."""
+        used = {cell.database for api in self.all("nova_api") for cell in api.rows(CellMapping)}
+        cells = sorted(self.all("nova"), key=lambda cell: cell.name not in used)
+        unnamed = [cell for cell in cells[1:] if cell.name not in used]
+        members = {cell: _members(cell) for cell in cells} if unnamed else {}
+        for copy in unnamed:
+            twin = next((cell for cell in cells[: cells.index(copy)] if members[cell] & members[copy]), None)
+            if twin and twin.name not in used:
+                raise BadInput(
+                    f"{twin.name} and {copy.name} share VMs or hypervisors, and nothing says which one nova uses",
+                    next_step=f"Give the dump of nova_api too. {_WITHOUT_COPIES}",
+                )
+            if twin:
+                self._all.remove(copy)
+                self.notes.append(f"{copy.name} is left out: it is a copy of {twin.name}, and no cell uses it.")
+
     def _refuse_bare_schemas(self) -> None:
         """Even a database that was never used has one row: its schema's version."""
         ours = [database for database in self._all if any(map(database.serves, SIGNATURES))]
@@ -116,7 +144,10 @@ class Databases:
         found = self.all(service)
         if len(found) > 1:
             names = " and ".join(database.name for database in found)
-            raise BadInput(f"{names} are each a {service} database", next_step="Give the dumps of one cloud only.")
+            raise BadInput(
+                f"{names} are each a {service} database",
+                next_step=f"Give the dumps of one cloud only. {_WITHOUT_COPIES}",
+            )
         return found[0] if found else Database("")
 
 

@@ -6,20 +6,22 @@ lets us cut statements apart, and skip the tables that we do not want, without l
 A dump holds passwords. Only the columns asked for leave this module, and no message quotes a value.
 """
 
-import gzip
 import io
 import re
-import zlib
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from operator import itemgetter
 from pathlib import Path
 
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.unpacking import DAMAGE, FORMS, OPENING, texts
 from rollcall.model.errors import BadInput
 
 CHUNK = 1 << 20
 MAX_STATEMENT = 64 << 20  # mysqldump starts a new INSERT after 16 MiB at most, unless one row is longer.
+_OF_RESOURCES = {schema.Instance.table, schema.Port.table, schema.IpAllocation.table, schema.Volume.table}
+_KNOWN = {kind.table for kind in schema.TABLES}
 
 _NAME = r"`((?:[^`]|``)+)`"
 # What the tools print on their error stream, which `2>&1`, a terminal or cron puts in the file.
@@ -35,9 +37,10 @@ _FILLED = re.compile(r"UNLOCK TABLES|/\*!40000 ALTER TABLE `.+` ENABLE KEYS")
 # Older tools write a stand-in table for each view, in a comment for version 5.0.1.
 _BURIED = re.compile(r"(?:(?:INSERT|REPLACE)[ A-Z]* INTO|(?<!/\*!50001 )CREATE TABLE|USE) `")
 _ANNOUNCED = re.compile(r"^-- Dumping data for table `(.+)`$", re.MULTILINE)
+_FILTERED = re.compile(r"^-- Dumping data for table `(.+)`\n--\n-- WHERE: ", re.MULTILINE)
 _BANNER = re.compile(r"^-- (?:MySQL|MariaDB) dump ", re.MULTILINE)
 _BANNER_DATABASE = re.compile(r"^-- Host: \S* +Database: (.+)$", re.MULTILINE)
-_OPENING, _CLOSING = "/*!40101 SET @OLD_SQL_MODE=", "/*!40101 SET SQL_MODE=@OLD_SQL_MODE"
+_CLOSING = "/*!40101 SET SQL_MODE=@OLD_SQL_MODE"
 _USE = re.compile(rf"USE {_NAME}")
 _CREATE = re.compile(rf"CREATE TABLE (?:IF NOT EXISTS )?{_NAME} \(")
 _COLUMN = re.compile(rf"^\s+{_NAME} ", re.MULTILINE)
@@ -110,27 +113,17 @@ def _bad(path: Path, line: int, problem: str, before: str = "") -> BadInput:
     return BadInput(f"{path}, line {line}: {problem}")
 
 
-def read_dump(path: Path, wanted: Mapping[str, Wanted]) -> Iterator[Statement]:
-    """Yield the wanted tables. Nothing counts until the end: only there does a dump show that it is whole."""
+def read_dump(path: Path, wanted: Mapping[str, Wanted], *, unchecked: bool = False) -> Iterator[Statement]:
+    """Yield the wanted tables. Nothing counts until the end: only there does a dump show that it is whole.
+
+    `unchecked` takes a dump that says that it has only some of the rows."""
     try:
-        with path.open("rb") as file:
-            yield from _Reader(path, wanted).read(_text(file))
+        for name, text in texts(path):
+            yield from _Reader(name, wanted, unchecked).read(text)
     except EOFError:
         raise _cut_off(path) from None
-    except (OSError, zlib.error) as error:
+    except DAMAGE as error:
         raise BadInput(f"cannot read {path}: {error}") from error
-
-
-def begins_as_dump(path: Path) -> bool:
-    with path.open("rb") as file, suppress(EOFError, gzip.BadGzipFile, zlib.error):
-        return _OPENING in _text(file).read(CHUNK)
-    return False
-
-
-def _text(file: io.BufferedReader) -> io.TextIOWrapper:
-    stream = gzip.GzipFile(fileobj=file) if file.peek(2).startswith(b"\x1f\x8b") else file
-    # Binary columns are not UTF-8. They pass as surrogates, which no wanted value may hold.
-    return io.TextIOWrapper(stream, "utf-8-sig", "surrogateescape")
 
 
 def _cut_off(path: Path) -> BadInput:
@@ -142,9 +135,10 @@ def _cut_off(path: Path) -> BadInput:
 
 
 class _Reader:
-    def __init__(self, path: Path, wanted: Mapping[str, Wanted]) -> None:
+    def __init__(self, path: Path, wanted: Mapping[str, Wanted], unchecked: bool) -> None:
         self.path = path
         self.wanted = wanted
+        self.unchecked = unchecked
         self.database = ""
         self.columns: dict[tuple[str, str], list[str]] = {}
         self.line = 1
@@ -154,10 +148,11 @@ class _Reader:
         self.filling = ""  # The table whose rows have been announced, and not yet closed.
         self.announces = False  # Whether this dump announces the rows of a table, even of an empty one.
         self.unfilled: set[tuple[str, str]] = set()  # The wanted tables of which only the definition has come.
+        self.counts = Counter[tuple[str, str]]()  # Of every table's rows. Text that looks like a row's end counts too.
 
     def read(self, text: io.TextIOWrapper) -> Iterator[Statement]:
         rest = text.read(CHUNK)
-        if _OPENING not in rest:
+        if OPENING not in rest:
             raise _cut_off(self.path) if _BANNER.search(rest) else self._not_a_dump()
         while True:
             more = text.read(max(CHUNK, len(rest)))
@@ -182,6 +177,8 @@ class _Reader:
             self.awaits_last_comment = True
         if named := _BANNER_DATABASE.search(comments):
             self.database = named[1]
+        if not self.unchecked and self.wanted.keys() & _FILTERED.findall(comments):
+            raise self._partial("was made with --where, so it may lack rows")
         for table in _ANNOUNCED.findall(comments):
             self._announce(table)
         return len(comments)
@@ -203,7 +200,7 @@ class _Reader:
         elif use := _USE.match(piece, start):
             self._fill("")
             self.database = use[1].replace("``", "`")
-        elif piece.startswith(_OPENING, start):
+        elif piece.startswith(OPENING, start):
             if self.is_open:  # Dumps may be joined in one file, but each must be whole.
                 raise _cut_off(self.path)
             self.is_open = True
@@ -245,14 +242,29 @@ class _Reader:
                 f"{self.path} defines the table {min(self.unfilled)[1]}, but leaves out its rows",
                 next_step="Give a dump that was made without --ignore-table-data.",
             )
+        self._refuse_ceiling()
         self.is_open = self.announces = False
         self.unfilled.clear()
+
+    def _refuse_ceiling(self) -> None:
+        """With --skip-comments nothing tells of a LIMIT, and the first rows of tables mostly agree. But OpenStack keeps
+        several rows for each VM and port, so in a whole dump those are never among the longest tables."""
+        most = max(self.counts.values(), default=0)
+        longest = {table for (_, table), count in self.counts.items() if count == most}
+        self.counts.clear()
+        if not self.unchecked and longest & _OF_RESOURCES and len(longest - _KNOWN) >= 3:
+            raise self._partial(f"seems to have been made with a LIMIT: {len(longest)} tables end after {most:,} rows")
+
+    def _partial(self, problem: str) -> BadInput:
+        next_step = "Give a dump of every row. As a backup only, this one can be taken with --unchecked."
+        return BadInput(f"{self.path} {problem}", next_step=next_step)
 
     def _is_wanted(self, table: str, columns: Sequence[str]) -> bool:
         return table in self.wanted and self.wanted[table].required.issubset(columns)
 
     def _insert(self, insert: re.Match[str]) -> Iterator[Statement]:
         table, piece = insert[1], insert.string
+        self.counts[self.database, table] += 1 + (piece.count("\n", insert.end()) or piece.count("),("))
         if table not in self.wanted:
             return
         self.unfilled.discard((self.database, table))
@@ -269,7 +281,7 @@ class _Reader:
     def _not_a_dump(self) -> BadInput:
         return BadInput(
             f"{self.path} does not begin as mysqldump's output does",
-            next_step="Give a plain or gzipped dump in UTF-8, made without --compact: that hides whether it is whole.",
+            next_step=f"Give a dump in UTF-8: {FORMS}. Make it without --compact, which hides whether it is whole.",
         )
 
 
