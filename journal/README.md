@@ -77,6 +77,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [reading-ceph](reading-ceph.md) | How are a pool's images and watchers read? |
 | [reading-ovn](reading-ovn.md) | How are OVN and other large sources read without loading them? |
 | [ids-and-manifests](ids-and-manifests.md) | What does a space around an id mean, and when is a copy of an export whole? |
+| [partial-dumps](partial-dumps.md) | How is a dump that lacks rows told from a database that is merely untidy? |
 | [reading-dumps](reading-dumps.md) | How is a mysqldump read with no server? |
 | [repairing-openstack](repairing-openstack.md) | How is the database given back to OpenStack? **Partly replaced** by [harmless-repair](harmless-repair.md) |
 | [harmless-repair](harmless-repair.md) | How can the repair do no harm even when Rollcall is wrong? |
