@@ -73,3 +73,11 @@ network for every such move. To ask for one host and not for several is a bet th
 
 **Tests.** `tests/outsider/test_bundle_keeps_old_rack.py`, `tests/outsider/test_cabled_host_not_called.py`, and
 `test_a_host_that_answers_counts_where_it_could_be` with those after it in `tests/ledger/test_cables.py`.
+
+## The bet is withdrawn
+
+Asking for one host and not for several was a guess from a likeness, and it made a VM with no network whenever it lost. Now any cable to another rack's
+switch is a dispute until a roster row answers it, a core switch's too. The guess at shared switches is deleted.
+
+**Cost.** A cloud whose racks share switches needs one `roster confirm FILE`. Until then those hosts take no VM in a subnet of one rack alone, and
+`attest --rack` and `retire --rack` leave them out. No cable crosses racks in the `larkspur` preset, so it pays nothing.

@@ -56,7 +56,6 @@ def test_a_restored_store_does_not_refuse_a_request_whose_vm_is_on_a_silent_host
     assert desk.provision("made", subnet="s").outcome != "refused"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bundle-keeps-old-rack.md")
 def test_hosts_that_all_left_a_rack_with_no_switch_on_record_take_no_vm_of_that_rack():
     """`a` and `x` are now in r2, but their settings say r1. The two racks might as well share a switch."""
     desk = fleet(SHARED, racks=without("sw1"), dark=())

@@ -116,8 +116,9 @@ def test_a_silent_switch_is_one_cause_and_blocks_only_the_racks_that_it_serves()
     desk.cut("sw3")
     assert (awaiting(desk, "sw3"), awaiting(desk, UNLISTED)) == ("s2 s3", "")
     assert desk.read("vm", "old") == "unknown unconfirmed"
-    (item,) = queue.queue(desk.world)
+    item, dispute = queue.queue(desk.world)
     assert item.id == "silent:r3" and any("roster confirm" in line for line in item.evidence)
+    assert "in dispute" in dispute.title
     desk.decide(requests.Attest(hosts=["sw3"]))
     assert awaiting(desk, UNLISTED) == "s2 s3"
 
@@ -127,6 +128,7 @@ def test_the_switch_that_accounts_for_a_rack_must_answer_the_roll_call_too():
     subnet, asked = desk.world.topology.subnet("s2"), desk.world.state.index
     desk.roll_call("b", "b2", "c")
     assert not desk.world.cover.reach(subnet).covered(asked) and "sw3" in desk.world.cover.members(subnet)
+    desk.decide(requests.Roster(hosts=[host_row("b", "r2")]))
     assert desk.provision("new", subnet="s2").outcome == "created"
 
 
@@ -206,9 +208,9 @@ ANSWERING = {
     "it was its rack's only host": ("s1 s2", "", {"sw2": "b x", "sw3": "c"}, {"racks": ALONE}),
     "a roster says that it still is": ("s1 s2", "s1", {"sw2": "b x"}, {"racks": ALONE, "roster": {"x": "r1"}}),
     "all have left their rack's switch": ("s1 s2", "", SHARED, {}),
-    "its switch has no rack of hosts": ("s1", "s1", {"sw2": "b", "sw3": "c", "sw9": "x"}, {"racks": ALONE | CORE}),
+    "its switch has no rack of hosts": ("s1", "", {"sw2": "b", "sw3": "c", "sw9": "x"}, {"racks": ALONE | CORE}),
     "cabled to two racks": ("s1 s2", "s1", WHOLE | {"sw2": "b x"}, {}),
-    "two racks share its switch": ("s1 s2", "s1", SHARED, {"racks": without("sw1")}),
+    "two racks share its switch": ("s1 s2", "", SHARED, {"racks": without("sw1")}),
     "a roster picks one": ("s1", "s1", SHARED, {"racks": without("sw1"), "roster": {"x": "r1"}}),
     "a bare roster confirms its own word": ("s1", "s1", {}, BARE),
     "only the backup places it": ("s1 s2", "s1", {"sw3": "c"}, NAMELESS | BARE),
@@ -437,7 +439,8 @@ WORD_ON_A_RACK = {
     "all dark": (WHOLE, R1, {}, "a sw1 x"),
     "cabled elsewhere": (MOVED, R1, {}, "a sw1"),
     "left out by the rack's switch": (WHOLE | {"sw1": "a"}, ("a", "x"), {}, "a"),
-    "the racks share a switch": (SHARED, R1, {"racks": without("sw1")}, "a x"),
+    "the racks share a switch": (SHARED, R1, {"racks": without("sw1")}, ""),
+    "and a roster says so": (SHARED, R1, {"racks": without("sw1"), "roster": {"a": "r1", "x": "r1"}}, "a x"),
 }
 
 

@@ -121,8 +121,8 @@ class Cables:
     def rival_racks(self, name: str) -> dict[str, str]:
         """Where a roster or a cable puts a host, if not in its rack on record, each with the witness.
 
-        A rack may use another's switch, so a cable says so only if the rack's own switch leads to others alone, or if
-        no roster places the host and it may have left its rack empty."""
+        A host that borrows another rack's switch looks just like one that has moved there with a stale setting. So such
+        a cable is a dispute until a roster row answers it, and even then if its rack's own switch leads to others."""
         topology = self._topology
         host, rostered = topology.hosts[name], (row := topology.map.roster_hosts.get(name)) and row.rack
         if rostered and rostered != host.rack:
@@ -130,22 +130,9 @@ class Cables:
         racks = {self._rack_of(switch): switch for switch in topology.cables(name)}
         if not racks or host.rack in racks:
             return {}
-        serving, own = self._serving[host.rack], self._own_switches(host.rack)
-        if not any(serving[switch] > 1 for switch in own):
-            if rostered or self._shares_switches(host, racks.values()):
-                return {}
-            racks = {rack: switch for rack, switch in racks.items() if self._serving[rack or ""].get(switch, 0) > 1}
+        if rostered and not any(self._serving[host.rack][switch] > 1 for switch in self._own_switches(host.rack)):
+            return {}
         return {rack: f"its cable to {switch}" for rack, switch in racks.items() if rack}
-
-    def _shares_switches(self, host: Host, switches: Iterable[str]) -> bool:
-        """Whether its rack seems to use these, which are another's: it has none itself, and the host has company."""
-        topology = self._topology
-        if any(topology.hosts[switch].reported for switch in self._own_switches(host.rack)):
-            return False
-        if host.answers and any(self._serving[host.rack].get(switch, 0) > 1 for switch in switches):
-            return True
-        others = [each for each in topology.records(topology.racks[host.rack]) if each.kind == "hypervisor"]
-        return len(others) > 1 and all(map(topology.cables_of, others))
 
     def absentees(self, rack: str) -> dict[str, list[str]]:
         """The silent hosts that are on record in the rack but seem to have left, each with where to, if known."""
@@ -167,10 +154,10 @@ class Cables:
         return self._few["disputed"]
 
     def _cabled_away(self, rack: str) -> set[str]:
-        """Those of the rack that its own switches do not lead to. None, if they merely share another's."""
+        """Those of the rack that its own switches do not lead to."""
         serving, own, members = self._serving[rack], self._own_switches(rack), self._topology.racks.get(rack, ())
         found = set[str]()
-        for switch in (switch for switch, users in serving.items() if switch not in own and (own or users == 1)):
+        for switch in serving.keys() - own:
             found |= self._heard_behind[switch].keys() & members
         return {name for name in found if not any(name in self._heard_behind[switch] for switch in own)}
 
