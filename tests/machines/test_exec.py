@@ -146,8 +146,28 @@ def test_a_program_of_an_action_ends_as_any_other():
             programs.run(["sh", "-c", "sleep 600 & kill -9 $$"], 60)
 
 
+def test_a_table_that_had_rows_may_not_be_left_out_even_after_a_restart(machine, tmp_path):
+    def agent():
+        return machine(shell(f"cat {tmp_path / 'out'}"))
+
+    (out := tmp_path / "out").write_text('{"vms": [{"vm": "a"}], "ports": []}')
+    (first := agent()).scan()
+    out.write_text("{}")
+    for each in (first, first, agent()):
+        with pytest.raises(Blind, match="leaves out vms"):
+            each.scan()
+    out.write_text('{"vms": []}')
+    assert "vms" not in first.scan().whole
+
+
+@pytest.mark.parametrize("kind", [{}, {"multiattach": None}, {"multiattach": " "}, {"multiattach": False}])
+def test_a_blank_kind_is_no_word_that_a_volume_is_single_attach(machine, kind):
+    volume = one(machine(printing({"volumes": [{"volume": "v", "unseen": "project"} | kind]})).scan().whole, "volumes")
+    assert volume["unseen"] == ("project" if kind.get("multiattach") is False else "multiattach project")
+
+
 def test_a_departure_that_is_listed_for_ever_ends_as_one_flight_that_no_arrival_closes(machine, tmp_path):
-    left = {"changes": [{"remove": {"vms": [{"vm": "b"}]}, "why": "migrated"}]}
+    left = {"vms": [], "changes": [{"remove": {"vms": [{"vm": "b"}]}, "why": "migrated"}]}
     host = machine(shell(f"cat {tmp_path / 'out'}"))
 
     def told(document):

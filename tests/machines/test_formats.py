@@ -101,8 +101,8 @@ def test_a_stray_guests_memory(option, ram_mb):
 @pytest.mark.parametrize(
     ("option", "value", "source"),
     [
-        ("-drive", "if=virtio,file=rbd:pool/data,format=raw", "rbd:pool/data"),
-        ("-blockdev", '{"driver":"rbd","pool":"p","image":"data"}', "data"),
+        ("-drive", "if=virtio,file=rbd:pool/data,format=raw", "pool/data"),
+        ("-blockdev", '{"driver":"rbd","pool":"p","image":"data"}', "p/data"),
         ("-hda", "/dev/sdb", "/dev/sdb"),
     ],
 )

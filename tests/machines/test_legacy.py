@@ -5,8 +5,10 @@ import uuid
 import psutil
 import pytest
 
-from rollcall.agent.machines.legacy import daemon_name
+from rollcall.agent.machines import daemon_names, legacy, processes
 from rollcall.agent.machines.processes import Process
+from rollcall.model.errors import BadInput
+from rollcall.model.machine import ActionFailed
 from tests.machines.samples import one
 
 DAEMON = """
@@ -33,7 +35,54 @@ sys.stdin.read()
     ],
 )
 def test_a_daemon_is_known_by_its_program(arguments, name):
-    assert daemon_name(Process(1, arguments)) == name
+    assert daemon_names.of_daemon(Process(1, arguments)) == {name} - {""}
+
+
+JAVA = "java -Xmx2g -cp /usr/share/cloudstack-agent/lib/*:/etc/other --add-opens a/b=c com.cloud.agent.AgentShell start"
+
+
+@pytest.mark.parametrize(
+    ("line", "names"),
+    [
+        (JAVA, "cloudstack-agent com.cloud.agent.AgentShell AgentShell"),
+        ("/usr/bin/java -Dx=y -jar /opt/node-agent.jar", "node-agent node-agent.jar"),
+        ("jsvc.exec -user root -pidfile /run/a.pid -cp /a.jar org.example.Agent", "Agent"),
+        ("ruby2.7 -I /lib /var/tmp/one/monitord-client.rb kvm", "monitord-client monitord-client.rb"),
+        ("/usr/bin/perl -T /usr/bin/pvedaemon start", "pvedaemon"),
+        ("python3 -W ignore -m site_agent.main", "site_agent.main"),
+    ],
+)
+def test_or_by_what_that_interprets(line, names):
+    found = daemon_names.of_daemon(Process(1, line.split()))
+    assert found >= set(names.split()) and not found & {"start", "kvm", "root", "ignore"}
+
+
+def test_a_name_that_no_process_can_have_is_refused():
+    with pytest.raises(BadInput, match="java -jar"):
+        legacy.Legacy(["java -jar agent.jar"])
+
+
+@pytest.mark.parametrize("started_by", ["a service", "a shell script"])
+def test_what_runs_under_a_name_with_no_daemon_in_it_is_neither_fenced_nor_signalled(monkeypatch, tmp_path, started_by):
+    name, program = (f"daemon-{uuid.uuid4()}" for _ in range(2))
+    (tmp_path / program).write_text("import os, sys; print(os.getpid(), flush=True); sys.stdin.read()")
+    (script := tmp_path / (name if started_by == "a shell script" else "start")).write_text('"$@"; exit')
+    command = ["sh", script, sys.executable, tmp_path / program]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as launcher:
+        own = (launcher.pid, daemon := int(launcher.stdout.readline()))
+        if started_by == "a service":
+            monkeypatch.setattr(processes, "service_of", lambda pid: name if pid in own else "")
+            monkeypatch.setattr(legacy, "_is_active", lambda _: True)
+        assert legacy.Legacy([f"{name}.service"]).survey() == ([name], [])
+        with pytest.raises(ActionFailed, match="add the daemon's program"):
+            legacy.Legacy([name]).hold()
+        assert not any(map(processes.is_stopped, own))
+        both = legacy.Legacy([name, program])
+        try:
+            both.hold()
+            assert both.survey() == ([], [program]) and processes.is_stopped(daemon)
+        finally:
+            both.unhold()
 
 
 def test_a_hold_stops_only_the_daemon_and_outlasts_the_agent(machine, tmp_path):

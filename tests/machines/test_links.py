@@ -238,18 +238,34 @@ def test_a_header_that_cannot_be_read_raises_a_doubt(server):
     assert unmatched(under(server / "top"), is_novas=False)
 
 
-def test_a_hung_file_server_raises_a_doubt_and_is_asked_only_once(server, tmp_path):
+def test_a_hung_file_server_raises_a_doubt_until_it_answers_and_is_asked_only_once(server, tmp_path):
     os.mkfifo(server / "top")
     (link := tmp_path / "top").symlink_to(server / "top")
-    try:
-        assert unmatched(under(link, within_s=0.1), is_novas=False)
-        assert unmatched(under(link), is_novas=False)
-    finally:
-        if held := file_servers._held.get(str(server)):
-            held.kill()
-            held.wait()
-    (server / "top").unlink()
-    assert not under(link)
+    top = Disk("vdb", protocol="file", source=str(link), format="qcow2", volume="top")
+    with contextlib.closing(file_servers.FileServers(0.05)) as servers:
+
+        def look():
+            servers.begin_look()
+            return list(overlays.bases([top], servers))
+
+        assert unmatched(look(), is_novas=False) and unmatched(look(), is_novas=False)
+        (server / "top").write_bytes(overlay_on(f"rbd:pool/volume-{VOLUME}"))  # It answers once, and then hangs again.
+        while unmatched(found := look(), is_novas=False):
+            pass
+        assert [disk.volume for disk in found] == [disk.volume for disk in look()] == [VOLUME]
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(file_servers, "_KEPT_FOR_S", 0)
+            assert unmatched(look(), is_novas=False)
+
+
+def test_a_kept_header_is_read_again_once_its_file_has_changed(server):
+    with contextlib.closing(file_servers.FileServers(600)) as servers:
+        for content, written in ((b"one", 1), (b"two", 2)):
+            (server / "top").write_bytes(content)
+            os.utime(server / "top", (written, written))
+            for _ in range(2):
+                servers.begin_look()
+                assert servers.start_of(str(server), f"{server}/top", 9) == content
 
 
 @pytest.mark.parametrize("is_steady", [True, False])

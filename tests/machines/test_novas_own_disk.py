@@ -12,11 +12,9 @@ __all__ = ["server"]
 
 
 @pytest.fixture
-def look(server, monkeypatch):
-    def look(base, spare_s=600):
-        monkeypatch.setattr(file_servers, "_SPARE_S", spare_s)
-        monkeypatch.setattr(file_servers, "_held_spares", {})
-        (server / "disk").write_bytes(overlay_on(base))
+def look(server):
+    def look(base):
+        (server / "disk").write_bytes(overlay_on(base)) if base else (server / "disk").mkdir()
         (server / "top").write_bytes(overlay_on("template"))
         own = Disk("vda", protocol="file", source=str(server / "disk"), format="qcow2")
         other = Disk("vdb", protocol="file", source=str(server / "top"), format="qcow2", volume="top")
@@ -35,11 +33,6 @@ def test_novas_cache_of_images_adds_nothing(look):
     assert look("../_base/0123abcd") == (["template"], [])
 
 
-def test_its_reader_may_time_out_at_no_cost_to_a_volumes_header(look):
-    assert look("../_base/0123abcd", spare_s=1e-9) == (["template"], [])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/novas-disk-on-a-file-server.md")
-def test_a_volume_under_it_is_held_or_in_doubt_if_its_header_is_unread(look):
-    found, doubts = look(f"volume-{VOLUME}", spare_s=0)
-    assert VOLUME in found or doubts
+def test_a_header_that_cannot_be_read_is_a_doubt_and_keeps_no_other_from_being_read(look):
+    found, (doubt,) = look(None)
+    assert "template" in found and "has not been read" in doubt.source

@@ -12,6 +12,12 @@ import time
 
 KEYS = {"vms": ["vm"], "ports": ["port"], "ips": ["subnet", "ip"], "exports": ["volume", "client"]}
 KEYS |= {"attachments": ["volume", "vm"]}
+TABLES = [*KEYS, "subnets", "volumes", "links"]
+
+
+def emptied(tables):
+    """A script goes on printing a table that has lost its rows."""
+    return {table: [] for table in TABLES if table in tables}
 
 
 @contextlib.contextmanager
@@ -20,9 +26,10 @@ def editing(path):
         fcntl.flock(lock, fcntl.LOCK_EX)
         with open(path) as file:
             tables = json.load(file)
+        before = dict(tables)
         yield tables
         with open(f"{path}.new", "w") as file:
-            file.write(json.dumps(tables))
+            file.write(json.dumps(emptied(before) | tables))
         os.replace(f"{path}.new", path)
 
 

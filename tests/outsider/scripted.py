@@ -5,6 +5,7 @@ import json
 import re
 
 from tests.outsider.cloud import Cloud
+from tests.outsider.machine import emptied
 from tests.outsider.small_cloud import roll_call, setting_up
 from tests.outsider.test_departures import scanned, start_gateway
 
@@ -39,7 +40,7 @@ def rebuilt(folder, machines, backup, behind_gateway=()):
 
 def change(cloud, host, tables, *changes):
     """The machine now has `tables`, and its agent has seen them. It lists the `changes` in one run only."""
-    (cloud.folder / f"{host}.json.next").write_text(json.dumps(tables))
+    (cloud.folder / f"{host}.json.next").write_text(json.dumps(emptied(cloud.tables(host)) | tables))
     with cloud.editing(host) as now:
         now.clear()
         now.update(tables | ({"changes": list(changes)} if changes else {}))

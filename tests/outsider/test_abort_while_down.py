@@ -28,7 +28,8 @@ def test_a_migration_that_its_destinations_crash_aborted_does_not_keep_a_deleted
                 change(cloud, "c", {})
             else:
                 cloud.kill("c")
-                (tmp_path / "c.json").write_text("{}")
+                with cloud.editing("c") as tables:
+                    tables.clear()
                 cloud.start_agent("c")
             change(cloud, "b", web("b"))
             until(lambda: cloud.hosts_are("covered"))

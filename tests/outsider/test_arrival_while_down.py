@@ -1,7 +1,5 @@
 """See journal/bugs/arrival-while-down.md."""
 
-import json
-
 import pytest
 
 from tests.outsider.cloud import until
@@ -14,7 +12,9 @@ WEB = {host: guest("web", host, "10.1.0.5") for host in "ab"}
 
 def restart(cloud, host, tables):
     cloud.kill(host)
-    (cloud.folder / f"{host}.json").write_text(json.dumps(tables))
+    with cloud.editing(host) as now:
+        now.clear()
+        now.update(tables)
     cloud.start_agent(host)
     scanned(cloud, host)
     scanned(cloud, host)  # The killed agent's last scan may have counted.

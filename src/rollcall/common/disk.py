@@ -11,3 +11,15 @@ def sync(path: str | Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def keep_names(folder: Path, names: set[str]) -> None:
+    """Make the folder hold an empty file for each, and no other."""
+    folder.mkdir(parents=True, exist_ok=True)
+    present = {path.name for path in folder.iterdir()}
+    for name in names - present:
+        (folder / name).touch()
+    for name in present - names:
+        (folder / name).unlink(missing_ok=True)
+    sync(folder)
+    sync(folder.parent)

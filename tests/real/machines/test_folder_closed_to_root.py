@@ -53,4 +53,4 @@ def test_the_folder_and_the_file_may_have_different_owners(hv1, mode, answer):
     made = "mkdir -p $0/in; printf QFI >$0/in/f; chown 107:108 $0/in; chown 109:109 $0/in/f; chmod 750 $0/in"
     hv1.run("sh", "-ec", f"{made}; chmod {mode} $0/in/f", "/run/export")
     reader = ("setpriv", "--bounding-set=-dac_override,-dac_read_search", sys.executable, "-IS", header_reader.__file__)
-    assert hv1.run(*reader, input=json.dumps(["/run/export", "/run/export/in/f", 9, []])).strip() == answer
+    assert hv1.run(*reader, input=json.dumps(["/run/export", "/run/export/in/f", 9, "", []])).split()[-1] == answer

@@ -28,7 +28,7 @@ def _open(host: str, source: settings.AnySource, state: Path) -> Source:
         case settings.Exec():
             from rollcall.agent.machines.script import Script
 
-            return Script(host, source)
+            return Script(host, source, state)
         case settings.Libvirt():
             return _open_libvirt(host, source, state)
         case settings.Ovs():

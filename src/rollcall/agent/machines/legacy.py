@@ -7,13 +7,14 @@ no exit to restart. Only the daemons are signalled: QEMU, dnsmasq, the switch an
 import contextlib
 import errno
 import os
-import re
 import signal
 import time
 from collections.abc import Collection
 
-from rollcall.agent.machines import processes
+from rollcall.agent.machines import daemon_names, processes, programs
 from rollcall.agent.machines.processes import Process
+from rollcall.model.errors import BadInput
+from rollcall.model.machine import ActionFailed
 from rollcall.model.tables import KINDS
 
 # Looked for on every machine, whatever its agent's kind: a controller often runs cinder-volume beside neutron's agents.
@@ -29,43 +30,73 @@ _OPENSTACK = (
 )
 DAEMONS = dict.fromkeys(KINDS, _OPENSTACK)
 
-_PYTHON = re.compile(r"(platform-)?python[\d.]*")
 _HOLD_WITHIN_S = 3
-
-
-def daemon_name(process: Process) -> str:
-    """The program, or the script if that is Python. Neutron rewrites its title to `NAME (ORIGINAL COMMAND)`."""
-    title = process.arguments[0].split() if len(process.arguments) == 1 else process.arguments
-    words = (os.path.basename(word).rstrip(":") for word in title if not word.startswith("-"))
-    first = next(words, "")
-    return next(words, "") if _PYTHON.fullmatch(first) else first
+_INACTIVE = (3, 4)  # What `systemctl is-active` answers for a service that is stopped, and for one that it lacks.
 
 
 class Legacy:
     def __init__(self, names: Collection[str]) -> None:
-        self._names = frozenset(names)
+        if odd := [name for name in names if len(name.split()) != 1]:
+            raise BadInput(
+                f"no process can be known as {odd[0]!r}, which `legacy` names",
+                next_step="Give one word: a program, a script, a Java class or a systemd service.",
+            )
+        self._names = frozenset(os.path.basename(name.strip()).removesuffix(".service") for name in names)
 
     def survey(self) -> tuple[list[str], list[str]]:
         """The names of the daemons that could act, and of those that are held."""
-        found = [(daemon_name(process), processes.is_stopped(process.pid)) for process in self._find()]
-        return sorted({name for name, held in found if not held}), sorted({name for name, held in found if held})
+        daemons, unmatched = self._find()
+        found = [(self._name_of(process), processes.is_stopped(process.pid)) for process in daemons]
+        free = {name for name, held in found if not held}
+        return sorted(free | unmatched.keys()), sorted({name for name, held in found if held})
 
     def hold(self) -> None:
+        if unmatched := self._find()[1]:
+            name, process = next(iter(unmatched.items()))
+            raise ActionFailed(
+                f"{name} runs, as process {process.pid} ({process.program}), but nothing tells which of its "
+                "processes is the daemon, and others may be guests; stop it, or add the daemon's program to `legacy`"
+            )
         deadline = time.monotonic() + _HOLD_WITHIN_S
         # A daemon may fork a worker between our look and our signal, so look until none is left.
-        while running := [process for process in self._find() if not processes.is_stopped(process.pid)]:
+        while running := [process for process in self._find()[0] if not processes.is_stopped(process.pid)]:
             if time.monotonic() > deadline:
-                raise TimeoutError(f"{daemon_name(running[0])} (process {running[0].pid}) has not stopped")
+                raise TimeoutError(f"{self._name_of(running[0])} (process {running[0].pid}) has not stopped")
             for process in running:
                 _signal(process, signal.SIGSTOP)
             time.sleep(0.01)
 
     def unhold(self) -> None:
-        for process in self._find():
+        for process in self._find()[0]:
             _signal(process, signal.SIGCONT)
 
-    def _find(self) -> list[Process]:
-        return processes.find(lambda process: daemon_name(process) in self._names) if self._names else []
+    def _name_of(self, process: Process) -> str:
+        return min(daemon_names.of_daemon(process) & self._names, default="")
+
+    def _find(self) -> tuple[list[Process], dict[str, Process]]:
+        """The daemons. And by name, each service or shell script that runs with none of them in it."""
+        daemons, launchers, services = [], list[tuple[str, Process]](), dict[str, Process]()
+        for process in processes.everywhere(lambda _: True) if self._names else ():
+            names = daemon_names.of_launcher(process) & self._names
+            service = processes.service_of(process.pid)
+            is_daemon = bool(self._name_of(process))
+            if (is_daemon or names or service in self._names) and processes.is_here(process.pid):
+                daemons += [process] * is_daemon
+                launchers += [(name, process) for name in names]
+                services |= {service: process} if service in self._names and service not in services else {}
+        above = {pid for daemon in daemons for pid in processes.ancestors(daemon.pid)} if launchers else set()
+        served = {processes.service_of(daemon.pid) for daemon in daemons}
+        unmatched = {name: process for name, process in services.items() if name not in served and _is_active(name)}
+        return daemons, unmatched | {name: process for name, process in launchers if process.pid not in above}
+
+
+def _is_active(service: str) -> bool:
+    """What a stopped service had started, such as a dnsmasq, stays in its control group."""
+    try:
+        programs.run(["systemctl", "is-active", "--quiet", "--", f"{service}.service"], 2)
+    except programs.ProgramFailed as error:
+        return error.status not in _INACTIVE
+    return True
 
 
 def _signal(process: Process, number: signal.Signals) -> None:

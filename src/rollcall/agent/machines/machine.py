@@ -15,7 +15,7 @@ from rollcall.model.signed import Action
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 
 # Attributes of the `hosts` row to which every source may add.
-_LISTS = ("held", "aliases", "known_as", "unsure", "renumbered")
+_LISTS = ("held", "aliases", "known_as", "unsure", "renumbered", "unfiltered", "omits")
 _MAX_CHANGES = 100_000
 # What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
 _PLANNED = {
@@ -57,8 +57,8 @@ class Machine:
                 self._is_first_scan, began = False, time.monotonic()
             readings = [self._read(source) for source in self._sources]
             active, held = self._legacy.survey()
-            for source, reading in zip(self._sources, readings, strict=True) if held else ():
-                source.add_unfinished(reading, held)
+            for source, reading in zip(self._sources, readings, strict=True):
+                source.add_unfinished(reading, active, held)
             parts = _parts(readings) | {"hosts": [[self._own_row(readings, held)]]}
             whole, changes = self._deltas.tell(parts, self._changes)
         except Exception as error:

@@ -2,10 +2,13 @@
 
 import contextlib
 import os
+import re
 import stat
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+
+import psutil
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,6 +41,33 @@ def open_files(pid: int) -> dict[str, bool]:
                     path = os.fsencode(path).decode(errors="replace")
                     found[path] = found.get(path) or bool(os.lstat(link).st_mode & stat.S_IWUSR)
     return dict(sorted(found.items()))
+
+
+def taps(pid: int) -> set[str]:
+    """The network devices that it has open."""
+    found = set()
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+        for number in os.listdir(f"/proc/{pid}/fd"):
+            with contextlib.suppress(FileNotFoundError):
+                if (path := os.readlink(f"/proc/{pid}/fd/{number}")) == "/dev/net/tun":
+                    found.update(re.findall(r"^iff:\t(.+)", Path(f"/proc/{pid}/fdinfo/{number}").read_text(), re.M))
+                elif re.fullmatch(r"/dev/tap\d+", path):
+                    found.add(path)
+    return found
+
+
+def service_of(pid: int) -> str:
+    """The systemd service that it belongs to, if any."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError), open(f"/proc/{pid}/cgroup", "rb", 0) as file:
+        if found := re.findall(rb"/([^/\n]+)\.service\b", file.read()):
+            return str(found[-1].decode(errors="replace"))
+    return ""
+
+
+def ancestors(pid: int) -> list[int]:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return [each.pid for each in psutil.Process(pid).parents()]
+    return []
 
 
 def find(wanted: Callable[[Process], object]) -> list[Process]:

@@ -1,6 +1,9 @@
 """The `exec` source: a site's own script prints Rollcall's tables as JSON, and another may carry out actions."""
 
+import contextlib
+import hashlib
 from dataclasses import replace
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -8,12 +11,14 @@ import msgspec
 from rollcall.agent.machines import settings
 from rollcall.agent.machines.programs import ProgramFailed, run
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
+from rollcall.common import disk
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import UNCOUNTED, ActionFailed, Blind, Change, Why
 from rollcall.model.signed import Action
 from rollcall.model.tables import COLUMNS, Key, Row, Tables, row_key
 
 REFUSED_STATUS = 3  # How an acting script says that it changed nothing.
+FILLED = "tables-1"  # In the agent's state folder: an empty file for each table of each script.
 MOST_RUNS = 4  # In a row, in which one and the same change counts.
 
 T = TypeVar("T")
@@ -37,8 +42,25 @@ class Extras(msgspec.Struct, forbid_unknown_fields=True):
     legacy: list[str] = []
 
 
+class _Filled:
+    """The tables that had rows at a script's last good run, also under an earlier agent."""
+
+    def __init__(self, state: Path, command: list[str]) -> None:
+        self._folder = state / FILLED / hashlib.sha256(msgspec.json.encode(command)).hexdigest()[:16]
+        self._tables = {path.name for path in self._folder.glob("*")}
+
+    def check(self, tables: Tables) -> None:
+        if missing := sorted(self._tables - tables.keys()):
+            raise BadInput(f'it leaves out {missing[0]}, which had rows; if none is left, print "{missing[0]}": []')
+        filled = {table for table in tables if tables[table]}
+        if filled != self._tables:
+            with contextlib.suppress(OSError):  # A full disk is no reason to be blind.
+                disk.keep_names(self._folder, filled)
+            self._tables = filled
+
+
 class Script(Source):
-    def __init__(self, host: str, described: settings.Exec) -> None:
+    def __init__(self, host: str, described: settings.Exec, state: Path) -> None:
         self._host = host
         self._described = described
         self.actions = described.actions if described.act else ()
@@ -47,12 +69,16 @@ class Script(Source):
         self._known: dict[str, dict[bytes, Row]] = {}  # By table and by the text of the record.
         self._runs: dict[bytes, int] = {}  # By change: how many runs in a row have listed it.
         self._before: Tables = {}
+        self._filled = _Filled(state, described.command)
+        self._lists_exports = False
 
     def read(self) -> Reading:
         output = run(self._described.command, self._described.timeout_s)
         try:
             if self._last is None or self._last[0] != output:
-                self._last = output, self._parse(output)
+                reading = self._parse(output)
+                self._filled.check(reading.tables)
+                self._last = output, reading
             return self._without_repeats(self._last[1])
         except (msgspec.DecodeError, UnicodeDecodeError, BadInput) as error:
             raise Blind(f"cannot use the output of {self._described.command[0]}: {error}") from error
@@ -93,6 +119,9 @@ class Script(Source):
 
     def _parse(self, output: bytes) -> Reading:
         document = msgspec.json.decode(output.decode("utf-8-sig"), type=dict[str, msgspec.Raw])
+        if self._lists_exports != ("exports" in document):
+            self._lists_exports = "exports" in document
+            self._known.pop("volumes", None)
         reading = self._rows({"hosts": _decode("hosts", document.pop("hosts", b"[]"), list[Record])})
         for table in COLUMNS.keys() & document.keys():
             texts = list(map(bytes, _decode(table, document.pop(table), list[msgspec.Raw])))
@@ -123,8 +152,14 @@ class Script(Source):
                 if table == "hosts":
                     reading.about_host |= fields
                 else:
-                    reading.add(table, fields)
+                    reading.add(table, self._with_blanks(fields) if table == "volumes" else fields)
         return reading
+
+    def _with_blanks(self, volume: Fields) -> Fields:
+        """What a script does not say of a volume is not thereby false: neither its kind, nor that it has clients."""
+        if not volume.get("multiattach", "").strip():
+            volume["unseen"] = " ".join(sorted({"multiattach", *volume.get("unseen", "").split()}))
+        return volume if self._lists_exports else {"exports": "unlisted"} | volume
 
 
 def _changed_tables(changes: list[Change]) -> set[str]:

@@ -88,6 +88,7 @@ class Libvirt(SourceTable, frozen=True, kw_only=True):
     unlisted_addresses: Literal["blind", "witnessed"] = "blind"
     neutron_removed: bool = False  # The operator's word that neutron's Open vSwitch agent will never start here again.
     volumes: VolumeAccess | None = None
+    plain_disks: list[str] = []  # Patterns. The operator's word that such a disk is no volume and rests on none.
     metadata: Metadata = Metadata()
     shutdown_s: Annotated[float, Meta(ge=0, le=3600)] = 20  # How long `stop` lets a guest shut itself down.
 

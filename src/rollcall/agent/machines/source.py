@@ -54,8 +54,8 @@ class Source(ABC):
         """Whether it has heard of a change since the last reading. Never blocks."""
         return False
 
-    def add_unfinished(self, reading: Reading, held: Collection[str]) -> None:
-        """The old daemons are held. Add to its last reading the doubts about what they have left half done."""
+    def add_unfinished(self, reading: Reading, free: Collection[str], held: Collection[str]) -> None:
+        """Add to its last reading the doubts about what old daemons that are not `free` have left half done."""
         return
 
     def offers(self, action: Action, rows: Tables) -> bool:

@@ -9,6 +9,7 @@ import msgspec
 
 from rollcall.agent.machines import programs, settings
 from rollcall.agent.machines.hypervisor import calls, leases, logbook
+from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.template import Wiring, domain_name, domain_xml
 from rollcall.agent.machines.hypervisor.watch import start_events
@@ -32,7 +33,7 @@ class Actions:
         self.withdrawn: set[str] = set()  # Domains that we defined, could not start, and undefined. They never were.
 
     def act(self, action: Action, rows: Tables) -> None:
-        call = calls.Call(self._described.uri, action, rows, self._described.shutdown_s)
+        call = calls.Call(self._described.uri, action, rows, self._described.shutdown_s, Naming.of(self._described))
         if action == "create":
             fields = row_fields("vms", rows["vms"][0])
             again = fields.pop(AGAIN, "")

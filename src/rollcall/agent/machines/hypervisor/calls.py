@@ -17,6 +17,7 @@ import msgspec
 from rollcall.agent.machines.hypervisor import dhcp, logbook, overlays
 from rollcall.agent.machines.hypervisor.disks import Disk
 from rollcall.agent.machines.hypervisor.domain import UNPLUGGED_NAMESPACE, Nic, parse
+from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.source import Fields, fields_of
 from rollcall.model.ids import as_uuid, mac_for
 from rollcall.model.machine import ActionFailed, Blind
@@ -50,6 +51,7 @@ class Call(msgspec.Struct):
     action: Action
     rows: Tables
     shutdown_s: float
+    naming: Naming
     xml: str = ""  # Of the domain to create. Empty: it is defined, and has only to be started.
 
 
@@ -72,7 +74,9 @@ def _carry_out(call: Call) -> None:
         if action == "create":
             _create(connection, call)
         elif action == "detach":
-            for detach in [_detaching(connection, attachment) for attachment in fields_of(rows, "attachments")]:
+            for detach in [
+                _detaching(connection, attachment, call.naming) for attachment in fields_of(rows, "attachments")
+            ]:
                 detach()
         elif action == "unplug":
             for unplug in [_unplugging(connection, port) for port in fields_of(rows, "ports")]:
@@ -178,10 +182,10 @@ def _delete(handle: libvirt.virDomain) -> None:
     dhcp.release(handle.connect(), domain)
 
 
-def _detaching(connection: libvirt.virConnect, attachment: Fields) -> Callable[[], None]:
+def _detaching(connection: libvirt.virConnect, attachment: Fields, naming: Naming) -> Callable[[], None]:
     """Checks now, and returns what makes the change."""
     handle, volume = _existing(connection, attachment["vm"]), attachment["volume"]
-    what, disk_in = f"volume {volume}", partial(_disk_xml, volume)
+    what, disk_in = f"volume {volume}", partial(_disk_xml, volume, naming)
     _check_removable(handle, what, disk_in)
     return partial(_remove, handle, what, disk_in)
 
@@ -239,8 +243,8 @@ def _is_volume(disk: Disk, volume: str) -> bool:
     return bool(names) and all(volume in (each.volume, each.stored_as) for each in names)
 
 
-def _disk_xml(volume: str, xml: str) -> str:
-    device = next((disk.device for disk in parse(xml, "").disks if _is_volume(disk, volume)), None)
+def _disk_xml(volume: str, naming: Naming, xml: str) -> str:
+    device = next((disk.device for disk in naming.mark(parse(xml, "")).disks if _is_volume(disk, volume)), None)
     for disk in fromstring(xml).iterfind("devices/disk"):
         if any(target.get("dev", "") == device for target in disk.iterfind("target")):
             return tostring(disk, encoding="unicode")

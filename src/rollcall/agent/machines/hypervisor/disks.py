@@ -9,16 +9,33 @@ from dataclasses import dataclass, field
 from typing import Literal
 from urllib.parse import quote
 
+import msgspec
+
 from rollcall.agent.machines.source import Fields
 from rollcall.model.ids import UUID
 
-_SHARED_FILESYSTEMS = ("nfs", "cifs", "smb", "ceph", "glusterfs", "gfs", "ocfs", "lustre", "gpfs", "fuse", "autofs")
+# Any other kind may be shared with other hosts.
+_LOCAL_FILESYSTEMS = re.compile(
+    "ext[234]|xfs|btrfs|zfs|bcachefs|f2fs|jfs|reiserfs|vfat|exfat|ntfs3?|iso9660|udf|squashfs|erofs|overlay|aufs|"
+    "(dev)?tmpfs|(hugetlb|ram|root|sys|debug|trace|security|selinux|config|efivar|ns)fs|proc|devpts|cgroup2?|mqueue|bpf"
+)
+UNREAD = "unread"  # As a disk's protocol: something that could not be read may stand for a disk. Its source says what.
 _NOVAS_OWN = re.compile(rf"({UUID}_)?disk(\.\w+)*")  # Root, swap, ephemeral and rescue disks, and the config drive.
 _LONGER_ID = re.compile(rf"volume-({UUID}(?:[-_](?!lun-\d|part\d)[A-Za-z0-9]+)+)")  # Not udev's unit or partition.
 _MAX_STEPS = 500  # Links may form a loop.
 
 # How a VM holds an image that is not one of its present disks.
 Role = Literal["", "backing-store", "copy-target", "next-boot", "host-device", "link-target", "data-file"]
+
+
+class _Rbd(msgspec.Struct):
+    driver: Literal["rbd"]
+    pool: str
+    image: str
+
+
+class _Options(msgspec.Struct):
+    file: _Rbd
 
 
 @dataclass
@@ -41,6 +58,8 @@ class Disk:
     is_of_base: bool = False  # It is a base's data file, or another name for a base.
     is_open: bool = False  # Nothing shows it but the open files of its VM's process.
     is_data: bool = False  # It is a data file, or another name for one.
+    is_plain: bool = False  # The operator says that it is no volume and rests on none, unless it names one.
+    has_whole_chain: bool = False  # Its definition lists all its bases, so libvirt will read no header for them.
 
     @property
     def path(self) -> str:
@@ -52,6 +71,11 @@ class Disk:
         return self.source.rpartition("/")[2]
 
     @property
+    def shows_at_storage(self) -> bool:
+        """Whether its server knows who has it open. A file server does not, nor does the array under a shared group."""
+        return self.protocol in ("rbd", "iscsi")
+
+    @property
     def stored_as(self) -> str:
         """The id in its image's name. A volume that cinder has migrated keeps its own id, but gets another image."""
         if self.protocol == "rbd" and (named := re.search("/volume-([^/@]+)(@[^/]*)?$", self.source)):
@@ -60,9 +84,12 @@ class Disk:
 
     def is_template_of(self, top: "Disk") -> bool:
         """A volume's nameless base in RBD or on a file server passes for storage's own template. Only the store can
-        tell if it is a volume. A local file may yet prove to be another name for one."""
+        tell if it is a volume. A local file may yet prove to be another name for one. What lies in the folder of the
+        volume's own id is its snapshot or its template, on any kind of storage."""
         if self.volume or not top.volume:
             return False
+        if self.protocol == "block":
+            return os.path.basename(os.path.dirname(self.source)) == top.volume
         if self.protocol != "file":
             return self.protocol == "rbd"
         path = behind_links(self.source, shared_mounts())
@@ -83,15 +110,34 @@ def volumes_in(text: str) -> list[str]:
     return re.findall(f"volume-({UUID})", text.replace("--", "-"))
 
 
+def located(name: str, above: str = "") -> tuple[str, str]:
+    """The protocol and source, as libvirt would give them, of what QEMU calls so. `above` is the file that names it."""
+    if ":" not in name.partition("/")[0]:
+        path = os.path.join(os.path.dirname(above), name)
+        return "block" if path.startswith("/dev/") else "file", path
+    if image := re.match("rbd:([^:]+)", name):
+        return "rbd", image[1]
+    with contextlib.suppress(msgspec.DecodeError):
+        file = msgspec.json.decode(name.removeprefix("json:"), type=_Options).file
+        return "rbd", f"{file.pool}/{file.image}"
+    return "network", name
+
+
 def unmatched(disks: Iterable[Disk], is_novas: bool) -> list[Disk]:
     """Those that may be a volume, though nothing tells which."""
-    nameless = [disk for disk in disks if not (disk.volume or disk.is_template) and disk.kind in ("disk", "lun")]
-    return [disk for disk in nameless if not (is_novas and is_novas_own(disk)) and not _is_local(disk)]
+    nameless = (disk for disk in disks if not (disk.volume or disk.is_template or disk.is_plain))
+    return [
+        disk
+        for disk in nameless
+        if disk.kind in ("disk", "lun")
+        and (disk.protocol == UNREAD or not ((is_novas and is_novas_own(disk)) or _is_local(disk)))
+    ]
 
 
 def is_held_by_name(disk: Disk) -> bool:
     """It may be a volume under any of its `possible_ids`. Nova makes no data files, so none is its own."""
-    return disk.is_template or (disk.is_data and not disk.volume and not _is_local(disk))
+    is_no_drive = disk.is_data or disk.kind == "filesystem"
+    return disk.is_template or (is_no_drive and not disk.volume and not _is_local(disk))
 
 
 def possible_ids(template: Disk, pattern: str) -> set[str]:
@@ -213,11 +259,11 @@ def behind_mounts(path: str) -> str:
 def shared_mounts() -> set[str]:
     if (known := _shared_mounts.get()) is not None:
         return known
-    return {point for point, kind in dict(mounts_of("self")).items() if kind.startswith(_SHARED_FILESYSTEMS)}
+    return {point for point, kind in dict(mounts_of("self")).items() if not _LOCAL_FILESYSTEMS.fullmatch(kind)}
 
 
 def is_local_file(path: str, pid: str = "self") -> bool:
     """By that process's mount table alone: to touch the file could hang on a dead file server."""
     kinds = dict(mounts_of(pid))
     point = mount_above(os.path.normpath(path), kinds)
-    return bool(point) and not kinds[point].startswith(_SHARED_FILESYSTEMS)
+    return bool(point and _LOCAL_FILESYSTEMS.fullmatch(kinds[point]))

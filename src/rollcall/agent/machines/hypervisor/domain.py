@@ -1,12 +1,13 @@
 """What a domain's XML says, with nova's metadata or our own where there is some."""
 
 import json
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from xml.etree.ElementTree import Element, fromstring
 
-from rollcall.agent.machines.hypervisor import features
-from rollcall.agent.machines.hypervisor.disks import Disk
+from rollcall.agent.machines.hypervisor import features, options, passthrough
+from rollcall.agent.machines.hypervisor.disks import UNREAD, Disk, located
 from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.source import Fields, flag
 from rollcall.model.ids import as_uuid
@@ -14,6 +15,13 @@ from rollcall.model.ids import as_uuid
 OUR_NAMESPACE = "urn:rollcall:created:1"
 UNPLUGGED_NAMESPACE = "urn:rollcall:unplugged:1"
 _NOVA_NAMESPACE = "{http://openstack.org/xmlns/libvirt/nova/"  # Then 1.0, or 1.1 since nova 23.
+_READ_OR_HARMLESS = re.compile(  # Any other device may be a card or a disk.
+    "disk|interface|hostdev|filesystem|memory|emulator|controller|lease|smartcard|serial|parallel|console|channel|input|"
+    "tpm|graphics|sound|audio|video|redirdev|redirfilter|hub|watchdog|memballoon|rng|nvram|panic|shmem|iommu|vsock|"
+    "crypto|pstore"
+)
+_UNREAD_HOST_DEVICES = (("hostdev", "net"), ("hostdev", "storage"))  # A container's.
+_PCI_ADDRESS = ("domain", "bus", "slot", "function")
 
 
 @dataclass
@@ -28,6 +36,8 @@ class Nic:
     mtu: str = ""
     model: str = ""
     pinned: list[str] = field(default_factory=list)  # Addresses that its definition gives the guest.
+    filter: str = ""  # Its traffic filter, if that is told the card's addresses,
+    is_filtered: bool = False  # and whether it is known to check them.
     kind: str = ""
     features: str = ""
 
@@ -52,6 +62,7 @@ class Domain:
     destination: str = ""  # The address that it is migrating to.
     console_log: str = ""  # Nova keeps it in the VM's folder.
     is_steady: bool = True  # Its QEMU is neither starting nor exiting.
+    unread_cards: str = ""  # What may be a further card.
     xml: Element | None = field(default=None, compare=False)
     from_site: Fields = field(default_factory=dict)  # What the site's own metadata gives its `vms` row.
 
@@ -81,6 +92,12 @@ class Domain:
         later = [disk for disk in saved.disks + saved.further_disks if disk.source not in present]
         self.further_disks += [replace(disk, role=disk.role or "next-boot") for disk in later]
         self.next_nics += saved.nics
+        self.unread_cards = self.unread_cards or saved.unread_cards
+
+    def add(self, found: options.Hardware) -> None:
+        self.nics += [Nic(mac, tap) for mac, tap in found.cards]
+        self.disks += found.disks
+        self.unread_cards = self.unread_cards or found.unread_cards
 
 
 def parse(xml: str, power: str) -> Domain:
@@ -98,6 +115,7 @@ def parse(xml: str, power: str) -> Domain:
             _read_ours(domain, element)
         elif element.tag.startswith(f"{{{UNPLUGGED_NAMESPACE}}}"):
             domain.unplugged = set((element.text or "").split())
+    _add_other_devices(domain, root)
     is_uefi = _attribute(root, "os", "firmware") == "efi" or _attribute(root, "os/loader", "type") == "pflash"
     is_rescued = domain.manager == "nova" and any(disk.name.endswith("disk.rescue") for disk in domain.disks)
     domain.console_log = _attribute(root, "devices/*/log", "file") or _attribute(root, "devices/serial/source", "path")
@@ -114,6 +132,25 @@ def parse(xml: str, power: str) -> Domain:
         "ram_mb": str(-(-int(root.findtext("memory", "0")) // 1024)),
     }
     return domain
+
+
+def _add_other_devices(domain: Domain, root: Element) -> None:
+    """Those that may serve as a card or a disk. nova lists all its ports and volumes itself."""
+    domain.add(options.hardware(each.get("value", "") for each in root.iterfind("{*}commandline/{*}arg")))
+    others = [replace(_disk(each), kind="filesystem") for each in root.iterfind("devices/filesystem")]
+    for element in root.iterfind("devices/*") if domain.manager != "nova" else ():
+        if not _READ_OR_HARMLESS.fullmatch(element.tag) or (element.tag, element.get("type")) in _UNREAD_HOST_DEVICES:
+            domain.unread_cards = f"its device <{element.tag.rpartition('}')[2]}>"
+            others.append(Disk(protocol=UNREAD, source=f"behind {domain.unread_cards}"))
+        elif element.tag == "memory" and (path := element.findtext("source/path")):
+            others.append(Disk(protocol=located(path)[0], source=path))
+        elif element.tag == "hostdev" and element.get("type") == "scsi_host":
+            others.append(Disk(protocol="vhost", source=_attribute(element, "source", "wwpn")))
+        elif element.tag == "hostdev" and element.get("type") == "pci":
+            numbers = (int(_attribute(element, "source/address", part) or "0", 0) for part in _PCI_ADDRESS)
+            others += passthrough.disks_behind(address := "{:04x}:{:02x}:{:02x}.{:x}".format(*numbers))
+            domain.unread_cards = f"PCI device {address}" if passthrough.may_be_card(address) else domain.unread_cards
+    domain.further_disks += [replace(disk, role="host-device") for disk in others if disk.source]
 
 
 def _unusual_shape(root: Element) -> Fields:
@@ -143,6 +180,7 @@ def _nic(element: Element) -> Nic:
         mtu=_attribute(element, "mtu", "size"),
         model=_attribute(element, "model", "type"),
         pinned=list(dict.fromkeys(addresses_in(_named_addresses(element)))),
+        filter=_attribute(element, "filterref/parameter[@name='IP']/..", "filter"),
         kind=element.get("type", ""),
         features=features.beyond(features.INTERFACE, element),
     )
@@ -176,8 +214,12 @@ def _host_device(element: Element) -> Disk:
 
 def _disk(element: Element) -> Disk:
     protocol = _attribute(element, "source", "protocol") or element.get("type", "")
-    source = next(filter(None, (_attribute(element, "source", key) for key in ("name", "file", "dev", "volume"))), "")
-    servers = (":".join(filter(None, (host.get("name"), host.get("port")))) for host in element.iterfind("source/host"))
+    names = (_attribute(element, "source", key) for key in ("name", "file", "dev", "volume", "dir", "path"))
+    servers = [":".join(filter(None, (host.get("name"), host.get("port")))) for host in element.iterfind("source/host")]
+    source = next(filter(None, names), "")
+    if not source and protocol not in ("file", "block", "volume") and element.find("source") is not None:
+        source = " ".join([protocol, *servers])  # Only a drive with no medium has nothing behind it.
+    protocol = "file" if protocol == "mount" else protocol
     disk = Disk(
         device=_attribute(element, "target", "dev"),
         bus=_attribute(element, "target", "bus"),
@@ -188,6 +230,7 @@ def _disk(element: Element) -> Disk:
         format=_attribute(element, "driver", "type"),
         unit=_attribute(element, "address", "unit"),
         pool=_attribute(element, "source", "pool"),
+        has_whole_chain=any(not len(base) for base in element.iterfind(".//backingStore")),
         access={
             "servers": " ".join(servers),
             "auth_user": _attribute(element, ".//auth", "username"),

@@ -1,95 +1,136 @@
-"""Reads the start of a file on a file server. Another process does it, since a dead server can hold one for ever."""
+"""Reads the starts of files on file servers, in the background. Another process does it, since a dead server can hold
+one for ever. See journal/unread-is-a-doubt.md."""
 
 import contextlib
 import json
-import os
-import select
+import queue
 import subprocess
 import sys
+import threading
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from rollcall.agent.machines.hypervisor import header_reader
 from rollcall.agent.machines.hypervisor.disks import mounters
 
-_ANSWER_WITHIN_S, _ALL_WITHIN_S, _SPARE_S = 1.5, 2.5, 1.0  # Together, the last two are well within a scan's deadline.
-_held: dict[str, subprocess.Popen[bytes]] = {}  # By mount point. Nothing more is asked of it until this one has ended.
-_held_spares: dict[str, subprocess.Popen[bytes]] = {}
+_ANSWER_WITHIN_S, _ALL_WITHIN_S = 1.5, 2.5  # How long a look waits, for one answer and for all.
+_KEPT_FOR_S = 60  # How long an answer stands while the next is awaited.
 
 
 class Unread(Exception):
     """Nothing tells what the file holds."""
 
 
+@dataclass(frozen=True)
+class _Answer:
+    content: bytes | None = None  # None if it could not be read.
+    stamp: str = ""  # Changes whenever the file does.
+    at: float = 0
+
+
+_NONE = _Answer()
+
+
 @dataclass
+class _Header:
+    path: str
+    size: int
+    answer: _Answer = _NONE
+    answered: threading.Event | None = None  # For the latest request.
+
+    @property
+    def is_awaited(self) -> bool:
+        return bool(self.answered and not self.answered.is_set())
+
+
+class _Server:
+    """The thread and the process that serve one mount, so that a dead server holds up no other."""
+
+    def __init__(self, mount: str) -> None:
+        self._mount, self._mounter = mount, mounters().get(mount, ())
+        self._wanted = queue.SimpleQueue[tuple[_Header, threading.Event] | None]()
+        self._reader: subprocess.Popen[str] | None = None
+        self._is_closed = False
+        self.busy_since: float | None = None
+        threading.Thread(target=self._serve, name="headers", daemon=True).start()
+
+    def ask(self, header: _Header) -> threading.Event:
+        if not (header.answered and header.is_awaited):
+            header.answered = threading.Event()
+            self._wanted.put((header, header.answered))
+        return header.answered
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._wanted.put(None)
+        if reader := self._reader:
+            reader.kill()
+
+    def _serve(self) -> None:
+        while not self._is_closed and (wanted := self._wanted.get()):
+            (header, answered), self.busy_since = wanted, time.monotonic()
+            try:
+                header.answer = self._read(header)
+            except (OSError, ValueError):  # The reader has ended.
+                header.answer = _NONE
+                self._end_reader()
+            self.busy_since = None
+            answered.set()
+        self._end_reader()
+
+    def _read(self, header: _Header) -> _Answer:
+        if not self._reader:
+            command, pipe = [sys.executable, "-IS", header_reader.__file__], subprocess.PIPE
+            self._reader = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL, text=True)
+        requests, answers, kept = self._reader.stdin, self._reader.stdout, header.answer
+        assert requests and answers
+        print(json.dumps([self._mount, header.path, header.size, kept.stamp, self._mounter]), file=requests, flush=True)
+        if (line := answers.readline().removesuffix("\n")) == header_reader.UNREAD:
+            return _NONE
+        stamp, content = line.split(" ")
+        is_unchanged = bool(stamp) and stamp == kept.stamp
+        return _Answer(kept.content if is_unchanged else bytes.fromhex(content), stamp, time.monotonic())
+
+    def _end_reader(self) -> None:
+        reader, self._reader = self._reader, None
+        if reader:
+            with contextlib.suppress(OSError), reader:
+                reader.kill()
+
+
 class FileServers:
-    """Good for one look at the machine."""
+    """Each look asks anew for every header. If a server is slow, its last answer stands meanwhile."""
 
-    _left_s: float = _ALL_WITHIN_S
-    _read: dict[tuple[str, int], bytes] = field(default_factory=dict)
-    _reader: subprocess.Popen[bytes] | None = None
-    _mounters: dict[str, tuple[int, int]] = field(default_factory=dict)
-    _is_spare: bool = False
-    _spare: "FileServers | None" = None
+    def __init__(self, within_s: float = _ALL_WITHIN_S) -> None:
+        self._within_s = self._left_s = within_s
+        self._servers: dict[str, _Server] = {}
+        self._asked: dict[tuple[str, int], _Header] = {}  # In this look.
+        self._earlier: dict[tuple[str, int], _Header] = {}  # In the one before. A VM that runs may change its headers.
 
-    def spare(self) -> "FileServers":
-        """With time and a process of its own, so that what it cannot read keeps no other header from being read."""
-        self._spare = self._spare or FileServers(_SPARE_S, _is_spare=True)
-        return self._spare
+    def begin_look(self) -> None:
+        self._left_s, self._earlier, self._asked = self._within_s, self._asked, {}
+        for mount in [mount for mount, server in self._servers.items() if not (self._earlier or server.busy_since)]:
+            self._servers.pop(mount).close()
 
     def start_of(self, mount: str, path: str, size: int) -> bytes:
         """Empty if there is no such file."""
-        if (path, size) not in self._read:
-            self._read[path, size] = self._ask(mount, path, size)
-        return self._read[path, size]
+        if not (header := self._asked.get(key := (path, size))):
+            header = self._asked[key] = self._earlier.get(key) or _Header(path, size)
+            self._refresh(mount, header)
+        answer = header.answer
+        if answer.content is None or (header.is_awaited and time.monotonic() > answer.at + _KEPT_FOR_S):
+            raise Unread
+        return answer.content
+
+    def _refresh(self, mount: str, header: _Header) -> None:
+        if mount not in self._servers:
+            self._servers[mount] = _Server(mount)
+        server, began = self._servers[mount], time.monotonic()
+        patience_s = (server.busy_since or began) + _ANSWER_WITHIN_S - began  # None is left for one that hangs.
+        server.ask(header).wait(min(self._left_s, patience_s))
+        self._left_s -= time.monotonic() - began
 
     def close(self) -> None:
-        if self._spare:
-            self._spare.close()
-        if reader := self._let_go():
-            reader.kill()
-            reader.wait()
-
-    def _let_go(self) -> subprocess.Popen[bytes] | None:
-        """With its pipes closed, it ends as soon as it can."""
-        reader, self._reader = self._reader, None
-        for stream in filter(None, (reader.stdin, reader.stdout) if reader else ()):
-            with contextlib.suppress(OSError):
-                stream.close()
-        return reader
-
-    def _ask(self, mount: str, path: str, size: int) -> bytes:
-        held = _held_spares if self._is_spare else _held
-        if self._left_s <= 0 or (mount in held and held[mount].poll() is None):
-            raise Unread
-        began = time.monotonic()
-        try:
-            answer = self._exchange(mount, path, size, began + min(self._left_s, _ANSWER_WITHIN_S))
-        except OSError as error:
-            if reader := self._let_go():
-                held[mount] = reader
-            raise Unread from error
-        finally:
-            self._left_s -= time.monotonic() - began
-        if answer == header_reader.UNREAD:
-            raise Unread
-        return bytes.fromhex(answer)
-
-    def _exchange(self, mount: str, path: str, size: int, deadline: float) -> str:
-        if not self._reader:
-            command, pipe = [sys.executable, "-IS", header_reader.__file__], subprocess.PIPE
-            self._reader = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL)
-            self._mounters = mounters()
-        requests, answers = self._reader.stdin, self._reader.stdout
-        assert requests and answers
-        requests.write(json.dumps([mount, path, size, self._mounters.get(mount, ())]).encode() + b"\n")
-        requests.flush()
-        answer, waiting = bytearray(), select.poll()
-        waiting.register(answers, select.POLLIN)
-        while not answer.endswith(b"\n"):
-            if not waiting.poll(1000 * max(deadline - time.monotonic(), 0)):
-                raise TimeoutError
-            if not (more := os.read(answers.fileno(), 1 << 16)):
-                raise BrokenPipeError
-            answer += more
-        return answer[:-1].decode()
+        while self._servers:
+            self._servers.popitem()[1].close()
+        self._asked, self._earlier = {}, {}

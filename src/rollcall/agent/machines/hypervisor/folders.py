@@ -16,11 +16,11 @@ REBOOT_WITHIN_S = 600  # By `_FreeTime`.
 
 
 class _FreeTime:
-    """A clock that runs only between two scans that found no daemon held."""
+    """A clock that runs only between two scans that found nova running free."""
 
     def __init__(self) -> None:
         self.seconds = 0.0
-        self._scans: list[float] = []  # The last two at most. The later one may yet find a hold.
+        self._scans: list[float] = []  # The last two at most. The later one may yet find it held.
 
     def scanning(self) -> None:
         if len(self._scans) == 2:
@@ -66,9 +66,10 @@ class Folders:
         self._watched_from = self._clock.seconds
 
     def without_domain(self, nova: View) -> Iterator[Path]:
-        """Ask at each scan while nova is held. On shared storage, most folders are other hosts'."""
-        self._clock.stop()
+        """Ask at each scan while nova is not running free. On shared storage, most folders are other hosts'."""
         roots, explained = self._roots_of(nova), self._listed | self._migrated.keys()
+        if self._roots or not roots or any(not nova.is_local(root) or nova.path(root).is_dir() for root in roots):
+            self._clock.stop()  # Or else nova has never run here.
         yield from (root / uuid for root in roots for uuid in self._left if nova.path(root / uuid).exists())
         for root in filter(nova.is_local, roots):
             names = _names_in(nova.path(root))

@@ -1,7 +1,7 @@
 """The program that reads the starts of files for `file_servers`. It uses the standard library alone.
 
-Each request is a JSON line of a mount point, a path, a size and who has mounted it. Each answer is a line: the bytes in
-hex, or `UNREAD`.
+Each request is a JSON line of a mount point, a path, a size, the file's last known stamp and who has mounted it.
+Each answer is a line: `UNREAD`, or the present stamp, a space, and the bytes in hex unless the stamp is as before.
 """
 
 import contextlib
@@ -9,20 +9,27 @@ import json
 import os
 import signal
 import socket
+import stat
 import sys
+import time
 from collections.abc import Sequence
 from typing import BinaryIO, cast
 
 UNREAD = "-"
 _MOST_OWNERS = 8  # Of the folders on the way, and of the file.
 _MOST_DEPUTIES = 16
+_CLOCK_TICK_S = 2  # Two writes within one tick of a file system leave the same times.
 _deputies: dict[tuple[Sequence[int], ...], tuple[int, BinaryIO]] = {}
 
 
-def _read(path: str, size: int) -> str:
+def _read(path: str, size: int, known: str) -> str:
+    """It opens the file each time, since only that makes NFS ask its server."""
     with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
-        return file.read(size).hex()
-    return ""
+        found = os.fstat(file.fileno())
+        is_settled = stat.S_ISREG(found.st_mode) and time.time() > found.st_mtime + _CLOCK_TICK_S
+        stamp = f"{found.st_ino},{found.st_size},{found.st_mtime_ns},{found.st_ctime_ns}" if is_settled else ""
+        return f"{stamp} {'' if stamp and stamp == known else file.read(size).hex()}"
+    return " "
 
 
 def _nearest_owner(mount: str, path: str) -> Sequence[int]:
@@ -35,11 +42,11 @@ def _nearest_owner(mount: str, path: str) -> Sequence[int]:
     return ()
 
 
-def _try(mount: str, path: str, size: int) -> str | Sequence[int]:
+def _try(mount: str, path: str, size: int, known: str) -> str | Sequence[int]:
     """The answer, or the owner who may do better."""
     try:
         try:
-            return _read(path, size)
+            return _read(path, size, known)
         except PermissionError:
             return _nearest_owner(mount, path)
     except (OSError, ValueError):  # The latter for a name that no file can have.
@@ -64,7 +71,7 @@ def _deputy(owners: tuple[Sequence[int], ...]) -> tuple[int, BinaryIO]:
         return child, cast(BinaryIO, ours.makefile("rwb"))
 
 
-def _try_as(owners: tuple[Sequence[int], ...], mount: str, path: str, size: int) -> str | Sequence[int]:
+def _try_as(owners: tuple[Sequence[int], ...], *request: object) -> str | Sequence[int]:
     if owners not in _deputies:
         if len(_deputies) == _MOST_DEPUTIES:
             child, _ = _deputies.pop(next(iter(_deputies)))
@@ -73,7 +80,7 @@ def _try_as(owners: tuple[Sequence[int], ...], mount: str, path: str, size: int)
         _deputies[owners] = _deputy(owners)
     _, link = _deputies[owners]
     try:
-        link.write(json.dumps([mount, path, size]).encode() + b"\n")
+        link.write(json.dumps(request).encode() + b"\n")
         link.flush()
         answer: str | Sequence[int] = json.loads(link.readline())
     except (OSError, ValueError):  # It could not become that user.
@@ -81,15 +88,15 @@ def _try_as(owners: tuple[Sequence[int], ...], mount: str, path: str, size: int)
     return answer
 
 
-def _answer(mount: str, path: str, size: int, mounter: Sequence[int]) -> str:
+def _answer(mount: str, path: str, size: int, known: str, mounter: Sequence[int]) -> str:
     """Many servers take root for nobody."""
     owners: tuple[Sequence[int], ...] = ()
-    found = _try(mount, path, size)
+    found = _try(mount, path, size, known)
     while not isinstance(found, str):
         if not (owner := tuple(found or mounter)) or owner in owners or len(owners) == _MOST_OWNERS:
             return UNREAD
         owners += (owner,)
-        found = _try_as(owners, mount, path, size)
+        found = _try_as(owners, mount, path, size, known)
     return found
 
 

@@ -1,15 +1,15 @@
-"""What libvirt's DHCP servers have leased or reserved to a guest, running or not, and the host's own addresses."""
+"""What libvirt's DHCP servers have leased or reserved to a guest, running or not, and what else they keep."""
 
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from xml.etree.ElementTree import fromstring
+from xml.etree.ElementTree import Element, fromstring
 
 import libvirt
 import psutil
 
 from rollcall.agent.machines.hypervisor.domain import Domain
-from rollcall.agent.machines.network.addresses import addresses_in
+from rollcall.agent.machines.network.addresses import Range, addresses_in, mentioned_in
 
 _NO_SERVER = (libvirt.VIR_ERR_NO_NETWORK, libvirt.VIR_ERR_NO_SUPPORT)
 
@@ -33,18 +33,36 @@ def network_on(connection: libvirt.virConnect, bridge: str) -> str:
     return ""
 
 
-def own_addresses(connection: libvirt.virConnect) -> dict[str, list[str]]:
-    """The host's, by device and by libvirt network. A network that is not running has them in its definition alone."""
-    found = defaultdict[str, list[str]](list)
+def kept_addresses(connection: libvirt.virConnect) -> dict[str, dict[str, str]]:
+    """By device and by libvirt network, each address with its role: the host's own, and those that a network leases
+    or names for any purpose. A network that is not running has its own in its definition alone."""
+    found = defaultdict[str, dict[str, str]](dict)
     for label, addresses in psutil.net_if_addrs().items():
-        found[label.partition(":")[0]] += addresses_in(each.address for each in addresses)
+        found[label.partition(":")[0]] |= dict.fromkeys(addresses_in(each.address for each in addresses), "gateway")
     with _if_served():
         for network in connection.listAllNetworks():
-            described = fromstring(network.XMLDesc())
+            described, kept = fromstring(network.XMLDesc()), dict[str, str]()
+            with _if_served():
+                kept |= dict.fromkeys(addresses_in(lease["ipaddr"] for lease in network.DHCPLeases()), "leased")
+            kept |= dict.fromkeys(_named_by(described), "reserved")
+            kept |= dict.fromkeys(addresses_in(ip.get("address", "") for ip in described.iterfind("ip")), "gateway")
             for bridge in (each.get("name", "") for each in described.iter("bridge")):
-                found[bridge] += addresses_in(ip.get("address", "") for ip in described.iterfind("ip"))
-                found[network.name()] = found[network.name()] + found[bridge]
+                found[bridge] = kept | found[bridge]
+                found[network.name()] |= found[bridge]
     return dict(found)
+
+
+def _named_by(network: Element) -> Iterator[str]:
+    """Those of its own ranges. The ends of its DHCP range and a route's destination are nobody's."""
+    ranges = [
+        Range(
+            f"{ip.get('address')}/{ip.get('prefix') or ip.get('netmask') or (64 if ip.get('family') == 'ipv6' else 8)}"
+        )
+        for ip in network.iterfind("ip[@address]")
+    ]
+    parts = (each for each in network.iter() if each.tag not in ("ip", "range"))
+    texts = (value for each in parts for name, value in each.items() if (each.tag, name) != ("route", "address"))
+    return (ip for ip in addresses_in(mentioned_in(texts)) if any(ip in each for each in ranges))
 
 
 def _on_network(connection: libvirt.virConnect, name: str, mac: str, guest: str) -> Iterator[str]:

@@ -23,13 +23,6 @@ class Leftovers:
     def keep(self, present: set[str]) -> None:
         """These are all the leftovers now."""
         self._known = set(present)
-        if present == self._saved:
-            return
-        self._folder.mkdir(parents=True, exist_ok=True)
-        for uuid in present - self._saved:
-            (self._folder / uuid).touch()
-        for uuid in self._saved - present:
-            (self._folder / uuid).unlink(missing_ok=True)
-        disk.sync(self._folder)
-        disk.sync(self._folder.parent)
-        self._saved = present
+        if present != self._saved:
+            disk.keep_names(self._folder, present)
+            self._saved = present

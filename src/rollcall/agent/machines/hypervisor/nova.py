@@ -1,12 +1,13 @@
 """The files as nova-compute sees them, which may be from inside a container."""
 
 import configparser
+import os
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 from string import Template
 
-from rollcall.agent.machines import legacy, processes
+from rollcall.agent.machines import daemon_names, processes
 from rollcall.agent.machines.hypervisor.disks import is_local_file
 
 DAEMON = "nova-compute"
@@ -28,8 +29,9 @@ class View:
 
 
 def views() -> list[View]:
-    """One for each nova-compute here, or else the agent's own."""
-    return [view_of(each) for each in processes.find(lambda each: legacy.daemon_name(each) == DAEMON)] or [View()]
+    """One for each nova-compute here, or else the agent's own, by nova's usual files."""
+    daemons = processes.find(lambda each: DAEMON in daemon_names.of_daemon(each))
+    return [view_of(each) for each in daemons or [processes.Process(os.getpid(), [DAEMON])]]
 
 
 def view_of(process: processes.Process) -> View:

@@ -7,17 +7,16 @@ import re
 import struct
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import partial
-from typing import Literal
-
-import msgspec
 
 from rollcall.agent.machines.hypervisor.disks import (
+    UNREAD,
     Disk,
     Role,
     behind_links,
     behind_mounts,
     is_local_file,
     is_novas_own,
+    located,
     mount_above,
     shared_mounts,
     volumes_in,
@@ -40,63 +39,54 @@ _VMDK_EXTENT = re.compile(rb'^(?:RW|RDONLY) \d+ \w+ "([^"\n\0]+)"', re.MULTILINE
 _LAYERED = ("qcow2", "qcow", "qed", "vmdk")  # The formats in which a file can name others.
 _MAX_CLUSTER_BYTES = 2 << 20  # The header, its extensions and the name are in the first cluster.
 _NOVAS_CACHE = "_base"
+_DEVICES = "/dev"
 _USUAL_BYTES = 4096  # Enough for them, unless the header says otherwise.
 
 _Start = Callable[[int], bytes]  # Reads so much of a file's start.
 
 
-class _Rbd(msgspec.Struct):
-    driver: Literal["rbd"]
-    pool: str
-    image: str
-
-
-class _Options(msgspec.Struct):
-    file: _Rbd
-
-
 def bases(disks: Iterable[Disk], servers: FileServers) -> Iterator[Disk]:
     """Of disks that are not open. On a file server, that includes their data files."""
     for top in disks:
-        if top.pool and not top.folder and top.format in _LAYERED:  # Nothing tells what it rests on.
-            yield _behind(top, "backing-store", top.protocol, top.pool)
         try:
             yield from _chain(top, servers)
         except Unread:
-            yield _behind(top, "backing-store", "unread", f"{top.device} (whose header its file server withholds)")
-        if is_novas_own(top) and not top.volume and _is_layered(top) and _on_server(top.path)[0]:
-            yield from _behind_novas(top, servers.spare())
+            yield _behind(top, "backing-store", UNREAD, f"under {top.source} (whose header has not been read)")
 
 
-def _behind_novas(top: Disk, servers: FileServers) -> Iterator[Disk]:
-    """Only by hand does nova's disk come to rest on anything but its cache of images, so no doubt comes of this."""
-    with contextlib.suppress(Unread):
-        for disk in _chain(top, servers, reads_nameless=True):
-            if _place(disk.source)[0] == _NOVAS_CACHE and not disk.volume:
-                break
-            yield disk
-
-
-def _chain(top: Disk, servers: FileServers, reads_nameless: bool = False) -> Iterator[Disk]:
+def _chain(top: Disk, servers: FileServers) -> Iterator[Disk]:
+    if not top.path and top.has_whole_chain:
+        return
+    if top.format in _LAYERED and not top.path and top.protocol != "block":
+        raise Unread
     disk = top
     for _ in range(_MAX_DEPTH):
-        if not _is_layered(disk):
-            break
         start: _Start = partial(_local_start, disk.path)
-        mount, path = _on_server(disk.path)
-        if mount:
-            if not (disk.volume or top.volume or reads_nameless):  # It raises a doubt as it is, or is nova's own.
-                break
-            start = partial(servers.start_of, mount, path)
-            for data in _data_files(disk, start):
-                data.is_template = disk.is_template and data.is_template_of(top)
-                yield data
+        if disk.format in _LAYERED and disk.protocol == "block":
+            mount, start = _DEVICES, partial(_device_start, servers, disk.source)
+        elif not _is_layered(disk):
+            break
+        elif mount := (found := _on_server(disk.path))[0]:
+            start = partial(servers.start_of, *found)
+        for data in _data_files(disk, start) if mount else ():
+            data.is_template = disk.is_template and data.is_template_of(top)
+            yield data
         name, format = _backing(disk.format, start)
         if not name:
             break
-        disk = _behind(top, "backing-store", *_located(name, disk.path))
+        protocol, source = located(name, disk.path or disk.source)
+        disk = _behind(top, "backing-store", "block" if mount == _DEVICES and "/" not in name else protocol, source)
+        if mount and is_novas_own(top) and not (top.volume or disk.volume) and _place(source)[0] == _NOVAS_CACHE:
+            break
         disk.format, disk.is_template = format, disk.is_template_of(top)
         yield disk
+
+
+def _device_start(servers: FileServers, path: str, size: int) -> bytes:
+    """A device may hang as a server does. One that is missing may only be inactive while its VM is stopped."""
+    if not (start := servers.start_of(_DEVICES, path, size)):
+        raise Unread
+    return start
 
 
 def other_names(disks: Iterable[Disk]) -> Iterator[Disk]:
@@ -110,7 +100,7 @@ def other_names(disks: Iterable[Disk]) -> Iterator[Disk]:
         for each in (each for each in (disk, *data) if each.path.startswith("/")):
             reached = behind_links(each.path, shared)
             for target in sorted({reached, behind_mounts(reached)} - {"", os.path.normpath(each.path)}):
-                image = _behind(each, "link-target", *_located(target, ""))
+                image = _behind(each, "link-target", *located(target))
                 if image.volume or not each.volume:  # Otherwise the link names it.
                     yield image
 
@@ -141,7 +131,7 @@ def _data_files(disk: Disk, start: _Start) -> list[Disk]:
         names = [name.decode(errors="replace") for name in extents]
     else:
         names = [_data_file(start)]
-    return [_behind(disk, "data-file", *_located(name, disk.path)) for name in names if name]
+    return [_behind(disk, "data-file", *located(name, disk.path or disk.source)) for name in names if name]
 
 
 def _behind(top: Disk, role: Role, protocol: str, source: str) -> Disk:
@@ -163,19 +153,6 @@ def _on_server(path: str) -> tuple[str, str]:
     """The mount point of the file server that it leads to, or "". And where it leads."""
     path = behind_links(path, shared := shared_mounts())
     return "" if is_local_file(path) else mount_above(path, shared) or "/", path
-
-
-def _located(name: str, above: str) -> tuple[str, str]:
-    """Its protocol and source, as libvirt would give them."""
-    if ":" not in name.partition("/")[0]:
-        path = os.path.join(os.path.dirname(above), name)
-        return "block" if path.startswith("/dev/") else "file", path
-    if image := re.match("rbd:([^:]+)", name):
-        return "rbd", image[1]
-    with contextlib.suppress(msgspec.DecodeError):
-        file = msgspec.json.decode(name.removeprefix("json:"), type=_Options).file
-        return "rbd", f"{file.pool}/{file.image}"
-    return "network", name
 
 
 def _local_start(path: str, size: int) -> bytes:

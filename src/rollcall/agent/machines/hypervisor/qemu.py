@@ -1,21 +1,21 @@
 """The running QEMU processes, which tell the truth when libvirt does not."""
 
 import contextlib
+import os
 import re
 from dataclasses import dataclass
+from pathlib import Path
 
 import psutil
 
 from rollcall.agent.machines import processes
-from rollcall.agent.machines.hypervisor import overlays
-from rollcall.agent.machines.hypervisor.disks import Disk, volumes_in
-from rollcall.agent.machines.hypervisor.domain import Domain, Nic
+from rollcall.agent.machines.hypervisor import options, overlays
+from rollcall.agent.machines.hypervisor.disks import Disk, behind_links, is_local_file, shared_mounts
+from rollcall.agent.machines.hypervisor.domain import Domain
 
 _PROGRAM = re.compile(r"qemu-system-.*|qemu-kvm|qemu|kvm")
 _MIGRATION_PORTS = range(49152, 49216)  # libvirt's default.
-_DISK_OPTIONS = ("drive", "blockdev", "hda", "hdb", "hdc", "hdd")
-_IMAGE = re.compile(r'(?:\b(?:file|filename|image)=|"(?:filename|image)":"|^(?=[^=,{]+$))([^,"]+)')
-_MIB = {"k": 1 / 1024, "m": 1, "g": 1024, "t": 1024**2}
+_START_S = 1.1  # The kernel gives the time of its own start in whole seconds, and a process's counts from that.
 
 
 @dataclass(frozen=True)
@@ -47,9 +47,20 @@ class Guest:
         files = processes.open_files(self.pid)
         return files if processes.arguments_of(self.pid) else None
 
+    def file_as_at_start(self, path: str) -> str | None:
+        """None if it cannot be read, could hang, or has been written since."""
+        with contextlib.suppress(OSError, UnicodeError, psutil.Error):
+            file = Path(f"/proc/{self.pid}/root{path}")
+            if path.startswith("/") and is_local_file(path, str(self.pid)) and file.is_file():
+                text = file.read_text("utf-8")
+                return text if file.stat().st_ctime <= psutil.Process(self.pid).create_time() + _START_S else None
+        return None
+
     @property
     def uuid(self) -> str:
-        return self.option("uuid").lower()
+        """Proxmox gives it only to the guest's firmware."""
+        in_firmware = re.search(r"\0--?smbios\0type=1,(?:[^\0]*,)?uuid=([^,\0]+)", "\0".join(self.arguments))
+        return (self.option("uuid") or (in_firmware[1] if in_firmware else "")).lower()
 
     @property
     def is_libvirts(self) -> bool:
@@ -63,27 +74,22 @@ def running() -> list[Guest]:
 
 
 def as_domain(guest: Guest, host: str) -> Domain:
-    """A guest that someone started without libvirt, as far as its command line tells."""
-    line = " ".join(guest.arguments)
+    """A guest that someone started without libvirt. A monitor can add devices that its options lack, so those are
+    checked against what the process has open."""
+    found = options.hardware(guest.arguments[1:], guest.file_as_at_start)
     name = guest.option("name").partition(",")[0].removeprefix("guest=")
-    cpus = re.match(r"(?:cpus=)?(\d+)", guest.option("smp"))
-    memory = re.match(r"(?:size=)?(\d+(?:\.\d+)?)([kmgt]?)", guest.option("m").lower())
-    fields = {
-        "name": name,
-        "manager": "none",
-        "launcher": "other",
-        "vcpus": cpus[1] if cpus else "1",
-        "ram_mb": str(round(float(memory[1]) * _MIB[memory[2] or "m"])) if memory else "128",  # QEMU's defaults.
-    }
-    macs = re.findall(r"\bmac(?:addr)?=([0-9a-f:]{17})", line.lower())
-    taps = re.findall(r"\bifname=([^,\s]+)", line)
-    nics = [Nic(mac, taps[0] if len(macs) == len(taps) == 1 else "") for mac in macs]
-    disks = [Disk(volume=volume) for volume in sorted(set(volumes_in(line)))]
-    for word, value in zip(guest.arguments, guest.arguments[1:], strict=False):
-        if word.lstrip("-") in _DISK_OPTIONS and word[0] == "-" and (found := _IMAGE.search(value)):
-            is_file = found[1].startswith("/") and not found[1].startswith("/dev/")
-            disk = Disk(protocol="file" if is_file else "", source=found[1])
-            disks += [] if disk.stored_as else [disk]
-    domain = Domain(guest.uuid or f"qemu-{host}-{guest.pid}", "running", fields, nics, disks)
-    domain.further_disks += overlays.open_images(guest.open_files() or {}, disks)
+    fields = {"name": name, "manager": "none", "launcher": "other"} | found.fields
+    domain = Domain(guest.uuid or f"qemu-{host}-{guest.pid}", "running", fields)
+    domain.add(found)
+    files = guest.open_files() or {}
+    if len(taps := processes.taps(guest.pid)) > len(domain.nics):
+        domain.unread_cards = domain.unread_cards or f"the card on {min(taps - {nic.device for nic in domain.nics})}"
+    for disk in domain.disks:
+        if disk.protocol == "file" and not disk.source.startswith("/"):
+            disk.source = next((path for path in files if path.endswith("/" + disk.name)), disk.source)
+    reached = (behind_links(disk.source, shared_mounts()) for disk in domain.disks)
+    known = {os.path.realpath(path) for path in reached if path.startswith("/dev/")}
+    devices = [path for path in files if path.startswith("/dev/") and Path(path).is_block_device()]
+    domain.disks += [Disk(protocol="block", source=path) for path in devices if path not in known]
+    domain.further_disks += overlays.open_images(files, domain.disks)
     return domain

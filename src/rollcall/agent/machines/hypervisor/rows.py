@@ -13,7 +13,7 @@ from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Fields, Reading, flag
 from rollcall.model.ids import as_uuid, subnet_id
 from rollcall.model.made_up import card_id
-from rollcall.model.tables import ANY_SUBNET, spread
+from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET, spread
 
 _PORT_IN_DEVICE = slice(3, 14)  # `tap`, `qvo` or `vhu`, then the first 11 characters of the port's UUID.
 _MAX_NEIGHBOURS = 64  # For one port. A guest that is a router may answer for a whole range.
@@ -124,11 +124,12 @@ class Describer:
         reading = Reading(self._host)
         own_ids.read_site_metadata(domain, self._metadata)
         of_ports, of_disks = self._add_ports(reading, domain, around), _doubts_of_disks(reading, domain)
+        doubts = of_disks | _doubts_of_cards(reading, domain)
         self._hold_for_next_boot(reading, domain)
         if domain.created:
-            _add_created_vm(reading, domain, _as_attributes(of_disks))
+            _add_created_vm(reading, domain, _as_attributes(doubts))
         else:
-            _add_vm(reading, domain, _as_attributes(of_ports | of_disks))
+            _add_vm(reading, domain, _as_attributes(of_ports | doubts))
         _add_attachments(reading, domain)
         _add_further_disks(reading, domain)
         own_ids.mark(reading, domain, _made_up_ports(domain, around))
@@ -159,6 +160,7 @@ class Describer:
             is_whole = len(unplaced) == len(nameless)  # Which card is which is not known, but all are there.
             why = "" if is_whole else f"nova's metadata lists port {unplaced[0]}, which matches no card"
             reading.about_host["needs_witness"] = unplaced[0]
+            reading.say("unfiltered", ANY_NETWORK)
             _add_listed(reading, domain, unplaced, list(nameless.values()) if is_whole else [])
             cards = [card for card in cards if card[0] not in nameless or len(nameless) > len(unplaced)]
         for port, nic, plug in cards:
@@ -201,6 +203,8 @@ class Describer:
             is_shown = port in around.bindings or (plug and any(mac == nic.mac for mac, _ in plug.allowed))
             if domain.manager == "nova" and not is_shown:
                 reading.about_host["needs_witness"] = port
+            if not _is_filtered(nic, learned):
+                reading.say("unfiltered", learned.network or ANY_NETWORK)
         else:
             reading.add("ports", ordered)
             for address in domain.created["ips"]:
@@ -235,6 +239,21 @@ class Describer:
             heard = [*domain.leases.get(nic.mac, ()), *around.neighbours.get(nic.mac, ())]
             learned.heard.update(heard[:_MAX_NEIGHBOURS])
         return learned
+
+
+def _is_filtered(nic: Nic, learned: _Learned) -> bool:
+    """Whether the guest can use no address of its network but those that are reported."""
+    if nic.is_filtered or nic.kind in ("user", "null"):
+        return True
+    is_guarded = learned.bound is not None or any(mac == nic.mac for mac, _ in learned.allowed)
+    return is_guarded and learned.about.get("firewall") != "off" and not learned.ranges
+
+
+def _doubts_of_cards(reading: Reading, domain: Domain) -> Fields:
+    if not domain.unread_cards:
+        return {}
+    reading.say("unfiltered", ANY_NETWORK)
+    return {"cards": f"it may have a card that cannot be read: {domain.unread_cards}"}
 
 
 def _as_attributes(doubts: Fields) -> Fields:
@@ -273,7 +292,7 @@ def _add_listed(reading: Reading, domain: Domain, ports: list[str], cards: list[
 
 
 def _doubts_of_disks(reading: Reading, domain: Domain) -> Fields:
-    """Storage shows who has a volume open. One that is not open could be any volume, so the whole host is unsure."""
+    """Some storage shows who has a volume open. Any other disk could be any volume, so the whole host is unsure."""
     is_novas = domain.manager == "nova"
     further = disks.unmatched(domain.further_disks, is_novas)
     dormant = disks.unmatched(domain.dormant or (), is_novas) + [disk for disk in further if disk.role == "next-boot"]
@@ -281,10 +300,13 @@ def _doubts_of_disks(reading: Reading, domain: Domain) -> Fields:
     if is_hidden := domain.has_another_definition and domain.dormant is None:
         why = f"it is {'rescued' if domain.fields['rescued'] else 'suspended'}, and its saved definition cannot be read"
     elif dormant or present:
-        why = f"nothing tells which volume, if any, its disk {(dormant or present)[0].source} is"
+        why = (
+            f"nothing tells which volume, if any, its disk {(dormant or present)[0].source} is; say so with "
+            "its agent's `volumes.source`, or with `plain_disks`"
+        )
     else:
         return {}
-    if is_hidden or dormant or not domain.has_disks_open:
+    if is_hidden or dormant or not (domain.has_disks_open and all(disk.shows_at_storage for disk in present)):
         reading.doubt("attachments", f"VM {domain.vm} may have any volume: {why}.")
     return {"attachments": why}
 

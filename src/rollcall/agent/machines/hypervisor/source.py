@@ -13,6 +13,7 @@ from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.hypervisor.folders import REBOOT_WITHIN_S, Folders
 from rollcall.agent.machines.hypervisor.history import MAX_SIGHTINGS, Trace
 from rollcall.agent.machines.hypervisor.leftovers import Leftovers
+from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings, plug_of
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.template import domain_name
@@ -36,6 +37,7 @@ class Hypervisor(Source):
         self._host = host
         self._leftovers = Leftovers(state)
         self._described = described
+        self._naming = Naming.of(described)
         self._surveyor = Surveyor(described)
         self._describer = Describer(host, described.networks, described.metadata)
         self._actions = Actions(described, self._surveyor)
@@ -64,7 +66,7 @@ class Hypervisor(Source):
     def read(self) -> Reading:
         reading = Reading(self._host)
         look = self._look(reading)
-        domains = look.domains + [qemu.as_domain(guest, self._host) for guest in look.strays]
+        domains = look.domains + [self._naming.mark(qemu.as_domain(guest, self._host)) for guest in look.strays]
         around = self._surveyor.survey(domains)
         current: dict[str, Tables] = {}
         for domain in sorted(domains, key=lambda domain: domain.uuid):
@@ -75,6 +77,8 @@ class Hypervisor(Source):
                 reading.doubt(table, seen.about_host["unsure_why"])
             if (port := seen.about_host.get("needs_witness")) and self._described.unlisted_addresses == "blind":
                 reading.about_host.setdefault("needs_witness", port)
+            if domain.manager != "nova" or self._described.unlisted_addresses == "blind":
+                reading.say("unfiltered", *seen.about_host.get("unfiltered", "").split())
             current.setdefault(domain.uuid, rows)
             for table in rows:
                 reading.tables.setdefault(table, []).extend(rows[table])
@@ -87,7 +91,7 @@ class Hypervisor(Source):
         reading.about_host["creates_on"] = self._actions.networks(around.switch)
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.
         add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)
-        self._hold_own_addresses(reading, look)
+        self._hold_kept_addresses(reading, look)
         add_links(reading, "migration", (domain.destination for domain in domains))
         if around.hidden_ports and any(domain.manager == "nova" for domain in domains):
             reading.doubt("ports", around.hidden_ports)
@@ -99,22 +103,24 @@ class Hypervisor(Source):
         return reading
 
     def _bases(self, domains: list[Domain]) -> list[str]:
-        """The ids that the templates and nameless data files may have, if any is a volume."""
-        now, pattern = time.monotonic(), self._described.volumes.source if self._described.volumes else ""
+        """The ids that the templates and other nameless images may have, if any is a volume."""
+        now = time.monotonic()
         self._bases_until = {id: until for id, until in self._bases_until.items() if now < until}
-        further = (disk for domain in domains for disk in domain.further_disks)
         with disks.one_mount_table():
-            for disk in filter(disks.is_held_by_name, further):
-                self._bases_until |= dict.fromkeys(disks.possible_ids(disk, pattern), now + _BASE_STAYS_S)
+            for domain in domains:
+                self._bases_until |= dict.fromkeys(self._naming.possible_volumes(domain), now + _BASE_STAYS_S)
         return sorted(self._bases_until)
 
-    def add_unfinished(self, reading: Reading, held: Collection[str]) -> None:
+    def add_unfinished(self, reading: Reading, free: Collection[str], held: Collection[str]) -> None:
+        if nova.DAEMON in free and not held:
+            return
         minutes = f"{REBOOT_WITHIN_S // 60 + 1} minutes"
         views = nova.views()
         if folder := next((folder for view in views for folder in self._folders.without_domain(view)), None):
             why = (
-                f"VM {folder.name} has a folder but no domain, as in a hard reboot. Let nova finish: unhold, and hold "
-                f"again. If nova has left {folder} behind, move it away. If it is another host's, unhold for {minutes}."
+                f"VM {folder.name} has a folder but no domain, as in a hard reboot. Let nova run until it has "
+                f"finished, and hold it again. If nova has left {folder} behind, move it away. If it is another "
+                f"host's, let nova run for {minutes}."
             )
         elif nova.DAEMON in held and any(map(self._folders.may_miss_one, views)):
             why = (
@@ -131,7 +137,7 @@ class Hypervisor(Source):
             if self._watch and not self._watch.is_alive():
                 self._disconnect()
             if self._watch is None:
-                self._watch = Watch(self._described.uri, self._leftovers)
+                self._watch = Watch(self._described.uri, self._leftovers, self._naming)
                 self._lost_events |= self._previous is not None
             reading.about_host |= self._watch.about_host
             look = self._watch.look()
@@ -153,11 +159,13 @@ class Hypervisor(Source):
         if watch:
             watch.close()
 
-    def _hold_own_addresses(self, reading: Reading, look: Look) -> None:
-        """The host is on its guests' networks too, often as their gateway."""
+    def _hold_kept_addresses(self, reading: Reading, look: Look) -> None:
+        """The host is on its guests' networks too, often as their gateway. Its DHCP server may serve others as well."""
+        reported = {row[:2] for row in reading.tables.get("ips", ())}
         for name, network in self._described.networks.items():
-            for ip in sorted(set(look.own_addresses.get(name, ()))):
-                reading.hold(subnet_id(network, ip), ip, role="gateway", device=name)
+            for ip, role in sorted(look.kept.get(name, {}).items()):
+                if role == "gateway" or (subnet_id(network, ip), ip) not in reported:
+                    reading.hold(subnet_id(network, ip), ip, role=role, device=name)
 
     def _check_addresses(self, reading: Reading, domain: Domain, rows: Tables) -> None:
         """A cloud's port has an address. If nothing here names it, this host cannot vouch that any address is free."""

@@ -15,9 +15,11 @@ from rollcall.agent.machines.hypervisor import leases, logbook, overlays, qemu
 from rollcall.agent.machines.hypervisor.disks import one_mount_table
 from rollcall.agent.machines.hypervisor.domain import Domain, parse
 from rollcall.agent.machines.hypervisor.file_servers import FileServers
+from rollcall.agent.machines.hypervisor.filters import Filters
 from rollcall.agent.machines.hypervisor.history import History, Trace
 from rollcall.agent.machines.hypervisor.jobs import Jobs
 from rollcall.agent.machines.hypervisor.leftovers import Leftovers
+from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.source import Fields
 from rollcall.model.machine import UNSTARTED, Blind, Why
 
@@ -58,15 +60,16 @@ class Look:
     strays: list[qemu.Guest]  # Started without libvirt.
     traces: dict[str, Trace]  # Of the domains that are here, and of those that have gone.
     lost_events: bool
-    own_addresses: dict[str, list[str]]  # The host's, by device and by libvirt network.
+    kept: dict[str, dict[str, str]]  # By device and by libvirt network: see `leases.kept_addresses`.
 
 
 class Watch:
     """Good for one connection. Events are missed between two."""
 
-    def __init__(self, uri: str, leftovers: Leftovers) -> None:
+    def __init__(self, uri: str, leftovers: Leftovers, naming: Naming | None = None) -> None:
         start_events()
         self._uri, self._leftovers = uri, leftovers
+        self._naming, self._servers = naming or Naming(), FileServers()
         self.history = History()
         self._jobs = Jobs()
         self._powers: dict[str, str] = {}  # At the last listing.
@@ -88,6 +91,7 @@ class Watch:
         return bool(self._connection.isAlive())
 
     def close(self) -> None:
+        self._servers.close()
         for callback in self._callbacks:
             with contextlib.suppress(libvirt.libvirtError):
                 self._connection.domainEventDeregisterAny(callback)
@@ -95,8 +99,8 @@ class Watch:
             self._connection.close()
 
     def look(self) -> Look:
-        with contextlib.closing(FileServers()) as servers:
-            return self._look(servers)
+        self._servers.begin_look()
+        return self._look(self._servers)
 
     def _look(self, servers: FileServers) -> Look:
         tries, deadline = 0, time.monotonic() + _AGREE_WITHIN_S
@@ -115,12 +119,12 @@ class Watch:
             time.sleep(0.05)
         if disagreement:
             raise Blind(disagreement)
-        own_addresses = leases.own_addresses(self._connection)
+        kept = leases.kept_addresses(self._connection)
         self._leftovers.keep({domain.uuid for domain in domains if "leftover" in domain.fields})
         self._open = {domain.uuid: _only_open(domain) for domain in domains}
         traces, overflowed = self.history.settle(domains, gone)
         strays = [guest for guest in after if not guest.is_libvirts]
-        return Look(domains, strays, traces, unexplained or overflowed, own_addresses)
+        return Look(domains, strays, traces, unexplained or overflowed, kept)
 
     def _compare(
         self, domains: list[Domain], starting: set[str], before: list[qemu.Guest], after: list[qemu.Guest]
@@ -136,7 +140,7 @@ class Watch:
 
     def _list(self, guests: Mapping[str, qemu.Guest], servers: FileServers) -> tuple[list[Domain], set[str]]:
         """The domains, and which of them may have no process yet."""
-        domains, starting = [], set()
+        domains, starting, filters = [], set(), Filters(self._connection)
         for handle in self._connection.listAllDomains():
             try:
                 state = tuple(handle.state())
@@ -144,9 +148,10 @@ class Watch:
                     continue  # A transient domain, just before it starts or just after it ends.
                 guest = guests.get(handle.UUIDString())
                 power, is_leftover = self._power(handle, state, guest), self._is_leftover(handle, state)
-                domain = self._with_images(
-                    handle, state, guest, functools.partial(_read, handle, power, is_leftover, servers)
-                )
+                read = functools.partial(_read, handle, power, is_leftover, servers, self._naming)
+                domain = self._naming.mark(self._with_images(handle, state, guest, read))
+                for nic in domain.nics:
+                    nic.is_filtered = filters.checks_addresses(nic.filter)
                 if domain.created and state in (_FORGOTTEN, _FAILED) and logbook.never_ran(self._uri, handle.name()):
                     domain.created["vms"][0][UNSTARTED] = "true"
                 domain.destination = guest.destination() if guest and domain.power == "migrating-out" else ""
@@ -240,10 +245,12 @@ class Watch:
         """Read the XML at once: by the next scan the domain, or the device, may have gone again."""
         self.history.touched(handle.UUIDString())
         with contextlib.suppress(libvirt.libvirtError):
-            self.history.touched(handle.UUIDString(), parse(handle.XMLDesc(), "running"))
+            self.history.touched(handle.UUIDString(), self._naming.mark(parse(handle.XMLDesc(), "running")))
 
 
-def _read(handle: libvirt.virDomain, power: str, is_leftover: bool, servers: FileServers, is_steady: bool) -> Domain:
+def _read(
+    handle: libvirt.virDomain, power: str, is_leftover: bool, servers: FileServers, naming: Naming, is_steady: bool
+) -> Domain:
     domain = parse(handle.XMLDesc(), power)
     if is_leftover:
         # The guest runs elsewhere. Called stopped, it would read as at home here if its new host were silent.
@@ -263,6 +270,7 @@ def _read(handle: libvirt.virDomain, power: str, is_leftover: bool, servers: Fil
     for disk in domain.disks + unopened:
         disk.folder = _folder_of(handle.connect(), disk.pool) if disk.pool else ""
     domain.is_steady = is_steady
+    naming.mark(domain)
     if not domain.has_disks_open:
         unopened += domain.disks
     domain.further_disks += list(overlays.bases(unopened, servers))

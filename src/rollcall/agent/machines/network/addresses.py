@@ -1,14 +1,16 @@
 """Addresses as the network's programs write them."""
 
 import ipaddress
+import re
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from rollcall.agent.machines import settings
 from rollcall.agent.machines.source import Reading
-from rollcall.model.addresses import canonical_ip
+from rollcall.model.addresses import canonical_ip, pool_ends
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import main_cidr, subnet_id
+from rollcall.model.tables import spread
 
 
 def addresses_in(words: Iterable[str]) -> Iterator[str]:
@@ -27,6 +29,14 @@ def own_addresses_in(words: Iterable[str]) -> Iterator[str]:
     return addresses_in(word.partition("/")[0] for word in words)
 
 
+def mentioned_in(texts: Iterable[str]) -> Iterator[str]:
+    """Each address in settings of any syntax, but for ranges with a prefix length. `FIRST..LAST` is `FIRST-LAST`."""
+    for word in (word for text in texts for word in re.findall(r"[\w:./]+", text)):
+        ends = list(addresses_in(word.split("..")))
+        if ends and pool_ends(kept := "-".join(ends)):
+            yield kept
+
+
 @dataclass(frozen=True, order=True)
 class Range:
     """What neutron calls a subnet."""
@@ -43,7 +53,10 @@ def canonical_cidr(text: str) -> str:
     return str(ipaddress.ip_network(text, strict=False))
 
 
-def add_subnets(reading: Reading, described: settings.Witness, network: str, ranges: set[Range], mtu: str) -> None:
+def add_subnets(
+    reading: Reading, described: settings.Witness, network: str, ranges: set[Range], mtu: str, kept: set[str]
+) -> None:
+    """`kept` are the addresses, and the spans `FIRST-LAST`, that the server has a use for though no port has them."""
     for subnet in {subnet_id(network, each.cidr) for each in ranges}:
         own = sorted(each for each in ranges if subnet_id(network, each.cidr) == subnet)
         fields = {
@@ -57,7 +70,9 @@ def add_subnets(reading: Reading, described: settings.Witness, network: str, ran
             "gateways": " ".join(dict.fromkeys(each.gateway for each in own if each.gateway)),
             "mtu": mtu,
         }
-        reading.add("subnets", fields)
+        gateways = {each.gateway for each in own}
+        inside = (word for word in kept - gateways if "-" in word or any(word in each for each in own))
+        reading.add("subnets", fields | spread("kept_back", " ".join(sorted(inside))))
 
 
 def add_witnessed(reading: Reading, described: settings.Witness, subnet: str, ip: str, **attributes: str) -> None:

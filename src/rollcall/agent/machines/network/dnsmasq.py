@@ -13,7 +13,14 @@ from pathlib import Path
 
 from rollcall.agent.machines import processes, settings
 from rollcall.agent.machines.network import witnesses
-from rollcall.agent.machines.network.addresses import Range, add_subnets, add_witnessed, addresses_in, canonical_cidr
+from rollcall.agent.machines.network.addresses import (
+    Range,
+    add_subnets,
+    add_witnessed,
+    addresses_in,
+    canonical_cidr,
+    mentioned_in,
+)
 from rollcall.agent.machines.processes import Process
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.common import disk
@@ -28,6 +35,8 @@ BINDINGS = "rollcall-hosts"
 _MAC = re.compile(r"([0-9a-f]{2}:){5}[0-9a-f]{2}", re.IGNORECASE)
 _RANGE = re.compile(r"--dhcp-range=set:(?P<tag>[^,]+),(?P<start>[^,]+),[a-z-]+,(?P<mask>[\d.]+),")
 _HOST_FILE = re.compile(r"--dhcp-hostsfile=(?P<folder>.*/(?P<network>[^/]+))/host")
+_FILES = re.compile(r"\s*-*(conf-(file|dir)|dhcp-(hosts|opts)(file|dir)|addn-hosts|hostsdir)=(?P<path>/[^,]+).*")
+_NEUTRONS = re.compile("/(host|opts|addn_hosts)$|^/dev/null$")
 _ROUTER = re.compile(r"^tag:(?P<tag>[^,]+),option:router,(?P<gateway>[\d.]+)$", re.MULTILINE)
 
 _Entries = dict[Path, list[tuple[str, Fields]]]  # Of each folder's `host` file.
@@ -58,7 +67,7 @@ class Dnsmasq(Source):
         for network, own in groupby(sorted(folders, key=attrgetter("name")), attrgetter("name")):
             self._read_network(reading, network, {folder: entries[folder] for folder in own}, servers)
         reading.say("renumbered", *self._renumbered(entries))
-        reading.about_host["omits"] = "service-ports"
+        reading.say("omits", "service-ports")
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
         return reading
 
@@ -75,11 +84,12 @@ class Dnsmasq(Source):
         return sorted(words)[:MAX_RENUMBERED]
 
     def _read_network(self, reading: Reading, network: str, folders: _Entries, servers: dict[Path, Process]) -> None:
-        ranges, held, mtu = set[Range](), defaultdict[str, Fields](dict), ""
+        ranges, held, kept, mtu = set[Range](), defaultdict[str, Fields](dict), set[str](), ""
         for folder in folders:
-            command, options = self._commands[folder], _ROUTER.findall(_text(folder / "opts"))
+            command, options = self._commands[folder], _text(folder / "opts")
+            kept.update(_kept_back([*command, *options.splitlines(), *_configured(reading, servers.get(folder))]))
             # A tenant may give a port's option any text.
-            gateways = {tag: ip for tag, value in options for ip in addresses_in([value])}
+            gateways = {tag: ip for tag, value in _ROUTER.findall(options) for ip in addresses_in([value])}
             ranges.update(_ranges(command, gateways))
             mtu = next((word.rpartition(",")[2] for word in command if "=option:mtu," in word), mtu)
             served = (ip for ip in _own_addresses(servers.get(folder)) if any(ip in each for each in ranges))
@@ -89,7 +99,7 @@ class Dnsmasq(Source):
                 held[ip] |= about
             for ip, port in _bindings(folder).items():
                 held[ip]["port"] = port
-        add_subnets(reading, self._described, network, ranges, mtu)
+        add_subnets(reading, self._described, network, ranges, mtu, kept - held.keys())
         for ip, about in held.items():
             add_witnessed(reading, self._described, subnet_id(network, ip), ip, **about)
 
@@ -195,6 +205,31 @@ def _ranges(command: list[str], gateways: dict[str, str]) -> Iterator[Range]:
         tag = found["tag"]
         uuid = tag.removeprefix("subnet-") if tag.startswith("subnet-") else ""  # Older tags are only numbers.
         yield Range(canonical_cidr(f"{found['start']}/{found['mask']}"), uuid, gateways.get(tag, ""))
+
+
+def _configured(reading: Reading, server: Process | None) -> Iterator[str]:
+    """The lines of the files that it was told to read besides neutron's, which may name further ones."""
+    lines, seen = list(server.arguments if server else ()), set()
+    while server and lines:
+        yield (line := lines.pop())
+        if (found := _FILES.fullmatch(line)) and found["path"] not in seen and not _NEUTRONS.search(found["path"]):
+            seen.add(found["path"])
+            path = Path(f"/proc/{server.pid}/root/{found['path']}")
+            try:
+                for file in filter(Path.is_file, path.iterdir()) if path.is_dir() else [path]:
+                    lines += file.read_text("utf-8-sig", "replace").splitlines()
+            except OSError as error:
+                why = f"A dnsmasq has read {found['path']}, which may keep addresses back: {error.strerror}."
+                reading.doubt("ips", f"{why} Restore the file.")
+
+
+def _kept_back(lines: list[str]) -> Iterator[str]:
+    """Every address that its settings name, and each range from which it leases to any card."""
+    for line in (line.partition("#")[0].strip() for line in lines):
+        if not line.lstrip("-").startswith("dhcp-range="):
+            yield from mentioned_in([line])
+        elif "static" not in line.split(",") and len(ends := list(mentioned_in([line]))) > 1:
+            yield from mentioned_in(["..".join(ends[:2])])
 
 
 def _bindings(folder: Path) -> dict[str, str]:

@@ -1,11 +1,18 @@
 """A copy of the parts of OVN's northbound database that hold addresses, kept current by a monitor."""
 
+import ipaddress
 import time
 from collections.abc import Hashable, Iterator
 from typing import Any
 
 from rollcall.agent.machines.network import acls, pairs
-from rollcall.agent.machines.network.addresses import Range, addresses_in, canonical_cidr, own_addresses_in
+from rollcall.agent.machines.network.addresses import (
+    Range,
+    addresses_in,
+    canonical_cidr,
+    mentioned_in,
+    own_addresses_in,
+)
 from rollcall.agent.machines.network.monitor import Session
 from rollcall.agent.machines.network.ovsdb import Record, members, plain_row, select
 from rollcall.agent.machines.settings import Database
@@ -22,7 +29,8 @@ _COLUMNS = {
         *("dhcpv4_options", "dhcpv6_options"),
     ),
     "DHCP_Options": ("cidr", "options", "external_ids"),
-    "Logical_Router": ("ports", "nat"),
+    "Logical_Router": ("ports", "nat", "static_routes"),
+    "Logical_Router_Static_Route": ("nexthop",),
     "Logical_Router_Port": ("name", "mac", "networks"),
     "Port_Group": ("name", "acls"),
     "ACL": ("match", "external_ids"),
@@ -112,6 +120,21 @@ class Mirror:
         masks = [switch["other_config"].get("subnet", ""), *(p["external_ids"].get("neutron:cidrs", "") for p in ports)]
         yield from map(Range, set(map(canonical_cidr, " ".join(masks).split())) - served)
 
+    def kept_back(self, switch: Record) -> Iterator[str]:
+        """Whatever its settings, its ports' and its routers' routes name. OVN keeps a subnet's first for a router."""
+        settings, served = switch["other_config"], set()
+        yield from mentioned_in(settings.values())
+        if subnet := settings.get("subnet"):
+            yield str(ipaddress.ip_network(subnet, strict=False).network_address + 1)
+        for port in self.ports(switch):
+            served.update(members(port["dhcpv4_options"]) + members(port["dhcpv6_options"]))
+            yield from mentioned_in([port["options"]["virtual-ip"]] if "virtual-ip" in port["options"] else ())
+            if router := self._router(port):
+                routes = self._follow("Logical_Router_Static_Route", router["static_routes"])
+                yield from mentioned_in(route["nexthop"] for route in routes)
+        for uuid in served:
+            yield from mentioned_in(self.tables["DHCP_Options"][uuid]["options"].values())
+
     def addresses(self, switch: Record) -> Iterator[tuple[str, Fields]]:
         told: set[str] = set()  # A group's rules go with one address of each switch.
         for port in self.ports(switch):
@@ -164,12 +187,16 @@ class Mirror:
 
     def _floating(self, port: Record) -> set[str]:
         """A floating address has no logical port. It is a NAT rule of a router with a port in its range."""
-        if not (peer := self._peer(port)) or peer["_uuid"] not in self._router_of:
+        if not ((peer := self._peer(port)) and (router := self._router(port))):
             return set()
-        (router,) = self._follow("Logical_Router", self._router_of[peer["_uuid"]])
         ranges = [Range(cidr) for cidr in members(peer["networks"])]
         outside = addresses_in(rule["external_ip"] for rule in self._follow("NAT", router["nat"]))
         return {ip for ip in outside if any(ip in each for each in ranges)}
+
+    def _router(self, port: Record) -> Record | None:
+        if not (peer := self._peer(port)) or peer["_uuid"] not in self._router_of:
+            return None
+        return self._follow("Logical_Router", self._router_of[peer["_uuid"]])[0]
 
     def _peer(self, port: Record) -> Record | None:
         if not (name := port["options"].get("router-port")):

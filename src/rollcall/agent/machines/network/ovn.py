@@ -87,8 +87,9 @@ class Northbound(Source):
         reading, mirror.consulted = Reading(self._host), {switch["_uuid"]}
         network = network_id(switch["name"] or switch["_uuid"])
         ranges = set(mirror.ranges(switch))
-        add_subnets(reading, self._described, network, ranges, switch["external_ids"].get("neutron:mtu", ""))
         held = list(mirror.addresses(switch))
+        kept = set(mirror.kept_back(switch)).difference(ip for ip, _ in held)
+        add_subnets(reading, self._described, network, ranges, switch["external_ids"].get("neutron:mtu", ""), kept)
         bare_gateways = {each.gateway for each in ranges if each.gateway} - {ip for ip, _ in held}
         for ip, about in held + [(ip, {"role": "gateway"}) for ip in bare_gateways]:
             add_witnessed(reading, self._described, subnet_id(network, ip), ip, **about)

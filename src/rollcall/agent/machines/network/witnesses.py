@@ -32,7 +32,7 @@ _INITIATOR = Path("/etc/iscsi/initiatorname.iscsi")
 
 
 class Cables(Source):
-    """The `lldp` source: on a rack's switch, each neighbour is the far end of a cable."""
+    """The `lldp` source: on a rack's switch, each neighbour is a cable's far end. It forgets a host that is off."""
 
     def __init__(self, host: str, described: settings.Lldp) -> None:
         self._host, self._timeout_s = host, described.timeout_s
@@ -41,6 +41,7 @@ class Cables(Source):
         reading = Reading(self._host)
         add_links(reading, "", lldp_neighbours(self._timeout_s))
         reading.say("aliases", *(_own_names() - {self._host}))
+        reading.say("omits", "cables")
         return reading
 
 

@@ -27,6 +27,7 @@ _MOST_ALIKE, _MOST_ALIKE_BYTES = 10_000, 4096
 LOCATED_AT_ONCE = 2500  # Hosts of the backup: about 15 ms.
 # With `port-ids` a VM reports every port and address, but perhaps under other ids than those on record.
 _HIDES = {"vms": ("vms", "ports", "ips", "attachments"), "ports": ("ports", "ips"), "port-ids": ("ports",)}
+_HIDES["cards"] = ("ports",)  # It may have a card that is not reported. Its host then says that it is `unfiltered`.
 
 
 def unsure_of(row: Row) -> list[str]:

@@ -1,0 +1,62 @@
+"""The names by which an operator may know a process."""
+
+import os
+import re
+from itertools import pairwise
+
+from rollcall.agent.machines.processes import Process
+
+_PYTHON = re.compile(r"(platform-)?python[\d.]*|pypy[\d.]*")
+_INTERPRETER = re.compile(r"(ruby|perl|php|node|nodejs|lua|tclsh|mono|dotnet)[\d.]*")
+_JAVA = ("java", "jsvc", "jsvc.exec")
+_SHELLS = ("sh", "bash", "dash", "ksh", "zsh")
+_CLASS_PATH = ("-cp", "-classpath", "--class-path", "-p", "--module-path")
+# The options whose value is the next word.
+_OF_PYTHON, _OF_OTHERS = ("-W", "-X"), ("-I", "-r", "--require", "-d")
+_OF_JSVC = ("-user", "-home", "-wait", "-pidfile", "-outfile", "-errfile", "-procname", "-cwd", "-umask")
+_OF_JAVA = (*_CLASS_PATH, *_OF_JSVC, "--add-opens", "--add-exports", "--add-modules", "--add-reads")
+
+
+def of_daemon(process: Process) -> set[str]:
+    """Its program, or what that interprets: a script, a module, a jar or a class."""
+    program, *rest = _words(process)
+    if program in _JAVA:
+        main = _first_operand(rest, _OF_JAVA)
+        paths = [
+            main,
+            *(path for option, value in pairwise(rest) if option in _CLASS_PATH for path in value.split(":")),
+        ]
+        parts = {part.removesuffix(".jar") for path in paths for part in path.split("/")}  # A package's folder, too.
+        return (parts | {program, os.path.basename(main), main.rpartition(".")[2]}) - {"", "jar"}
+    if _PYTHON.fullmatch(program):
+        return _of_script(_first_operand(rest, _OF_PYTHON))
+    return {program} - {""} | (
+        _of_script(_first_operand(rest, _OF_OTHERS)) if _INTERPRETER.fullmatch(program) else set()
+    )
+
+
+def of_launcher(process: Process) -> set[str]:
+    """A shell script's. It may only have started the daemon."""
+    program, *rest = _words(process)
+    return _of_script(_first_operand(rest, ("-o",))) if program in _SHELLS else set()
+
+
+def _words(process: Process) -> list[str]:
+    """Neutron rewrites its title to `NAME (ORIGINAL COMMAND)`."""
+    first, *rest = (process.arguments[0].split() if len(process.arguments) == 1 else process.arguments) or [""]
+    return [os.path.basename(first).rstrip(":"), *rest]
+
+
+def _first_operand(words: list[str], with_value: tuple[str, ...]) -> str:
+    """None follows the code that is given on the command line."""
+    for before, word in pairwise(["", *words]):
+        if word == "-c":
+            break
+        if not word.startswith(("-", "@")) and before not in with_value:
+            return word
+    return ""
+
+
+def _of_script(path: str) -> set[str]:
+    name = os.path.basename(path).rstrip(":")
+    return {name, re.sub(r"\.(py|pyc|rb|pl|php|js|lua|tcl|sh|exe|dll)$", "", name)} - {""}
