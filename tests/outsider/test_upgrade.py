@@ -19,14 +19,14 @@ from tests.outsider.storm import RACKS, Storm
 from tests.outsider.test_storm import FIRST, judge
 
 pytestmark = slow
-RELEASES = {"0.1.0": "ca76219", "0.2.0": "a77cfeb", "0.3.0": "911c35d"}
-CONVERTED = {b"rollcall ledger 4"}, {b"rollcall ledger 5"}
+RELEASES = {"0.1.0": "ca76219", "0.2.0": "a77cfeb", "0.3.0": "911c35d", "0.4.0": "a0bdc81"}
 SUBNETS = [row("subnets", "wide", "n1", "10.1.0.0/16", "", ""), row("subnets", "reg", "n2", "10.2.0.0/16", "", "sw")]
 HYPERVISORS = ["a", "b", "c", "d"]
 RANGES = [("wide", "10.1"), ("reg", "10.2")]
 WISH = {"request": "r", "vm": "new", "vcpus": 1, "ram_mb": 1, "subnet": "s2"}
 VERDICT = ("state", "reason", "proof")  # These follow today's rules.
 latest = pytest.mark.parametrize("old", ["0.3.0"], indirect=True)
+last_two = pytest.mark.parametrize("old", ["0.3.0", "0.4.0"], indirect=True)
 
 
 @pytest.fixture(params=RELEASES)
@@ -113,7 +113,7 @@ def stored(cloud, replica, source=None, reaching=True):
 
 
 def is_migrated(cloud, *replicas):
-    return all(snapshots(cloud, number) in CONVERTED for number in replicas or cloud.replicas)
+    return all(snapshots(cloud, number) == {b"rollcall ledger 5"} for number in replicas or cloud.replicas)
 
 
 @pytest.mark.parametrize("snapshot", [False, True])
@@ -139,7 +139,7 @@ def test_a_released_folder_opens_whole(tmp_path, old, snapshot):
         assert not cloud.tracebacks()
 
 
-@latest
+@last_two
 def test_crashes_during_the_migration_and_a_disk_from_before_it_lose_nothing(tmp_path, old):
     with Cloud(tmp_path, source=old) as cloud:
         released_cluster(cloud, old, snapshot=True)
@@ -182,7 +182,7 @@ def test_a_conflict_keeps_both_sides_if_the_release_could_reach_only_one(tmp_pat
         assert after == before
 
 
-@latest
+@last_two
 @pytest.mark.parametrize("part", ["rollcall-store", "rollcall-log"])
 def test_so_do_single_processes_that_die_during_it_beside_an_empty_disk(tmp_path, old, part):
     with Cloud(tmp_path, source=old) as cloud:
@@ -203,7 +203,7 @@ def test_so_do_single_processes_that_die_during_it_beside_an_empty_disk(tmp_path
         assert not cloud.tracebacks()
 
 
-@latest
+@last_two
 def test_the_released_commands_still_run(tmp_path, old):
     with Cloud(tmp_path, source=old) as cloud:
         released_cluster(cloud, old, snapshot=False)
@@ -218,7 +218,7 @@ def test_the_released_commands_still_run(tmp_path, old):
         assert not cloud.tracebacks()
 
 
-@latest
+@last_two
 def test_a_released_agent_is_refused_with_the_upgrade_step(tmp_path, old):
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas)
@@ -261,7 +261,7 @@ def test_what_the_release_granted_and_decided_stands_although_todays_rules_would
         assert cloud.get(0, "audit", kind="decision")[1] == audit
 
 
-@latest
+@last_two
 @pytest.mark.parametrize("seconds", [0.1, 12])
 def test_a_store_that_the_release_left_in_mid_rebuild_is_finished_through_a_storm_of_faults(tmp_path, old, seconds):
     """The longer wait leaves it a snapshot."""

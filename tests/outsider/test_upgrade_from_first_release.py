@@ -1,11 +1,13 @@
 """0.2.0 changed what `retire` does to a migration, and nothing in a log says which of the two wrote it."""
 
+from random import Random
+
 import pytest
 
 from tests.outsider.cloud import slow, until
 from tests.outsider.estate import random_id, row
 from tests.outsider.small_cloud import setting_up
-from tests.outsider.test_upgrade import SUBNETS, old, stop, vm_on  # noqa: F401
+from tests.outsider.test_upgrade import SUBNETS, old, padded, snapshots, stop, vm_on  # noqa: F401
 from tests.outsider.test_upgrade_splits_a_stay import Telling
 
 pytestmark = slow
@@ -67,3 +69,21 @@ def test_so_it_does_if_nothing_was_provisioned_since(tmp_path, old):  # noqa: F8
             before = decisions(cloud)
             upgrade(cloud)
         assert decisions(cloud) == before
+
+
+@pytest.mark.parametrize("old", ["0.1.0"], indirect=True)
+def test_replicas_agree_although_only_some_have_that_release_in_a_snapshot(tmp_path, old):  # noqa: F811
+    with Telling(tmp_path, source=old) as cloud:
+        with setting_up():
+            release_after_the_loss(cloud, old)
+            (scratch := cloud.site / "replica-2/data/scratch").touch()  # So it can write no snapshot.
+            with cloud.editing("a") as tables:
+                tables["vms"] = padded(Random(1), "big", "a")
+            until(lambda: snapshots(cloud, 0) and snapshots(cloud, 1))
+            cloud.settle(old)
+            stop(cloud)
+            assert not snapshots(cloud, 2)
+            scratch.unlink()
+            upgrade(cloud)
+        audits = [cloud.get(replica, "audit", kind="decision")[1] for replica in cloud.replicas]
+        assert audits == [audits[0]] * 3

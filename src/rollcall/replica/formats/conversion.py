@@ -2,7 +2,7 @@
 
 Replicas cannot each convert their own folder beforehand, because none knows how much of its log is committed. So the
 log delivers its old snapshot and entries as usual, and they go to `rollcall_v04` instead of the store. The first entry
-of today's format ends that, at the same index on every replica. Nothing on disk changes until the store's next
+of today's format ends that, at the same index on every replica. The old files stay until the store's next
 snapshot, so a crash at any moment only means doing it again.
 
 An upgrade is a cold start, and its entry comes before that index. So no agent is connected in the converted state.
@@ -34,8 +34,17 @@ def _unknown(what: str) -> UnknownFormat:
     return UnknownFormat(f"{what}, which this release of Rollcall does not read", next_step=step)
 
 
+def is_old(entry: log.Entry) -> bool:
+    """Whether it holds data of 0.4.0 or an earlier release."""
+    if entry.kind != "data" or entry.data[:1] == entries.FORMAT:
+        return False
+    if bytes(entry.data[:1]) not in _OLD_ENTRIES:
+        raise _unknown(f"entry {entry.index} of the log has the format {int.from_bytes(entry.data[:1])}")
+    return True
+
+
 class Conversion:
-    """Sees the log before the store does, and raises `UnknownFormat` for what neither of them reads."""
+    """Raises `UnknownFormat` for what neither it nor the store reads."""
 
     def __init__(self) -> None:
         self._replay: Replay | None = None
@@ -61,10 +70,8 @@ class Conversion:
             self._opening.append(entry)
             return False
         opening, self._opening = self._opening or [], None
-        if entry.data[:1] == entries.FORMAT if entry.kind == "data" else not self._replay:
+        if not (is_old(entry) if entry.kind == "data" else self._replay):
             return False
-        if entry.kind == "data" and bytes(entry.data[:1]) not in _OLD_ENTRIES:
-            raise _unknown(f"entry {entry.index} of the log has the format {int.from_bytes(entry.data[:1])}")
         if not self._replay and len(opening) + 1 != entry.index:
             raise ValueError(f"entry {entry.index} is of an earlier release, but follows one of today's format")
         self._replay = self._replay or _replay()
@@ -72,7 +79,10 @@ class Conversion:
             self._replay.apply(each.index, each.term, each.kind, each.data)
         return True
 
+    def drop(self) -> None:
+        self._replay = None
+
     def finish(self) -> bytes | None:
-        """Call before applying an entry that was not taken. Gives the converted snapshot, if there was an old log."""
+        """Call once an entry was not taken. Gives the converted snapshot, if there was an old log."""
         replay, self._replay = self._replay, None
         return from_4.migrate(replay.result()) if replay else None

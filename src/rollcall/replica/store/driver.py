@@ -28,7 +28,7 @@ from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.rows.compaction import Compaction
-from rollcall.replica.formats.conversion import Conversion
+from rollcall.replica.formats.upgrade import Handover, Upgrade
 from rollcall.replica.ledger import prefetch, snapshot
 from rollcall.replica.log import revoked
 from rollcall.replica.log.admin import socket_address
@@ -90,7 +90,7 @@ class Driver:
         self.steps, self._log_watch = StepWatch(), LogWatch(self.node)
         self._restoring = Restoring(config.data)
         self._pages = HugePages()
-        self._conversion, self._converted = Conversion(), False
+        self._upgrade, self._converted = Upgrade(), False
         self._scheduled, self._judge_at = False, 0.0
         self._changed_index, self._changed_at = 0, 0.0
         self._chores_at = self._bulk_at = self._busy_at = time.monotonic()
@@ -216,7 +216,7 @@ class Driver:
     def _tell_progress(self) -> None:
         world = self.node.world
         ready, self._indexing = self._credit.offer(world) if len(world.expected) == len(self._inbox) else (0, False)
-        progress = log.Applied(max(world.state.index, self._conversion.index), ready)
+        progress = log.Applied(self._upgrade.index) if self._upgrade.index else log.Applied(world.state.index, ready)
         if progress.index != self._told.index or (ready != self._told.ready and not 0 < ready <= self._inbox.released):
             self._log.send(progress)
             self._told = progress
@@ -244,7 +244,7 @@ class Driver:
         while self._inbox.due and time.monotonic() < until:
             if self.node.world.cover.behind or not prefetch.is_ready(self.node.world):
                 return
-            if not self._converts(message := self._inbox.take()):
+            if not self._upgrades(message := self._inbox.take()):
                 if isinstance(message, log.Restore):
                     self.node.restore(self._restoring.load(message.path))
                     self._expect(self._inbox)
@@ -257,24 +257,37 @@ class Driver:
             if max(decisions[-1][0] if decisions else 0, next(reversed(spoken.values()), 0)) > self._indexes[-1][1]:
                 self._note_index()
 
-    def _converts(self, message: log.ToStore) -> bool:
-        """Whether a released version wrote this, which makes it the converter's."""
-        conversion, was_under_way = self._conversion, bool(self._conversion.index)
+    def _upgrades(self, message: log.Committed | log.Restore) -> bool:
+        """Whether this belongs to an upgrade, and has been dealt with."""
+        was_under_way = self._upgrade.index
         if isinstance(message, log.Restore):
-            taken = conversion.takes_snapshot(message.path)
-        elif isinstance(message, log.Committed):
-            if not (taken := conversion.takes_entry(message.entries[0])) and (converted := conversion.finish()):
-                gc.unfreeze()  # The old ledger was taken for lasting, and is as large as the new one.
-                gc.collect()
-                heap.trim()
-                self.node.restore(snapshot.read(io.BytesIO(converted)))
-                logger.info("migrated the data of an earlier version", index=self.node.world.state.index)
-                self._converted = True
+            taken = self._upgrade.takes_snapshot(message.path)
         else:
-            return False
-        if taken and not was_under_way:
+            handover = self._upgrade.take(message.entries[0])
+            taken = handover is not None
+            if handover is not None:
+                self._take_over(handover)
+        if self._upgrade.index and not was_under_way:
             logger.info("converting the data of an earlier version")
         return taken
+
+    def _take_over(self, handover: Handover) -> None:
+        if handover.snapshot:
+            gc.unfreeze()  # The old ledger was taken for lasting, and is as large as the new one.
+            gc.collect()
+            heap.trim()
+            self.node.restore(snapshot.read(io.BytesIO(handover.snapshot)))
+            logger.info("migrated the data of an earlier version", index=self.node.world.state.index)
+            self._converted = True
+        if handover.entries:
+            self.node.on_log(log.Committed(list(handover.entries)))
+
+    def _advance_upgrade(self) -> None:
+        node = self.node
+        if self._upgrade.replays:
+            node.propose(entries.Migrated(), time.time(), urgent=True)
+        elif node.status.role == "leader" and node.status.serving:
+            node.to_log += map(log.Propose, self._upgrade.proposals(time.monotonic()))
 
     def _log_closed(self, link: Link[log.ToStore]) -> None:
         self.fail(link.error or "its log process has gone")
@@ -295,8 +308,8 @@ class Driver:
         self._chores_at = now
         with lasting():
             node.world.judge(0)  # Or else a whole storm's keys would be collected in one step.
-        if self._conversion.index:
-            node.propose(entries.Migrated(), time.time(), urgent=True)
+        if self._upgrade.index:
+            self._advance_upgrade()
             return
         if node.status.role == "leader" and node.world.state.epoch.signed and not node.world.state.epoch.secret:
             node.propose(entries.BeginReceipts(secrets.token_bytes(entries.SECRET_BYTES)), time.time(), urgent=True)

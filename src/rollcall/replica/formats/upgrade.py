@@ -1,0 +1,102 @@
+"""Has every replica start from the same converted state.
+
+Replicas can hold different snapshots of an old log, and old rules did not always make the same of them. So each replays
+its own, but only the leader's result counts: it proposes that snapshot in parts, and the first whole one in the log
+wins. The entries between the end of the old log and that last part wait, and are then applied on top of it.
+"""
+
+from math import inf
+from typing import NamedTuple
+
+import msgspec
+from xxhash import xxh3_128_digest
+
+from rollcall.model.protocol import log
+from rollcall.replica.formats.conversion import Conversion, is_old
+
+PART_BYTES = 4 << 20
+PARTS_AT_ONCE = 8
+PROPOSE_AGAIN_S = 5.0
+_PREFIX = b"converted 1\n"  # Then MessagePack of `_Part`.
+
+
+class _Part(msgspec.Struct, array_like=True):
+    digest: bytes  # Of the whole snapshot. A new leader's may differ.
+    number: int
+    count: int
+    data: bytes
+
+
+class Handover(NamedTuple):
+    """What the store does in place of applying an entry."""
+
+    snapshot: bytes | None = None  # It starts from this,
+    entries: tuple[log.Entry, ...] = ()  # and applies these.
+
+
+class Upgrade:
+    """Sees the log before the store does."""
+
+    def __init__(self) -> None:
+        self._conversion = Conversion()
+        self._clear()
+
+    def _clear(self) -> None:
+        self._held: list[log.Entry] = []
+        self._parts: dict[bytes, dict[int, bytes]] = {}  # In the log, by digest.
+        self._own: list[_Part] = []
+        self._proposed_at: dict[int, float] = {}
+
+    @property
+    def index(self) -> int:
+        """The last entry taken; 0 if no upgrade is under way."""
+        return self._held[-1].index if self._held else self._conversion.index
+
+    @property
+    def replays(self) -> bool:
+        """Whether the old log has yet to be ended, by any entry of today's format."""
+        return bool(self._conversion.index) and not self._held
+
+    def takes_snapshot(self, path: str) -> bool:
+        self._clear()
+        return self._conversion.takes_snapshot(path)
+
+    def take(self, entry: log.Entry) -> Handover | None:
+        """None if the store is to apply it as usual."""
+        if entry.kind == "data" and entry.data[: len(_PREFIX)] == _PREFIX:
+            return self._take_part(entry)
+        if self._held:
+            if is_old(entry):
+                raise ValueError(f"entry {entry.index} is of an earlier release, but follows one of today's format")
+        elif self._conversion.takes_entry(entry):
+            return Handover()
+        elif not self._conversion.index:
+            return None
+        self._held.append(msgspec.structs.replace(entry, data=bytes(entry.data)))
+        return Handover()
+
+    def _take_part(self, entry: log.Entry) -> Handover:
+        empty = log.Entry(entry.index, entry.term, "member", b"")  # The ledger only counts it.
+        if not self.index:  # It came late, or twice.
+            return Handover(entries=(empty,))
+        self._held.append(empty)
+        part = msgspec.msgpack.decode(entry.data[len(_PREFIX) :], type=_Part)
+        (parts := self._parts.setdefault(part.digest, {}))[part.number] = part.data
+        if len(parts) < part.count:
+            return Handover()
+        handover = Handover(b"".join(parts[number] for number in range(part.count)), tuple(self._held))
+        self._conversion.drop()
+        self._clear()
+        return handover
+
+    def proposals(self, now: float) -> list[bytes]:
+        """For the leader to call now and then. The first call converts, which takes long."""
+        if not self._held:
+            return []
+        if converted := self._conversion.finish():
+            digest, starts = xxh3_128_digest(converted), range(0, len(converted), PART_BYTES)
+            self._own = [_Part(digest, n, len(starts), converted[at : at + PART_BYTES]) for n, at in enumerate(starts)]
+        missing = [part for part in self._own if part.number not in self._parts.get(part.digest, ())][:PARTS_AT_ONCE]
+        due = [part for part in missing if now >= self._proposed_at.get(part.number, -inf) + PROPOSE_AGAIN_S]
+        self._proposed_at |= {part.number: now for part in due}
+        return [_PREFIX + msgspec.msgpack.encode(part) for part in due]
