@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from rollcall.model.protocol import log
-from rollcall.replica.facts import entries
 from rollcall.replica.formats.conversion import Conversion
 from rollcall_v04.ledger import snapshot as frozen
 from rollcall_v04.ledger.column import view
@@ -16,7 +15,6 @@ from rollcall_v04.replay import Replay
 from tests.formats import fields, histories
 from tests.formats.test_formats import finish
 
-pytestmark = pytest.mark.skipif(entries.FORMAT == b"\x02", reason="the live format is still that of 0.4.0")
 HISTORIES = histories.load(Path(__file__).parent / "0.4.0")
 each_history = pytest.mark.parametrize("history", HISTORIES, ids=lambda history: history.name.rpartition("::")[2][:60])
 

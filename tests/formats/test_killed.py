@@ -11,12 +11,10 @@ from rollcall.agent.memory import StateFile
 from rollcall.backup.read import read_backup
 from rollcall.client.plans import PlanFile
 from rollcall.common import config
-from rollcall.replica.facts import entries
 from tests.formats import killed
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.test_upgrade import is_migrated, stop
 
-pytestmark = pytest.mark.skipif(entries.FORMAT == b"\x02", reason="the live format is still that of 0.4.0")
 FILES = Path(__file__).parent / "0.4.0/killed"
 ANSWERS = json.loads((FILES / "answers.json").read_text())
 

@@ -19,8 +19,8 @@ from rollcall.replica.ledger import snapshot
 if TYPE_CHECKING:
     from rollcall_v04.replay import Replay
 
-_OLD_ENTRIES = {b"\x01", b"\x02"} - {entries.FORMAT}
-_OLD_SNAPSHOTS = {b"rollcall ledger %d\n" % number for number in (1, 2, 3, 4)} - {snapshot.MAGIC}
+_OLD_ENTRIES = {b"\x01", b"\x02"}
+_OLD_SNAPSHOTS = {b"rollcall ledger %d\n" % number for number in (1, 2, 3, 4)}
 
 
 def _replay(start: BinaryIO | None = None) -> "Replay":
