@@ -324,12 +324,12 @@ def test_a_stale_binding_stays_if_its_port_has_turned_up(has_come):
     assert sent(desk) == [("sw", "unbind")] * (not has_come)
 
 
-@pytest.mark.parametrize(("goal", "code"), [(LEFTOVERS, ""), (resolving(VM, "a"), "bad-plan")])
-def test_an_older_releases_approval_counts_only_if_it_can_have_dropped_nothing(goal, code):
+@pytest.mark.parametrize("goal", [LEFTOVERS, resolving(VM, "a")])
+def test_an_approval_of_a_release_that_left_out_what_must_stay_is_refused(goal):
     desk = cloud(a=vm("v", "a"), b=vm("v", "b"), sw=BINDING)
     steps = (contents(signed, Approval) for signed in approved(desk, goal).approvals)
     older = [sign(replace(step, kept={}, steps=0, drafted=0), KEY) for step in steps]
-    assert getattr(desk.decide(requests.Apply(approvals=older)), "code", "") == code
+    assert desk.decide(requests.Apply(approvals=older)).code == "bad-plan"
 
 
 def test_a_plan_that_an_older_release_has_written_is_not_signed():

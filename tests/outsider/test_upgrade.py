@@ -203,7 +203,7 @@ def test_so_do_single_processes_that_die_during_it_beside_an_empty_disk(tmp_path
         assert not cloud.tracebacks()
 
 
-@last_two
+@pytest.mark.parametrize("old", ["0.4.0"], indirect=True)
 def test_the_released_commands_still_run(tmp_path, old):
     with Cloud(tmp_path, source=old) as cloud:
         released_cluster(cloud, old, snapshot=False)

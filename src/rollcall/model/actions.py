@@ -7,8 +7,6 @@ from rollcall.model.tables import Row, Tables
 
 # find(table, column number, value) gives one host's current rows that have the value in that column.
 Find = Callable[[str, int, str], Iterable[Row]]
-# These may remove a side of a conflict. Releases before 0.4.0 drop `kept` from a plan, and do not sign its length.
-MAY_KEEP_A_SIDE = ("delete", "detach", "unplug", "unassign")
 
 
 def subject(action: Changing, target: Mapping[str, list[Row]], find: Find) -> Tables:

@@ -1,7 +1,6 @@
 """Starting an approved plan."""
 
 from rollcall.model import requests
-from rollcall.model.actions import MAY_KEEP_A_SIDE
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Approval, contents
 from rollcall.model.views import Progress
@@ -17,11 +16,9 @@ def apply_plan(world: World, what: requests.Apply) -> Result:
     need_rebuild(world)
     state = world.state
     steps = [contents(signed, Approval) for signed in what.approvals]
-    plan, length = (steps[0].plan, steps[0].steps and len(steps)) if steps else ("", 0)
-    if not steps or any((step.plan, step.step, step.steps) != (plan, n, length) for n, step in enumerate(steps)):
-        raise Refused("The approvals are not all the steps of one plan, in order.", code="bad-plan")
-    if not length and any(step.action in MAY_KEEP_A_SIDE for step in steps):
-        message = "An older release signed this plan, and left out what must stay."
+    plan = steps[0].plan if steps else ""
+    if not steps or any((step.plan, step.step, step.steps) != (plan, n, len(steps)) for n, step in enumerate(steps)):
+        message = "The approvals are not all the steps of one plan, in order."
         raise Refused(message, code="bad-plan", next_step="Draft and approve it with this release's `rollcall`.")
     if any(step.generation != state.epoch.generation for step in steps):
         raise Refused("The plan is of another generation.", code="plan-lapsed", next_step="Draft it again.")
