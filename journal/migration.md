@@ -1,5 +1,7 @@
 # Migrating a released version's folder
 
+[last-converter](last-converter.md) moved this converter into a package of its own, and has all replicas take one result.
+
 **Problem.** The ledger is a function of the log, and the seven rules of evidence change that function. An old log replayed
 under the new rules would refuse a grant that was carried out, and so forget a decision or a running VM's request. 0.3.0
 met the same problem with `first_rules`: 18 switches in 13 files, each a second version of a rule inside the live code

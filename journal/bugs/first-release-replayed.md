@@ -9,7 +9,7 @@ gone from the audit log, and the request that had been `created` was `refused`, 
 
 **Fix.** Neither entries nor the log's files say which of the two versions wrote them, but a later grant does: its writer chose an address that was
 free by its own rules. If 0.2.0's rules void a grant and leave its request waiting, the converter replays the log by 0.1.0's, and keeps that result
-if it leaves fewer such requests and no others (`migrate/first_release.py`). A log on which 0.2.0 or 0.3.0 has already refused the request keeps that meaning.
+if it leaves fewer such requests and no others (`rollcall_v04/from_v03/first_release.py`). A log on which 0.2.0 or 0.3.0 has already refused the request keeps that meaning.
 
 **Still open.** With no grant after it, the `release` is still undone: its address is withheld again, and the audit log lacks it. No fix is possible. 0.2.0 writes
 the very same entries when it refuses that `release`, and to accept it there would free the address of a VM that may be running.

@@ -8,10 +8,10 @@ the retiring, the provision is refused.
 
 The test, with its control, is `tests/outsider/test_upgrade_forgets_retired_uncabled.py` (set `ROLLCALL_ALL_ESTATES=1`).
 
-**Cause.** `replica/migrate/convert.py` leaves `Map.retired_uncabled` empty. Only today's `retire` fills it
+**Cause.** `rollcall_v04/from_v03/convert.py` leaves `Map.retired_uncabled` empty. Only today's `retire` fills it
 (`decisions/hosts.py`, `_note_uncabled`).
 
-**Fix.** `migrate/words.py` notes the rack of each retired hypervisor that no cable ever named. If history has dropped its row, every rack
+**Fix.** `rollcall_v04/from_v03/words.py` notes the rack of each retired hypervisor that no cable ever named. If history has dropped its row, every rack
 counts.
 
 **Cost.** In that last case an upgraded store needs `roster confirm` once.

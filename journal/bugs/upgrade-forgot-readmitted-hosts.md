@@ -7,7 +7,7 @@ host's first report, an address that it held was given out. Had all this happene
 
 **Cause.** The converter filled `once_attested` from the hosts that were still attested. 0.3.0 kept the others only in its audit log.
 
-**Fix.** `migrate/words.py` reads the names from that log. A record names 50 hosts at most. If a `readmit` named more, every host that has
+**Fix.** `rollcall_v04/from_v03/words.py` reads the names from that log. A record names 50 hosts at most. If a `readmit` named more, every host that has
 not been covered in this generation counts.
 
 **Test.** `tests/formats/test_spellings_and_words.py`.

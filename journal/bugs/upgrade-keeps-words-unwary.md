@@ -12,7 +12,7 @@
 
 **The promise.** 4 and 5.
 
-**Cause.** `Map.pulled_before_roster` and `Map.excused` are filled only by new decisions, and `migrate/words.py` derives neither from `roster_hosts` and `retired`.
+**Cause.** `Map.pulled_before_roster` and `Map.excused` are filled only by new decisions, and `rollcall_v04/from_v03/words.py` derives neither from `roster_hosts` and `retired`.
 0.3.0's log is applied by the released ledger, so doing that in the conversion would not change its meaning.
 
 **Fix.** The entry that turns `Map.wary` on fills in both: every retired or attested host is excused, and every row of a roster may lapse. The leader's

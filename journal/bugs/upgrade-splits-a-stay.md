@@ -9,7 +9,7 @@ address could be released and given out. Both are right when 0.4.0 takes the rep
 
 The test, with its control, is `tests/outsider/test_upgrade_splits_a_stay.py` (set `ROLLCALL_ALL_ESTATES=1`).
 
-**Cause.** 0.3.0 ends each of the VM's rows in that report with the departure's cause. `replica/migrate/itineraries.py`,
+**Cause.** 0.3.0 ends each of the VM's rows in that report with the departure's cause. `rollcall_v04/from_v03/itineraries.py`,
 `_stays`, begins a new stay after each such ending, and calls the second one `seen`. That is a flight too many, or an
 arrival that never was.
 

@@ -8,7 +8,7 @@ Both read `unknown` if 0.4.0 took the reports.
 
 The test, with its control, is `tests/outsider/test_upgrade_takes_rows_for_first.py` (set `ROLLCALL_ALL_ESTATES=1`).
 
-**Cause.** `replica/migrate/convert.py`, `_lots`, builds each `Provenance` from the seven old fields, so `first` is True
+**Cause.** `rollcall_v04/from_v03/convert.py`, `_lots`, builds each `Provenance` from the seven old fields, so `first` is True
 (and `after` 0) for every row, even those with `sequence` above 1. `ledger/latecomers.py`, `_came_before`, goes by
 `first`.
 

@@ -8,7 +8,7 @@ it stays `absent`.
 
 The test, with its control, is `tests/outsider/test_upgrade_undoes_release.py` (set `ROLLCALL_ALL_ESTATES=1`).
 
-**Cause.** `replica/migrate/convert.py`, `_release`, drops the proof of every release if `attested` is not empty at the
+**Cause.** `rollcall_v04/from_v03/convert.py`, `_release`, drops the proof of every release if `attested` is not empty at the
 upgrade, whenever and wherever that host was attested.
 
 **Fix.** `words.releases` reads from the audit log when hosts were attested, and drops the proof only of a release that came between the first

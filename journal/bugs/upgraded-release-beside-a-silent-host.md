@@ -8,7 +8,7 @@ on this version, the address stays `unknown` and is refused.
 
 **The promise.** 4 and 5, and rule 5 of docs/evidence.md. The release was 0.3.0's fault, but the wrong answers are this version's, and the changelog does not warn of them.
 
-**Cause.** `releases` in `migrate/words.py` makes a `Proof` of each old release, unless a host was attested at the time. 0.3.0 also released
+**Cause.** `releases` in `rollcall_v04/from_v03/words.py` makes a `Proof` of each old release, unless a host was attested at the time. 0.3.0 also released
 wherever a registrar was trusted, and its `released_rounds` counts only the hosts that answered.
 
 **Fix.** The proof of an old release goes no further than the last call that every host in the subnet's racks has answered, or with no rack.

@@ -10,7 +10,7 @@ still waited for.
 The test, with its control, is `tests/outsider/test_upgraded_roster_loses_hosts.py` (set `ROLLCALL_ALL_ESTATES=1`).
 
 **Cause.** Today's `decisions/roster.py`, `confirmed`, turns the backup's hosts into named ones.
-`replica/migrate/convert.py` carries over `State.roster` without doing that.
+`rollcall_v04/from_v03/convert.py` carries over `State.roster` without doing that.
 
 **Fix.** The conversion of a confirmed roster calls today's `confirmed`.
 
