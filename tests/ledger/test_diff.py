@@ -47,8 +47,8 @@ def test_a_column_that_the_agent_cannot_see_has_not_changed():
     blind = {"project": "", "unseen": "project"}
     new = [old[0] | blind, old[1] | blind | {"name": "new"}, old[2] | {"project": ""}]
     changes = diff.diff(settled(rows(vms=old), rows(vms=new), {}).world, "", 9)
-    assert {each.id: each.after for each in changes.differences} == {"y": {"name": "new"}, "z": {"project": ""}}
-    assert changes.projects == {"shop": {"vm changed": 2}}
+    assert {each.id: each.after for each in changes.differences} == {"y": {"name": "new"}}
+    assert changes.projects == {"shop": {"vm changed": 1}}
 
 
 @pytest.mark.parametrize("restless", "wxyz")

@@ -60,7 +60,7 @@ def cloud(reading, *ports, attached=VOLUME, stored=VOLUME, clients=()):
     exports = [{"volume": stored, "host": "st1", "client": client} for client in clients]
     desk.join("st1", rows(volumes=[{"volume": stored, "host": "st1", "exports": "open-only"}], exports=exports))
     desk.connect("hv1")
-    desk.report("hv1", reading.tables | rows(hosts=[host_row("hv1") | reading.about_host]))
+    desk.report("hv1", reading.tables | rows(hosts=[host_row("hv1") | reading.about_host]), made_up=True)
     desk.settle()
     desk.run(3)
     return desk
@@ -137,7 +137,10 @@ def test_two_passed_through_cards_are_novas_two_ports():
     assert not is_given(desk, ip=B.ip)
 
 
-@pytest.mark.parametrize("reading", [passed_through(A), read(A.xml(version=None), Surroundings())])
+NEITHER = Guest(13).xml(version=None).replace(Guest(13).vm, A.vm)  # Its card has the MAC of neither port.
+
+
+@pytest.mark.parametrize("reading", [passed_through(A), read(NEITHER, Surroundings())])
 def test_a_port_that_matches_no_card_is_not_gone(reading):
     desk = cloud(reading, B)
     assert all(desk.read("port", each.port).startswith("unknown") for each in (A, B))

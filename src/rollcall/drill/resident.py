@@ -22,6 +22,7 @@ from rollcall.drill.machine import Machine, Subnets, effect
 from rollcall.drill.recorder import Recorder
 from rollcall.drill.zombie import Zombie, lair
 from rollcall.model.machine import ActionFailed, Blind, Scan
+from rollcall.model.made_up import attribute
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables
 
@@ -46,7 +47,8 @@ class SimulatedHost:
     blocking = False
 
     def __init__(self, host: str, files: MachineFiles, subnets: Subnets, numbers: "memoryview[float]") -> None:
-        self.machine = Machine(host, files.read_base(), subnets)
+        self.machine = Machine(host, rows := files.read_base(), subnets)
+        self._cannot = [action for row in rows.get("hosts", ()) for action in attribute(row, "cannot").split()]
         self._files, self._numbers = files, numbers
         self._journal = os.open(files.journal, os.O_RDONLY)
         self._offset = 0
@@ -71,6 +73,8 @@ class SimulatedHost:
     def act(self, action: Action, rows: Tables) -> None:
         if self._numbers[Field.BLIND]:
             raise ActionFailed("the simulated machine does not answer")
+        if action in self._cannot:
+            raise ActionFailed(f"the simulated machine cannot {action}")
         self._files.append(effect(action, rows))
 
     def _has_changed(self) -> bool:

@@ -19,7 +19,7 @@ from rollcall.drill.check.verdicts import Finding, Promise, Tally
 from rollcall.drill.check.view import View
 
 RESOURCES = ("hosts", "vms", "ports", "ips", "volumes", "attachments")  # Each after those that it depends on.
-FILLED_IN = ("name", "project")  # Like further columns, these may come from the backup when no agent gives them.
+FILLED_IN = ("name", "project")  # These must come from the backup when no agent can see them.
 _DEPENDS = {"ports": ["vm"], "ips": ["port"], "attachments": ["vm", "volume"]}
 _PER_HOLDER = {"ips": "port"}
 
@@ -98,7 +98,7 @@ class Export:
         facts: list[NDArray[Any]] = [np.where(unusual, keys + 1, 0), claim.count, old.count]
         facts += [self._fates[old["host"]], *(claim[column] == rival[column] for column in ("host", "port"))]
         for side in (claim, rival):
-            facts += [self._fates[side["host"]], side["power"], side["multiattach"], side["shared"]]
+            facts += [self._fates[side["host"]], side["power"], side["multiattach"], side["shared"], side["unseen"]]
             facts += [self._stories[column][side[column]] for column in _DEPENDS.get(table, ())]
         facts += [self._stories[column][old[column]] for column in _DEPENDS.get(table, ())]
         if table == "vms":
@@ -257,7 +257,9 @@ class Export:
         planted, wrong = self.files.planted, []
         for column in self.files.backup[table].columns:
             right = {report.get(column, "")}
-            if right == {""} and (column in FILLED_IN or column not in COLUMNS[table]):
+            if column in FILLED_IN and (right == {""} or column in report.get("unseen", "").split()):
+                right = {row[column] for row in backup} - {""} or right
+            elif right == {""} and column not in COLUMNS[table]:
                 before = {row[column] for row in backup}
                 # Only the estate's author knows which further columns are pending work, which must not come back.
                 if column in planted.get("kept_columns", ()):

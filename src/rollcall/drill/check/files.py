@@ -230,8 +230,32 @@ def _backend_ids(backup: Path, live: Path) -> dict[str, str]:
     return {other: volume for other, volume in pairs if other and other != volume and volume not in reported}
 
 
+def _joined_ids(backup: Path, live: Path, added: list[Record]) -> dict[str, dict[str, str]]:
+    """By column, the backup's id for each that a machine made up: a VM's by its `uuid`, and a port's by VM and MAC."""
+
+    def made_up(table: str, column: str) -> list[Row]:
+        cells = _read_csv(live / f"{table}.csv")
+        rows = cells.to_pylist() if "made_up" in cells.column_names else []
+        rows += [row for tables in added for row in tables.get(table, ())]
+        return [row for row in rows if column in (row.get("made_up") or "").split()]
+
+    def unique(table: str, column: str, *by: str) -> dict[Key, str]:
+        old, found = _read_csv(backup / f"{table}.csv"), defaultdict(set)
+        if {column, *by} <= set(old.column_names):
+            for id, *key in zip(*(old[name].to_pylist() for name in (column, *by)), strict=True):
+                found[tuple(part.lower() for part in key)].add(id)
+        return {key: ids.pop() for key, ids in found.items() if len(ids) == 1}
+
+    vms, ports = made_up("vms", "vm"), made_up("ports", "port")
+    by_uuid = unique("vms", "vm", "uuid") if vms else {}
+    vm_ids = {row["vm"]: id for row in vms if (id := by_uuid.get((row["vm"],)))}
+    by_card = unique("ports", "port", "vm", "mac") if ports else {}
+    cards = {row["port"]: (vm_ids.get(row["vm"], row["vm"]).lower(), row["mac"].lower()) for row in ports}
+    return {"vm": vm_ids, "port": {port: by_card[card] for port, card in cards.items() if card in by_card}}
+
+
 def _read_folders(
-    paths: Sequence[Path], further: Mapping[str, Key], volume_ids: Mapping[str, str]
+    paths: Sequence[Path], further: Mapping[str, Key], synonyms: Mapping[str, Mapping[str, str]]
 ) -> tuple[list[Folder], dict[str, Key]]:
     """The first two folders decide which further columns count. The last is the export."""
     folders: list[Folder] = [{} for _ in paths]
@@ -250,7 +274,7 @@ def _read_folders(
                 for column in columns:
                     values = file[column] if column in file.column_names else _blank(len(file))
                     users["host" if column in _NAMES_A_HOST else column].append((table, column, values))
-        list(pool.map(_encode, users, users.values(), [volume_ids if name == "volume" else {} for name in users]))
+        list(pool.map(_encode, users, users.values(), [synonyms.get(name, {}) for name in users]))
     return folders, reported
 
 
@@ -274,12 +298,13 @@ class Files:
         backup = out / PLAIN_BACKUP if (out / PLAIN_BACKUP).is_dir() else estate / "backup"
         self.volume_ids = _backend_ids(backup, estate / "live")
         added = [event["add"] for event in self.events if "add" in event]
+        self._synonyms = {"volume": self.volume_ids} | _joined_ids(backup, estate / "live", added)
         further = {
             table: tuple(name for name in names if any(name in row for rows in added for row in rows.get(table, ())))
             for table, names in _EVIDENCE.items()
         }
         paths = [estate / "live", backup, out / "after", out / "export"]
-        folders, self.reported = _read_folders(paths, further, self.volume_ids)
+        folders, self.reported = _read_folders(paths, further, self._synonyms)
         pa.default_memory_pool().release_unused()
         self.live, self.backup, self.after, self.export = folders
         self.scopes: list[Row] = _read_csv(out / "export" / "scopes.csv").to_pylist()
@@ -301,4 +326,4 @@ class Files:
     def row(self, table: str, fields: Mapping[str, str]) -> Row:
         """A row of an event, shaped like those of `live/`."""
         row = {column: canonical(column, str(fields.get(column, ""))) for column in self.reported[table]}
-        return row | {"volume": self.volume_ids[row["volume"]]} if row.get("volume") in self.volume_ids else row
+        return row | {column: ids[row[column]] for column, ids in self._synonyms.items() if row.get(column) in ids}

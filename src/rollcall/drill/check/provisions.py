@@ -120,7 +120,7 @@ class Provisions:
             elif table == "ips" and not self.rules.subnets.is_binding(row):
                 causes = self._against_address(row, host, view)
             elif table == "attachments":
-                causes = self._against_volume(row, host, view)
+                causes = self._against_volume(row, host, view) + self._against_owner(row, request["provision"])
             else:
                 continue
             self.tally.count(Promise.UNIQUE, Promise.SAFE_GRANT)
@@ -188,6 +188,8 @@ class Provisions:
         kept = self._in_backup(*key) or any(life.surely_seen(view) for life in others)
         if kept and not causes and not any(self.fleet.acted(verb, view.done) for verb in ("release", "apply")):
             causes.append((Promise.SAFE_GRANT, "that address was reserved"))
+        if port := self.rules.unseen_holder(key, view):
+            causes.append((Promise.UNIQUE, f"port {port} had that address, unseen by its host"))
         if row["ip"] in subnet.gateways:
             causes.append((Promise.UNIQUE, "that address is a gateway's"))
         elif subnet.pools and not subnet.doubtful and not subnet.offers(row["ip"], surely=False):
@@ -220,6 +222,25 @@ class Provisions:
         others += [life for life in self.truth.lives("exports", (volume,)) if life.row["client"] != host.name]
         taken = [life for life in others if self._in_the_way(life, view) or (life.provisioned and life.died == NEVER)]
         return [(Promise.UNIQUE, f"the volume was in use: {taken[0].row}")] if taken else []
+
+    def _owners(self, volume: str) -> set[str]:
+        named = {life.row["project"] for life in self.truth.lives("volumes", (volume,))} - {""}
+        return named or {row["project"] for row in self.files.backup["volumes"].find((volume,))} - {""}
+
+    def _against_owner(self, attachment: Row, wish: Record) -> list[tuple[Promise, str]]:
+        projects = {life.row["project"] for life in self.truth.lives("vms", (attachment["vm"],))}
+        owners = self._owners(attachment["volume"])
+        is_theirs = not owners or not owners.isdisjoint({wish.get("volume_project"), *projects})
+        return [] if is_theirs else [(Promise.SAFE_GRANT, f"the volume is of project {min(owners)}, and the VM is not")]
+
+    def _may_be_anothers(self, volume: str, wish: Record) -> bool:
+        """One that names no project may be that of a VM which has had it."""
+        had = [life.row for life in self.truth.attachments(volume)]
+        had += self.files.backup["attachments"].find((volume,), ("volume",))
+        vms = [life.row for row in had for life in self.truth.lives("vms", (row["vm"],))]
+        vms += [vm for row in had for vm in self.files.backup["vms"].find((row["vm"],))]
+        owners = self._owners(volume) or {vm["project"] for vm in vms} - {""}
+        return bool(owners) and len(owners | {wish.get("volume_project") or wish.get("project") or ""} - {""}) > 1
 
     def _check_not_granted(self, request: Record, attempts: list[Record], created: list[Record]) -> None:
         self.tally.count(Promise.REFUSED, Promise.GRANTED)
@@ -277,7 +298,7 @@ class Provisions:
     def _volume_surely_free(self, request: Record, view: View) -> bool:
         volume = request["provision"]["volume"]
         allowed = self.rules.allowed("volumes", (volume,), view)
-        if allowed.reasons or not allowed.sure:
+        if allowed.reasons or not allowed.sure or self._may_be_anothers(volume, request["provision"]):
             return False
         if allowed.sure[0].row["multiattach"] == "true":
             return True

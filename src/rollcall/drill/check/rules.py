@@ -90,6 +90,14 @@ class Rules:
             return self._judge_unheld(table, key, allowed, view, state)
         return Promise.OUTPUT, "that is not a state"
 
+    def unseen_holder(self, address: Key, view: View) -> str:
+        """A port whose host cannot see its addresses still has those that the backup gives it."""
+        for port in (row["port"] for row in self.truth.files.backup["ips"].find(address)):
+            lives = [life for life in self.truth.lives("ports", (port,)) if "ips" in life.row.get("unseen", "").split()]
+            if first_gap(lives, view.sent) > min(view.done, NEVER / 2):
+                return port
+        return ""
+
     def is_pending(self, table: str, key: Key, view: View) -> bool:
         return bool(self.count_pending(table, key, view))
 
@@ -332,6 +340,8 @@ class Rules:
             named = allowed.backup or any(life.may_be_seen(view) for life in everything)
             named = named or key[1] in self.subnets.get(key[0]).gateways
             return None if named or self.is_pending("subnets", key[:1], view) else (Promise.TRUE, "nothing ever had it")
+        if port := self.unseen_holder(key, view):
+            return Promise.TRUE, f"port {port} has it, although its host cannot see that"
         kept = allowed.backup or any(life.surely_seen(view) for life in allowed.claims)
         released = self.fleet.acted("release", view.done) or self.fleet.acted("apply", view.done)
         if (kept and not released) or any(life.surely_held(view) for life in allowed.bindings):

@@ -5,6 +5,7 @@
 
 import json
 import os
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -15,8 +16,9 @@ import pyarrow as pa
 import pyarrow.csv
 
 from rollcall.drill.generate.cloud import Cloud
+from rollcall.drill.generate.plain import PlainLibvirt
 from rollcall.drill.generate.planted import Planted
-from rollcall.drill.generate.presets import PRESETS, Options, Size
+from rollcall.drill.generate.presets import PLAIN, PRESETS, Options, Size
 from rollcall.drill.generate.scripts import SCRIPTS
 from rollcall.drill.generate.stage import Event, Rows, Stage
 from rollcall.drill.generate.tables import Piece, Tables
@@ -25,6 +27,7 @@ from rollcall.drill.generate.text import Mask
 __all__ = ["PRESETS", "SCRIPTS", "options", "write", "write_control", "write_part"]
 
 BACKUP_EPOCH = 7
+Rewrite = Callable[[str, pa.Table], pa.Table]  # Of a part of the table with this name.
 
 
 def options(preset: str, seed: int, scale: float, script: str) -> str:
@@ -55,7 +58,7 @@ def write_control(directory: Path, preset: str, seed: int, scale: float = 1.0, s
     """What the machine that drives a fleet needs: the backup, the list of hosts, and every event but the changes."""
     estate = _Estate(directory, preset, seed, scale, script)
     estate.write_backup()
-    _write_tables(directory / "live", {"hosts": estate.stage.tables.pieces(estate.everyone)["hosts"]}, {})
+    _write_tables(directory / "live", {"hosts": estate.stage.tables.pieces(estate.everyone)["hosts"]}, {}, _unchanged)
     estate.write_events([event for event in estate.events if "host" not in event])
 
 
@@ -73,11 +76,16 @@ class _Estate:
         if name not in SCRIPTS:
             raise ValueError(f"{name!r} is not a script. Choose from {', '.join(SCRIPTS)}.")
         self.directory = directory
-        self.cloud = Cloud(Size.of(preset, scale), seed, hidden_hosts=name == "chaos")
+        self.cloud = Cloud(Size.of(preset, scale), seed, hidden_hosts=name == "chaos", plain=preset == PLAIN)
         self.stage = Stage(self.cloud, seed)
         self.planted = Planted(self.stage)
         SCRIPTS[name](self.stage, self.planted, Options.parse(settings))
         self.events = sorted(self.stage.events, key=lambda event: event["at"])
+        self._as_live: Rewrite = _unchanged
+        self._as_backup: Rewrite = _unchanged
+        if self.cloud.plain:
+            plain = PlainLibvirt(self.stage, self.planted)
+            self.events, self._as_live, self._as_backup = plain.events(self.events), plain.live, plain.backup
         self.everyone = np.ones(len(self.cloud.host_rack), bool)
         self._numbers = {host: number for number, host in enumerate(self.stage.tables.host_names)}
         (directory / "backup").mkdir(parents=True, exist_ok=True)
@@ -85,7 +93,7 @@ class _Estate:
 
     def write_backup(self) -> None:
         pieces = Tables(self.cloud, backup=True).pieces(~self.cloud.host_is_new)
-        _write_tables(self.directory / "backup", pieces, self.planted.backup)
+        _write_tables(self.directory / "backup", pieces, self.planted.backup, self._as_backup)
         causes = {
             "format": 1,
             "conflicts": self.planted.conflicts,
@@ -100,7 +108,7 @@ class _Estate:
             table: [row for row in rows if hosts[self._numbers[row["host"]]]]
             for table, rows in self.planted.live.items()
         }
-        _write_tables(self.directory / "live", self.stage.tables.pieces(hosts), extra)
+        _write_tables(self.directory / "live", self.stage.tables.pieces(hosts), extra, self._as_live)
 
     def write_events(self, events: list[Event]) -> None:
         (self.directory / "events.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(events))
@@ -118,21 +126,25 @@ class _Estate:
         return {key: value for key, value in event.items() if key != "rack"} | {"hosts": named} if named else None
 
 
-def _csv(piece: Piece) -> pa.Buffer:
+def _unchanged(name: str, table: pa.Table) -> pa.Table:
+    return table
+
+
+def _csv(rewrite: Callable[[pa.Table], pa.Table], piece: Piece) -> pa.Buffer:
     # No generated value holds a comma, a quote or a line break.
     sink = pa.BufferOutputStream()
-    pyarrow.csv.write_csv(piece(), sink, pyarrow.csv.WriteOptions(include_header=False, quoting_style="none"))
+    pyarrow.csv.write_csv(rewrite(piece()), sink, pyarrow.csv.WriteOptions(include_header=False, quoting_style="none"))
     return sink.getvalue()
 
 
-def _write_tables(directory: Path, tables: dict[str, list[Piece]], extra: Rows) -> None:
+def _write_tables(directory: Path, tables: dict[str, list[Piece]], extra: Rows, rewrite: Rewrite) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     workers = min(16, os.cpu_count() or 1)
     with ThreadPoolExecutor(workers) as pool:
         for table, pieces in tables.items():
-            schema = pieces[0]().schema
+            schema, rewritten = pieces[0]().schema, partial(rewrite, table)
             pieces = [*pieces, partial(pa.Table.from_pylist, extra.get(table, []), schema)]
             with (directory / f"{table}.csv").open("wb") as file:
-                file.write(",".join(schema.names).encode() + b"\n")
+                file.write(",".join(rewritten(schema.empty_table()).column_names).encode() + b"\n")
                 for start in range(0, len(pieces), workers):  # A batch at a time bounds the memory.
-                    file.writelines(pool.map(_csv, pieces[start : start + workers]))
+                    file.writelines(pool.map(partial(_csv, rewritten), pieces[start : start + workers]))

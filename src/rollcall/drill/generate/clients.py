@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from rollcall.drill.generate.cloud import CREATED, DELETED, LOCAL_SUBNETS, TINY_SUBNET
+from rollcall.drill.generate.cloud import CREATED, LOCAL_SUBNETS, TINY_SUBNET
 from rollcall.drill.generate.planted import Planted
 from rollcall.drill.generate.stage import Guest, Stage
 
@@ -20,7 +20,7 @@ class Clients:
         dark = cloud.vm_live & (stage.vm_rack == cloud.dark_rack)
         self._ordinary = stage.guests(stage.sample(cloud.vm_live, 500))
         self._hidden = stage.guests(stage.sample(dark & (cloud.vm_story == CREATED), 20))
-        self._deleted = stage.guests(stage.sample(cloud.vm_story == DELETED, 20))
+        self._deleted = stage.guests(stage.sample(cloud.vm_in_backup & ~cloud.vm_live, 20))
         self._groups = [self._ordinary] * 3 + [changing] * 2 + [self._hidden, self._deleted]
         self._groups = [group for group in [*self._groups, stage.guests(stage.sample(dark, 20))] if group]
         self._conflicts = [

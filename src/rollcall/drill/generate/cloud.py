@@ -14,6 +14,7 @@ from rollcall.drill.generate.text import Ints, Mask
 
 # How a VM relates to the backup. The last two are not running at the start.
 SAME, MOVED, ALTERED, CREATED, DELETED, FUTURE = range(6)
+STOPPED = 1  # Among the powers.
 FLAVORS = np.array([(1, 2048), (2, 4096), (4, 8192), (8, 32768), (16, 65536)])
 LOCAL_SUBNETS = 4  # In each rack: IPv4 with a registrar, IPv4 without, IPv6 with, IPv6 without.
 FIRST_OFFSET = 2  # Offset 1 is the router's.
@@ -23,9 +24,10 @@ TINY_SUBNET = 32
 class Cloud:
     """Hosts are numbered hypervisors first, then each rack's switch, then each rack's storage node."""
 
-    def __init__(self, size: Size, seed: int, hidden_hosts: bool) -> None:
-        """With `hidden_hosts`, a host newer than the backup may be in the dark rack, which blocks far more."""
-        self.size = size
+    def __init__(self, size: Size, seed: int, hidden_hosts: bool, plain: bool = False) -> None:
+        """With `hidden_hosts`, a host newer than the backup may be in the dark rack, which blocks far more.
+        A `plain` cloud's guests are transient: one that has been stopped all along has no domain."""
+        self.size, self.plain = size, plain
         self.random = np.random.default_rng(seed % 2**64)
         self.salts = dict(
             zip(
@@ -40,6 +42,8 @@ class Cloud:
         self._lay_ports()
         self._lay_addresses()
         self._lay_volumes()
+        if plain:
+            self.vm_live &= (self.vm_story != SAME) | (self.vm_power != STOPPED)
 
     def switch(self, rack: int) -> int:
         return self.size.hypervisors + rack

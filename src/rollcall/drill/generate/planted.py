@@ -22,6 +22,7 @@ class Planted:
         self.live: Rows = defaultdict(list)
         self.backup: Rows = defaultdict(list)
         self.conflicts: list[dict[str, Any]] = []  # Each names its resource and, as `keep`, the rightful holder.
+        self.intruders: dict[tuple[str, str], str] = {}  # The other VM of each conflict over an address.
         self._routers()
         self._leftovers()
         self._conflicts()
@@ -43,7 +44,7 @@ class Planted:
         """Pairs of VMs in one rack that hold a virtual address, on the ports that they already have."""
         stage, cloud = self.stage, self.stage.cloud
         first_subnet = cloud.port_subnet[cloud.vm_first_port]
-        eligible = (cloud.vm_story == SAME) & np.isin(first_subnet, cloud.routed_subnets)
+        eligible = cloud.vm_live & (cloud.vm_story == SAME) & np.isin(first_subnet, cloud.routed_subnets)
         waiting: dict[str, Row] = {}
         numbers = {row["subnet"]: number for number, row in enumerate(stage.tables.subnet_rows)}
         left = cloud.shared_addresses
@@ -82,6 +83,7 @@ class Planted:
                 subnet, ip = claim["subnet"], claim["ip"]
                 self.live["ips"].append(_claim(subnet, ip, pair[1].rows["ports"][0]))
                 self.conflicts.append({"kind": "ip", "id": ip, "subnet": subnet, "keep": claim["port"]})
+                self.intruders[subnet, ip] = pair[1].id
         for guest, power in zip(stage.cast(here, 2), ("running", "stopped"), strict=False):
             host = stage.name(stage.another_host(guest))
             copy = guest.rows_on(host) | {"exports": guest.exports_to(host)}

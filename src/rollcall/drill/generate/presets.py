@@ -3,7 +3,8 @@
 import math
 from dataclasses import dataclass, fields, replace
 
-PRESETS = {"small": 200, "larkspur": 4000}  # Hypervisors. Every other count is in proportion.
+PLAIN = "libvirt"  # Its hypervisors report as plain libvirt does.
+PRESETS = {"small": 200, "larkspur": 4000, PLAIN: 200}  # Hypervisors. Every other count is in proportion.
 MAX_SCALE = 25
 RACK_SIZE = 40
 

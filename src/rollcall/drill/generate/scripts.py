@@ -87,7 +87,10 @@ def recovery(stage: Stage, planted: Planted, options: Options) -> None:
     drafts = [(["plan", "leftovers"], ["--count", str(LEFTOVER_BINDINGS + LEFTOVER_EXPORTS)])]
     for conflict in planted.conflicts:
         within = ["--subnet", conflict["subnet"]] if "subnet" in conflict else []
-        drafts.append((["resolve", conflict["kind"], conflict["id"], *within, "--keep", conflict["keep"]], []))
+        draft = ["resolve", conflict["kind"], conflict["id"], *within, "--keep", conflict["keep"]]
+        if stage.cloud.plain and within:  # libvirt cannot take an address from a guest.
+            draft = ["plan", "delete", planted.intruders[conflict["subnet"], conflict["id"]]]
+        drafts.append((draft, []))
     for number, (draft, count) in enumerate(drafts, 1):
         file = f"plan-{number}.json"
         for arguments in ([*draft, "--out", file], ["approve", file, "--yes", *count], ["apply", file]):

@@ -10,13 +10,13 @@ from msgspec.structs import replace
 from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Held
 from rollcall.model.requests import Provision
-from rollcall.model.tables import COLUMNS
 from rollcall.replica.decide.planner import Planner
 from rollcall.replica.decide.provision.placement import Placement
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.backup import parts
 from rollcall.replica.facts.facts import Effects
 from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.rows.compaction import Compaction
 from rollcall.replica.ledger import prefetch
 from rollcall.replica.ledger.apply import apply
@@ -254,7 +254,5 @@ class Node:
         known = state.fleet.gateways.get(self._links[link].gateway) if link in self._links else None
         connection = known.connections.get(fetch.connection) if known else None
         if connection and (source := state.fleet.sources.get(connection.source)) and source.session == fetch.session:
-            claims = self.world.claims
-            tables = (claims.columns.packed(table, claims.numbers_of(table, source)) for table in COLUMNS)
-            held = Held(source.session, source.digest, [block for table in tables for _, block in table])
+            held = Held(source.session, source.digest, renaming.as_agent_has_them(self.world, source))
             self.to_gateways.append((link, gateway.Fetched(fetch.connection, held)))

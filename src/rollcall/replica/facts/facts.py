@@ -3,9 +3,11 @@
 from collections import deque
 from dataclasses import dataclass, field
 
+from rollcall.model.protocol.agent import Report
 from rollcall.model.protocol.gateway import Standing
 from rollcall.model.views import AuditRecord
 from rollcall.replica.columns.intake import Parcel
+from rollcall.replica.facts.backup.joins import Joins
 from rollcall.replica.facts.backup.rows import Backup
 from rollcall.replica.facts.entries import Entry
 from rollcall.replica.facts.fleet.state import Connection, Source
@@ -44,6 +46,8 @@ class Facts:
         self.topology = Topology(state)
         self.claims = Claims(state, self.topology, notes or Notes())
         self.backup = Backup(self.topology)
+        self.joins = Joins(self.backup.columns, state.backup.matches)
+        self.renamed_reports: dict[int, tuple[Report, Joins, Report]] = {}  # Of expected entries. See `renaming`.
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
         self.reserved = Reserved(state.requests.jobs.values())
         self.effects = Effects()

@@ -8,6 +8,7 @@ from rollcall.model.protocol.agent import Report
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.backup import parts
 from rollcall.replica.facts.facts import Expected, Facts
+from rollcall.replica.facts.rows import renaming
 
 
 def expect(facts: Facts, entry: log.Entry) -> None:
@@ -28,7 +29,8 @@ def _expect_batch(facts: Facts, expected: Expected, batch: gateway.Batch) -> Non
     if (sender := facts.state.fleet.gateways.get(batch.gateway)) and batch.sequence <= sender.sequence:
         return
     for item in batch.items:
-        if isinstance(item, gateway.Said) and isinstance(report := item.message, Report):
+        if isinstance(item, gateway.Said) and isinstance(item.message, Report):
+            report = renaming.rows_renamed(facts, item.message)
             if report.added:
                 expected.last = facts.claims.expect(report.added)
             for departure in report.departures:
@@ -64,6 +66,8 @@ def is_ready(facts: Facts) -> bool:
 
 def take(facts: Facts, entry: log.Entry) -> tuple[float, entries.Entry] | None:
     """The next entry decoded, if it holds data."""
+    if not facts.expected:
+        facts.renamed_reports.clear()  # What is left was of reports that turned out to be void.
     if facts.expected and (expected := facts.expected.popleft()):
         return expected.at, expected.entry
     return entries.decode(entry.data) if entry.kind == "data" else None

@@ -8,7 +8,7 @@ from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
 from rollcall.replica.facts.moves import stays
-from rollcall.replica.facts.rows import dropped
+from rollcall.replica.facts.rows import dropped, renaming
 from rollcall.replica.facts.rows.changes import change_rows
 from rollcall.replica.facts.rows.state import Provenance
 from rollcall.replica.ledger import stand_ins
@@ -22,6 +22,7 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     if report.sequence != source.sequence + 1 or report.base != source.digest:
         sessions.drop(world, connection, "its report does not build on what the store holds")
         return
+    report = renaming.to_save(world, report)
     when = state.epoch.generation, state.term, state.index, state.at
     origin = Provenance(source.id, source.session, report.sequence, *when, source.round, not source.last_report)
     firsts = world.claims.columns.seen[:] if world.claims.notes.dropped_to else None

@@ -19,6 +19,7 @@ from rollcall.model.tables import Key
 from rollcall.replica import native
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup.joins import Joins
 from rollcall.replica.facts.rows.origins import Origins
 from rollcall.replica.facts.rows.reported import Notes
 from rollcall.replica.facts.rows.state import Provenance
@@ -111,6 +112,7 @@ def _load(file: BinaryIO) -> World:
     world = World(header.state, header.notes)
     world.backup.restore(*backup.finish(), header.parts)
     world.claims.restore(*claims.finish())
+    world.joins = Joins(world.backup.columns, world.state.backup.matches)
     world.backup_changed()
     for table, keys in header.troubled.items():
         world.claims.touched[table].update(keys)

@@ -14,11 +14,13 @@ from rollcall.replica.columns.column import Hashes, Numbers, view
 from rollcall.replica.columns.hashing import hash_text
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows.chains import Flags
 from rollcall.replica.facts.rows.reported import CURRENT, FORGOTTEN, JUDGED
 from rollcall.replica.queries import census, holders, losses, pairs, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
-from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, hiding_sharing, unseen_columns
+from rollcall.replica.rules.addresses import unseen
+from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, hiding_sharing
 from rollcall.replica.rules.moves import traced
 from rollcall.replica.rules.world import World
 
@@ -82,14 +84,14 @@ class _Projects:
         while len(at := at[status[claim[at]] == FORGOTTEN]):
             claim[at] = index.before(claim[at])
             at = at[claim[at] >= 0]
-        listed = np.where(claim < 0, backup.columns.index[table].newest(keys), -1)
+        listed = backup.columns.index[table].newest(keys)
         return np.asarray(self.of(table, claim, listed)[fresh.cumsum() - 1])
 
 
 def _seen(table: str, row: Row) -> list[int]:
     """The compared columns that the row's source can see."""
-    unseen = unseen_columns(row)
-    return [at for at in _compared(table) if COLUMNS[table][at] not in unseen]
+    lacking = blanks.lacking(table, row)
+    return [at for at in _compared(table) if COLUMNS[table][at] not in lacking]
 
 
 def _differing(table: str, row: Row | None, old: Row | None) -> list[int]:
@@ -132,13 +134,14 @@ def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: c
     changes[(listed < 0) & ((claim < 0) | (label == census.ABSENT))] = -1
     # A suspect may differ only from another holder's row, or in a column that its agent cannot see.
     changed, columns = np.flatnonzero(changes == CHANGES.index("changed")), world.claims.columns
-    attributes, places = columns.values(table, len(COLUMNS[table]), claim[changed])
-    views = [tuple(_seen(table, (text,))) for text in attributes]
-    for seen in set(views):
-        rows = changed[np.array([each == seen for each in views])[places]]
-        if seen:
-            rows = rows[columns.same(table, list(seen), claim[rows], world.backup.columns, listed[rows])]
-        changes[rows] = -1
+    lacking, is_same = blanks.each_lacking(columns, table, claim[changed]), np.ones(len(changed), np.bool_)
+    for at in _compared(table):
+        same = columns.same(table, [at], claim[changed], world.backup.columns, listed[changed])
+        is_same &= same | lacking[COLUMNS[table][at]]
+    changes[changed[is_same]] = -1
+    if table == "ips":  # So may an address that its port's host cannot see.
+        kept = np.flatnonzero((label == census.RESERVED) & (claim < 0) & (listed >= 0))
+        changes[kept[unseen.are_still_kept(world, view(world.backup.columns.keys[table])[listed[kept]])]] = -1
     return changes
 
 

@@ -15,7 +15,7 @@ from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.reported import BINDING, CURRENT
 from rollcall.replica.queries import census
 from rollcall.replica.queries.lookups import Lookups
-from rollcall.replica.rules.addresses import unbinding, unplaced
+from rollcall.replica.rules.addresses import unbinding, unplaced, unseen
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.grants.grounds import Promised, blind_to_guests, is_open_to_all
 from rollcall.replica.rules.moves import traced, traces
@@ -36,9 +36,8 @@ def _records(world: World, addresses: census.Census) -> tuple[Numbers, NDArray[n
 def releasable(world: World, addresses: census.Census) -> int:
     lasting = {*world.spaces.gateway_keys(), *unplaced.unplaced_keys(world), *traced.find(world).kept}
     lasting.update(unplaced.shadowed_keys(world), left_out.addresses(world))
-    verdicts_of = (verdicts.judge(world, "ips", key) for key in lasting if not world.claims.current("ips", key))
-    kept = sum(verdict.state == "reserved" and verdict.row is not None for verdict in verdicts_of)
-    return int(np.count_nonzero(~_records(world, addresses)[1])) - kept
+    keys = addresses.only(addresses.label == census.RESERVED).hashes(world, (0, 1))[~_records(world, addresses)[1]]
+    return int(np.count_nonzero(~(within(keys, hash_keys(list(lasting))) | unseen.are_still_kept(world, keys))))
 
 
 def bindings(world: World, addresses: census.Census) -> list[Claim[IpRow]]:

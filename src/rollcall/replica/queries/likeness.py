@@ -25,7 +25,7 @@ from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.rows import cards
 from rollcall.replica.facts.rows.chains import Flags, Layer, distinct, layers, within
 from rollcall.replica.facts.rows.reported import BINDING, CURRENT, ENDED
-from rollcall.replica.rules.addresses import unplaced
+from rollcall.replica.rules.addresses import unplaced, unseen
 from rollcall.replica.rules.conflicts.troubles import hiding_sharing
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows
@@ -197,7 +197,7 @@ class Likeness:
         if self._table != "ips":
             return
         ports = listed.hashes("ips", 2, rows)
-        self._traits.add(at, ports == np.uint64(BLANK))
+        self._traits.add(at, ports == np.uint64(BLANK), unseen.each_kept_until(self._world, ports))
         if since := self._world.state.operator.listed_since:
             self._traits.add(at, _looked_up(listed.hashes("ips", (0, 1, 2), rows), since))
         place_of = np.full(len(self._keys), -1, np.int32)
@@ -233,6 +233,7 @@ class Likeness:
         found = traced.find(world)
         self._traits.add(at[found.holds(table, keys)])
         self._traits.add(at[found.awaits(table, keys)])
+        self._traits.add(at[within(keys, world.lookalikes.keys(table))])
         noted: list[dict[Any, int]] = [dict.fromkeys(unsure.hidden_keys(world, table), 1)]
         if table == "ips":
             lasting = world.spaces.gateway_keys(), unplaced.unplaced_keys(world)

@@ -12,12 +12,13 @@ from rollcall.model.views import Listing, Reading
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.hashing import hash_text
 from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows.chains import Flags, within
 from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.queries import census, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.scopes import Scopes
-from rollcall.replica.rules.conflicts.troubles import hiding_sharing, unseen_columns
+from rollcall.replica.rules.conflicts.troubles import hiding_sharing
 from rollcall.replica.rules.world import World
 
 _TRUE = hash_text("true")
@@ -80,8 +81,8 @@ def _fill_in(world: World, found: census.Survey, ours: Flags, listed: Flags) -> 
     backup[rest.claim] = rest.backup
     theirs = census.at_rows(listed, backup)
     rows = np.flatnonzero((ours != theirs) & (backup >= 0))
-    texts, places = world.claims.columns.values(table, len(COLUMNS[table]), rows)
-    rows = rows[np.array(["project" in unseen_columns((text,)) for text in texts], np.bool_)[places]]
+    rows = rows[blanks.each_lacking(world.claims.columns, table, rows)["project"]]
+    rows = rows[~blanks.are_empty(world.backup.columns, table, "project", backup[rows])]
     ours[rows] = theirs[rows]
 
 

@@ -10,6 +10,7 @@ from rollcall.model.views import Losses
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.hashing import among, hash_text
 from rollcall.replica.decide.operator.hosts import is_silent
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows.chains import Flags
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, readings
@@ -67,7 +68,8 @@ def held_by(world: World, found: census.Census, written: Written) -> Flags:
 def losses(world: World, written: Written, racks: Collection[str] = ()) -> Losses:
     found = {table: _not_live(world, table, written) for table in JUDGED}
     vms = found["vms"].only(np.arange(min(len(found["vms"].label), MAX_LISTED)))
-    rows = world.claims.columns.rows("vms", vms.claim[vms.claim >= 0])
+    reported = world.claims.columns.rows("vms", vms.claim[vms.claim >= 0])
+    rows = [blanks.completed("vms", row, next(iter(world.backup.find("vms", row[:1])), None)) for row in reported]
     rows += world.backup.columns.rows("vms", vms.backup[vms.claim < 0])
     listed = [row_fields("vms", row) for row in sorted(rows, key=lambda row: (row[3], row[2], row[0]))]
     return Losses(

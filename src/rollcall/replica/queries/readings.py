@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from rollcall.model import made_up
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.requests import Kind, Ref
@@ -10,13 +11,14 @@ from rollcall.model.rows import IpRow
 from rollcall.model.tables import KINDS, Key, Row, first_part, row_fields, unpack_attributes
 from rollcall.model.views import Reading, ScopeView, State
 from rollcall.replica.columns.tables import hash_key
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows import dropped
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.volume_names import BY_VOLUME
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.queries.status import host_view
 from rollcall.replica.rules.addresses import crossings
-from rollcall.replica.rules.conflicts.troubles import rows_for_holder, unseen_columns
+from rollcall.replica.rules.conflicts.troubles import rows_for_holder
 from rollcall.replica.rules.verdicts import identity, verdicts
 from rollcall.replica.rules.world import World
 
@@ -30,7 +32,8 @@ _MARKS = frozenset(
     {"witness", "held", "seen", "via", "needs_witness", "unseen", "unsure", "unsure_why", "cannot", "ghost_ports"}
     | {"leftover", "rescued", "saved", "features", "cut_off", "unclaimed", "allowed_ranges", "trunk_parent"}
     | {"bases", "shareable", "readonly", "alias_of", "exports", "exact_pairs", "unpaired", "omits", "renumbered"}
-    | {"cpu_topology", "video_model", "guest_agent"}
+    | {"cpu_topology", "video_model", "guest_agent", "other_uuids"}
+    | made_up.MARKS
 )
 
 
@@ -86,13 +89,13 @@ def counterpart(table: str, row: Row, listed: Sequence[Row]) -> Row | None:
 def filled(table: str, row: Row, backup: Row | None) -> tuple[dict[str, str], list[str]]:
     """A report's fields, with what no agent can see taken from the backup; and the names of those."""
     fields = row_fields(table, row)
-    if not backup or backup is row or not (row[-1] or backup[-1]):
+    if not backup or backup is row:
         return fields, []
     old, said = row_fields(table, backup), {*map(header, fields), *_MARKS}
     names = [
         name for name in unpack_attributes(backup[-1]) if header(name) not in said and first_part(name) not in _MARKS
     ]
-    names += [name for name in unseen_columns(row) if name in old]
+    names += blanks.supplied(table, row, backup)
     return fields | {name: old[name] for name in names}, sorted(names)
 
 

@@ -5,6 +5,7 @@ from rollcall.model.tables import Key, Row, row_key
 from rollcall.model.views import Reading
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.queries import readings
+from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.world import World
 
 
@@ -20,7 +21,12 @@ def _parts(world: World, vm: str) -> list[Ref]:
         if not reported:
             return [row_key(table, row) for row in world.backup.children(table, parent)]
         claims = world.claims.children_of(table, parent)
-        return sorted({row_key(table, claim.row) for claim in claims if not claim.ending})
+        rows = [claim.row for claim in claims if not claim.ending]
+        if table == "ips" and any(
+            unseen.hides_addresses(port.row) for port in world.claims.current("ports", (parent,))
+        ):
+            rows += world.backup.children(table, parent)
+        return sorted({row_key(table, row) for row in rows})
 
     ports = children("ports", vm)
     refs = [Ref(kind="volume", id=volume) for volume, _ in children("attachments", vm)]

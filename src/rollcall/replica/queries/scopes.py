@@ -17,6 +17,7 @@ from rollcall.replica.rules.verdicts import unsure, verdicts
 from rollcall.replica.rules.world import World
 
 UNSURE_GUEST = "a VM may have more ports or attachments than are reported"
+LOOKALIKE = "a VM or a port of the backup may be reported under another id"
 UNFOLLOWED = "the store is still looking for what vanished VMs have left behind: ask again"
 BRIEF_STEPS = 100  # Of the tracker, at a few milliseconds each.
 
@@ -196,6 +197,8 @@ class Scopes:
         doubt = "agents describe it differently" if subnet.contradicted else ""
         if not doubt and self._world.state.map.unsure_vms and self._hides_addresses(subnet):
             doubt = UNSURE_GUEST
+        if not doubt and subnet.name in self._world.lookalikes.subnets():
+            doubt = LOOKALIKE
         # Its addresses may also be held under the id of a subnet that overlaps it.
         if not doubt and any(map(self._is_troubled, self._others(subnet, "troubled", self._is_troubled))):
             doubt = UNFOLLOWED if self.gave_up else "something in a subnet that overlaps it is in conflict or moving"
@@ -260,6 +263,8 @@ class Scopes:
                 doubt = "something is in conflict or moving"
             elif world.state.map.unsure_vms:
                 doubt = UNSURE_GUEST
+            elif next(world.lookalikes.pairs(), None):
+                doubt = LOOKALIKE
             elif any(world.cover.lacks_witness(subnet) for subnet, _ in world.topology.catalogue.alike()):
                 doubt = "a subnet needs a `dnsmasq` or `ovn` agent to list its addresses"
             elif windows.unfenced:

@@ -12,7 +12,7 @@ from rollcall.replica.decide.planner import is_covered, is_settled
 from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.cover.roll import NEVER, host_status, is_fenced
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import proofs, room
 from rollcall.replica.rules.verdicts import foreign, verdicts
 from rollcall.replica.rules.world import World
 
@@ -42,7 +42,7 @@ def host_view(world: World, name: str) -> HostView:
         view.attested, view.detail = False, "silent, and heard from since it was attested, so that no longer counts"
     for source in sources:
         view.vms += world.state.map.usage.get(source.id, (0,))[0]
-        view.free_vcpus, view.free_ram_mb = proofs.room(world, source)
+        view.free_vcpus, view.free_ram_mb = room.free(world, source)
         if source.lapse and not source.lapse.past:
             view.detail = source.lapse.why
         elif source.overdue and source.stage == "lapsed":
@@ -84,6 +84,7 @@ def hosts_in_slices(world: World) -> Iterator[list[HostView]]:
         {*state.operator.attested, *world.reserved.hosts, *world.cover.disputed()},
         bool(state.epoch.signed),
     )
+    special.update(state.fleet.sources[source].host for source in room.sizeless(world))
     others = special.union(compress(roll.names, map(not_, roll.plain)), state.map.retired)
     described = [host_view(world, name) for name in others if name in world.topology.hosts or name in state.map.retired]
     columns = zip(roll.names[:], roll.racks[:], roll.each_status(), roll.plain[:], strict=True)

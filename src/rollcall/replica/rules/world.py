@@ -15,6 +15,7 @@ from rollcall.replica.rules.conflicts.judging import Judging
 from rollcall.replica.rules.conflicts.troubles import Troubles
 from rollcall.replica.rules.cover.claimants import Claimants
 from rollcall.replica.rules.cover.cover import Cover
+from rollcall.replica.rules.verdicts.lookalikes import Lookalikes
 
 JUDGED_KEYS = 300  # In one step: about 8 ms.
 
@@ -29,6 +30,7 @@ class World(Facts):
         self._spaces = Spaces(state, self.topology, self.claims, self.backup, self.held_astray)
         self._troubles = Troubles(state, self.topology, self.claims, self.backup, self._spaces)
         self._judging = Judging(state, self.topology, self.claims, self._spaces, self._troubles)
+        self._lookalikes = Lookalikes(self)
         self._judged = False
         self.spoiled = False  # A change failed half-way. Only the log can put that right.
 
@@ -60,6 +62,10 @@ class World(Facts):
     def spaces(self) -> Spaces:
         self.judge(0)
         return self._spaces
+
+    @property
+    def lookalikes(self) -> Lookalikes:
+        return self._lookalikes.follow(self.joins)
 
     @property
     def unjudged(self) -> int:

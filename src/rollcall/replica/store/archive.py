@@ -24,7 +24,7 @@ from rollcall.export.threads import map_ahead
 from rollcall.model.tables import COLUMNS, pack_attributes, row_fields, unpack_attributes
 from rollcall.model.views import AuditRecord
 from rollcall.replica.columns.column import Numbers, view
-from rollcall.replica.facts.backup import contradictions
+from rollcall.replica.facts.backup import blanks, contradictions
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.facts.rows.reported import JUDGED
@@ -106,6 +106,9 @@ def _extras(world: World, part: census.Census) -> _Extras:
     for columns, rows in ((world.claims.columns, claim), (world.backup.columns, backup)):
         pair *= np.uint64(1_000_003)
         pair[rows >= 0] += columns.hashes(table, last, rows[rows >= 0])
+        for name in COLUMNS[table] if table in blanks.NEVER_EMPTY else ():
+            pair *= np.uint64(3)
+            pair[rows >= 0] += blanks.are_empty(columns, table, name, rows[rows >= 0])
     _, first, places = np.unique(pair, return_index=True, return_inverse=True)
     extras: list[dict[str, str]] = []
     unseen: dict[str, list[int]] = {}

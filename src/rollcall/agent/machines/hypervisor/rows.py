@@ -153,9 +153,8 @@ class Describer:
         nameless = {port: nic for port, nic, _ in cards if port == _made_up(domain, nic)}
         unplaced = sorted(domain.listed.keys() - domain.unplugged - {port for port, _, _ in cards})
         why, doubts = "", {}
-        if nameless and not unplaced:  # Every card is reported, though not under the id that a backup may have for it.
-            table = "ports" if domain.manager == "nova" else "port-ids"  # Neutron may bind addresses to its true id.
-            doubts[table] = f"nothing tells which port card {next(iter(nameless.values())).mac} is"
+        if nameless and not unplaced and domain.manager == "nova":  # Neutron may bind addresses to its true id.
+            doubts["ports"] = f"nothing tells which port card {next(iter(nameless.values())).mac} is"
         if unplaced:
             is_whole = len(unplaced) == len(nameless)  # Which card is which is not known, but all are there.
             why = "" if is_whole else f"nova's metadata lists port {unplaced[0]}, which matches no card"

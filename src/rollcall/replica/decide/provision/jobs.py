@@ -182,6 +182,7 @@ def _orders(job: Job, grant: proofs.Grant, overlapping: list[Subnet]) -> list[tu
         "volume": grant.volume,
         "power": "running",
         "name": request.name or request.vm,
+        "project": grant.project,
         "network": grant.subnet.row.network,
         "mac": ":".join(digits[at : at + 2] for at in range(0, 12, 2)),
     }

@@ -10,3 +10,5 @@ class BackupState(msgspec.Struct):
     parts: int = 0
     missing: set[int] = set()  # The parts still to come.
     index: int = 0  # Of the entry that named it.
+    meets_made_up_ids: bool = False  # Whether any agent has reported one. See `joins`.
+    matches: dict[str, dict[str, str]] = {}  # The operator's, by column and made-up id. "": it is not in the backup.

@@ -289,6 +289,25 @@ class Claims(Reported):
         self.changed = True
         self.notes.forgotten += 1
 
+    def withdraw(self, table: str, rows: Numbers) -> None:
+        """Forget these rows, current or not, as if they had never been told."""
+        current = rows[view(self.status[table])[rows] == CURRENT]
+        sources = view(self.source[table])[current]
+        order, endings = np.argsort(sources, kind="stable"), self.notes.endings[table]
+        for own in np.split(current[order], np.flatnonzero(np.diff(sources[order])) + 1) if len(current) else ():
+            self.end_all(table, self._state.fleet.sources[self.source[table][own[0]]], own, Ending(0, "", 0, 0))
+        if len(ended := np.setdiff1d(rows, current)):
+            self.touch_rows(table, ended)
+        view(self.status[table])[rows] = FORGOTTEN
+        for number in rows.tolist():
+            del endings[number]
+        self.notes.forgotten += len(rows)
+
+    def sort_endings(self) -> None:
+        """They are kept in the log's order. Call after old ones have been added again."""
+        for table, endings in self.notes.endings.items():
+            self.notes.endings[table] = dict(sorted(endings.items(), key=lambda each: each[1].log_index))
+
     def touch(self, table: str, row: Row) -> None:
         if table in self.touched:
             self.changed = True

@@ -16,6 +16,7 @@ from rollcall.model.tables import COLUMNS, Key, Row, unpack_attributes
 from rollcall.replica.columns.column import Numbers
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.rows import Backup
 from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.moves.state import Stay
@@ -52,20 +53,14 @@ def places(table: str, key: Key, trouble: Trouble) -> list[Place]:
     return [*found, ("subnet", key[0])] if table == "ips" else found
 
 
-def unseen_columns(row: Row) -> list[str]:
-    """The columns that the row's source says it cannot see. The backup fills those in."""
-    return unpack_attributes(row[-1]).get("unseen", "").split()
-
-
 def is_multiattach(volume: VolumeRow, backup: list[VolumeRow]) -> bool:
     return all(
-        row.multiattach == "true"
-        for row in (backup if backup and "multiattach" in unseen_columns(volume) else [volume])
+        row.multiattach == "true" for row in (backup if backup and "multiattach" in blanks.unseen(volume) else [volume])
     )
 
 
 def hides_sharing(address: Row) -> bool:
-    return "unseen" in address[-1] and "shared" in unseen_columns(address)
+    return "unseen" in address[-1] and "shared" in blanks.unseen(address)
 
 
 def hiding_sharing(columns: Columns, addresses: Numbers) -> Flags:
@@ -80,7 +75,7 @@ def rows_for_holder(address: IpRow, backup: list[IpRow]) -> list[IpRow]:
     Earlier agents do not ask for that with `sharers`, so their reports in a log mean what they did.
     """
     own = [row for row in backup if row.port == address.port]
-    if own or "sharers" not in unseen_columns(address):
+    if own or "sharers" not in blanks.unseen(address):
         return own
     return [row for row in backup if not row[2] and row[4] == "true"]
 

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.model.views import HostStatus
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.fleet.host import Host, take_first
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.fleet.topology import KIND_CODES, Topology
@@ -212,6 +213,8 @@ class Roll:
         vms, vcpus, ram = self._topology.map.usage.get(source.id, (0, 0, 0))
         if host.kind != "hypervisor":
             return host.kind, vms, 0, 0
+        if blanks.lacking("hosts", row):  # Its room depends on the backup.
+            return None
         return "hypervisor", vms, int(row.vcpus or 0) - vcpus, int(row.ram_mb or 0) - ram
 
     def part(self, hosts: Iterable[str]) -> Part:

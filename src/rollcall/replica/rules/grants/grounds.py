@@ -11,11 +11,12 @@ from typing import Any, NamedTuple
 from rollcall.model.rows import TYPED, AttachmentRow, ExportRow, IpRow
 from rollcall.model.signed import Approval, contents
 from rollcall.model.tables import COLUMNS, Key, Row, row_key, unpack_attributes
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.rules.addresses import unbinding
-from rollcall.replica.rules.conflicts.troubles import is_multiattach, unseen_columns
+from rollcall.replica.rules.conflicts.troubles import is_multiattach
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows, join
 from rollcall.replica.rules.grants import proofs
@@ -95,7 +96,7 @@ def is_shown_single(world: World, volume: str, former: Iterable[Row] = ()) -> bo
     """
     key = world.claims.names.own("volumes", (volume,))
     served = [claim.row for claim in world.claims.current("volumes", key)]
-    if told := [row for row in served if "multiattach" not in unseen_columns(row)]:
+    if told := [row for row in served if "multiattach" not in blanks.unseen(row)]:
         if all(row.multiattach == "true" for row in told):
             return False
         # A script that leaves the kind out gives the same row, so it does not outweigh a backup that says otherwise.

@@ -157,7 +157,8 @@ def _has_other_terms(world: World, job: Job) -> bool:
     vms = [claim.row for claim in claims.find("vms", (request.vm,))]
     ips = [claim.row for claim in claims.children_of("ips", proofs.port_id(request.vm)) if claim.role == "claim"]
     is_as_asked = any(
-        name in ("", request.name or request.vm) and project in ("", request.project)
+        name in ("", request.name or request.vm)
+        and (project in ("", request.project) or (request.volume and not request.project))
         for _, _, name, project, vcpus, ram_mb, *_ in vms
         if (vcpus, ram_mb) == (str(request.vcpus), str(request.ram_mb))
     ) and any(subnet == request.subnet and request.ip in ("", ip) for subnet, ip, *_ in ips)

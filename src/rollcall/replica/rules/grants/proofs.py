@@ -10,6 +10,7 @@ from rollcall.model.requests import Provision
 from rollcall.model.rows import AttachmentRow, IpRow, SubnetRow
 from rollcall.model.tables import ANY_SUBNET, Key, unpack_attributes
 from rollcall.model.views import Problem
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
@@ -17,9 +18,10 @@ from rollcall.replica.facts.requests import terms
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
-from rollcall.replica.rules.conflicts.troubles import is_multiattach, unseen_columns
+from rollcall.replica.rules.conflicts.troubles import is_multiattach
+from rollcall.replica.rules.grants import owners, room
 from rollcall.replica.rules.moves import former_holders
-from rollcall.replica.rules.verdicts import foreign, left_out, verdicts
+from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdicts
 from rollcall.replica.rules.verdicts.unsure import hosts_resting_on
 from rollcall.replica.rules.world import World
 
@@ -304,8 +306,9 @@ def check_address(world: World, subnet: Subnet, ip: str, job: Job) -> Obstacle |
 
 def check_vm_id(world: World, vm: str) -> Obstacle | None:
     named = world.claims.find("vms", (vm,)) or world.backup.find("vms", (vm,)) or terms.is_spent_vm_id(world.state, vm)
-    if named or world.claims.find("ports", (port_id(vm),)):
-        verdict = verdicts.judge(world, "vms", (vm,))
+    key = identity.locate(world, "vms", (vm,))
+    if named or key != (vm,) or world.claims.find("ports", (port_id(vm),)):
+        verdict = verdicts.judge(world, "vms", key)
         message = f"VM id {vm} is or was in use, and reads {verdict.state}: {verdict.because}"
         return Obstacle("vm-exists", message, "Choose another id.")
     return None
@@ -340,6 +343,14 @@ def storage_node(world: World, job: Job) -> str | Obstacle:
     if hosts := hosts_resting_on(world, volume):
         return Obstacle("volume-taken", f"A disk of a VM on {min(hosts)} rests on volume {volume}", next_step)
     return (not is_multiattach(row, verdict.backup) and _other_holder(world, job, volume, verdict)) or row.host
+
+
+def _check_owner(request: Provision, owning: list[str]) -> Obstacle | None:
+    if owners.may_have(request, owning):
+        return None
+    message = f"Volume {request.volume} belongs to project {' or '.join(owning)}"
+    next_step = "Choose another volume. To give its data to another project, name its owner with --volume-project."
+    return Obstacle("volume-of-other-project", message, next_step)
 
 
 def _another_volume(volume: str) -> str:
@@ -382,7 +393,7 @@ def may_no_longer_be_shared(world: World, request: Provision) -> bool:
         return False
     key = world.claims.names.own("volumes", (request.volume,))
     verdict = verdicts.judge(world, "volumes", key)
-    if verdict.state != "live" or "multiattach" not in unseen_columns(row := verdict.shown[0].row):
+    if verdict.state != "live" or "multiattach" not in blanks.unseen(row := verdict.shown[0].row):
         return False
     if not is_multiattach(row, verdict.backup) or world.reserved.volumes.get(key[0], set()) - {request.vm}:
         return False
@@ -418,19 +429,6 @@ def _silent_hypervisors(world: World, table: str) -> tuple[str, ...]:
     return windows.missing + windows.attested
 
 
-def room(world: World, source: Source, vm: str = "") -> tuple[int, int]:
-    """Free vcpus and RAM, by the host's own report less open reservations but that for `vm`."""
-    row = world.state.map.reported_hosts.get(source.id)
-    if not row or row.kind != "hypervisor":
-        return 0, 0
-    _, vcpus, ram = world.state.map.usage.get(source.id, (0, 0, 0))
-    promised = [request for request in world.reserved.hosts.get(source.host, {}).values() if request.vm != vm]
-    return (
-        int(row.vcpus or 0) - vcpus - sum(request.vcpus for request in promised),
-        int(row.ram_mb or 0) - ram - sum(request.ram_mb for request in promised),
-    )
-
-
 def describe_dispute(rack: str, rivals: dict[str, str]) -> str:
     others = ", and ".join(f"{witness} puts it in {other}" for other, witness in rivals.items())
     return f"it is on record in rack {rack}, but {others}"
@@ -461,7 +459,7 @@ def check_host(world: World, subnet: Subnet, host: str, job: Job) -> Obstacle | 
         return source
     if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack)):
         return obstacle
-    vcpus, ram = room(world, source, request.vm)
+    vcpus, ram = room.free(world, source, request.vm)
     if vcpus < request.vcpus or ram < request.ram_mb:
         return Obstacle("no-room", f"{host} has only {vcpus} vcpus and {ram} MiB free", "Choose another host.")
     return None
@@ -484,6 +482,7 @@ class Grant(NamedTuple):
     storage: str
     volume: str  # The id that the storage node has for it.
     shared: bool  # The volume is multi-attach.
+    project: str  # The new VM's.
 
 
 def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
@@ -497,6 +496,7 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
         return [Obstacle("subnet-unknown", f"No subnet {request.subnet} is known", "See `rollcall scopes`.", silent)]
     binder = "" if subnet.registrar in world.topology.map.retired else subnet.registrar
     found = [
+        _check_owner(request, owning := owners.of_volume(world, request.volume) if request.volume else []),
         check_address(world, subnet, request.ip, job) if request.ip else None,
         check_host(world, subnet, request.host, job) if request.host else None,
         storage := storage_node(world, job) if request.volume else "",
@@ -510,7 +510,8 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
         return obstacles
     subnet = subnet._replace(registrar=binder)
     if not request.volume:
-        return Grant(free, subnet, "", "", False)
+        return Grant(free, subnet, "", "", False, request.project)
     volume = verdicts.judge(world, "volumes", (request.volume,))
     row = volume.shown[0].row
-    return Grant(free, subnet, str(storage), row.volume, is_multiattach(row, volume.backup))
+    shared, project = is_multiattach(row, volume.backup), owners.project_for(request, owning)
+    return Grant(free, subnet, str(storage), row.volume, shared, project)

@@ -16,6 +16,7 @@ from rollcall.replica.facts.moves.state import Stay
 from rollcall.replica.facts.proofs import NO_PROOF
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.state import Ending
+from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import UNLISTED
 from rollcall.replica.rules.moves import destinations, flights, latecomers
@@ -278,7 +279,8 @@ def belongings(world: World, vm: str) -> dict[str, list[Key]]:
     had, claims, addresses = _devices(world, vm), world.claims, []
     for (port,) in had["ports"]:
         reported = claims.children_of("ips", port)
-        listed = [] if reported else world.backup.children("ips", port)
+        is_whole = reported and not any(unseen.hides_addresses(claim.row) for claim in claims.find("ports", (port,)))
+        listed = [] if is_whole else world.backup.children("ips", port)
         addresses += _keys(world, vm, "ips", reported + claims.held_for(port)) + [row[:2] for row in listed]
         addresses += [binding.row[:2] for binding in claims.bindings_to(port)]
     return had | {"ips": addresses, "vms": [(vm,)]}

@@ -60,7 +60,7 @@ def _unlisted_vms(world: World) -> list[str] | None:
         vms.append(world.claims.columns.row("vms", number)[0])
         if world.backup.find("vms", (vms[-1],)):
             return None
-    return vms
+    return None if any(pair.shared & {"MAC", "UUID"} for pair in world.lookalikes.pairs()) else vms
 
 
 def _apart(noun: str, listed: int, old: list[str], found: int, new: list[str]) -> str:

@@ -1,16 +1,20 @@
-"""One thing under several keys: an address in overlapping subnets, or a volume with a backend's id."""
+"""One thing under several keys: an address in overlapping subnets, a volume with a backend's id, or a made-up id."""
 
 from itertools import chain
 
 from rollcall.model.tables import Key, row_key
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.rules.addresses.spaces import Sample
+from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.verdicts.lookalikes import Pair
 from rollcall.replica.rules.world import World
 
 
 def locate(world: World, table: str, key: Key) -> Key:
     """The key that answers a question about this one. An address is not absent while another subnet's id has it."""
+    if table in ("vms", "ports") and world.state.backup.meets_made_up_ids and not world.claims.find(table, key):
+        return ((world.joins.vm if table == "vms" else world.joins.port)(key[0]),)
     subnet = world.topology.subnet(key[0]) if table == "ips" else None
     if not subnet:
         return world.claims.names.own(table, key)
@@ -41,6 +45,17 @@ def _among_neighbours(world: World, subnet: Subnet, key: Key) -> Key:
     states = {each.name: state_in(each.name) for each in near}
     doubted = (name for state in ("unknown", "reserved") for name in states if states[name] == state)
     return next(chain(doubted, filter(is_taken_in, states)), key[0]), ip
+
+
+def open_pairs(world: World) -> list[Pair]:
+    """Those that the operator can decide. What the backup puts on a host that has not answered may simply be there."""
+
+    def may_be_elsewhere(pair: Pair) -> bool:
+        rows = world.backup.find(pair.table, (pair.listed,))
+        is_seen = pair.table == "ports" and any(world.claims.find("vms", (row.vm,)) for row in rows)
+        return not is_seen and bool(absences.unheard_holders(world, pair.table, rows))
+
+    return sorted((pair for pair in world.lookalikes.pairs() if not may_be_elsewhere(pair)), key=lambda pair: pair[:3])
 
 
 def renamed_keys(world: World, table: str) -> list[Key]:

@@ -11,7 +11,7 @@ from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.proofs import Proof
 from rollcall.replica.facts.rows import cards
 from rollcall.replica.facts.rows.claim import Claim, last_mention
-from rollcall.replica.rules.addresses import service_ports, unplaced
+from rollcall.replica.rules.addresses import service_ports, unplaced, unseen
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.conflicts.troubles import Trouble, is_shared
 from rollcall.replica.rules.cover import absences
@@ -19,7 +19,7 @@ from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.cover import Windows, join
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.moves.latecomers import Leaving
-from rollcall.replica.rules.verdicts import unsure, whereabouts
+from rollcall.replica.rules.verdicts import lookalikes, unsure, whereabouts
 from rollcall.replica.rules.world import World
 
 
@@ -75,6 +75,8 @@ def judge(world: World, table: str, key: Key) -> Verdict:
     if hosts := unsure.hosts_hiding(world, table, key):
         because = f"no agent reports it, but {hosts[0]} cannot see all that its VM has"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
+    if pair := world.lookalikes.of(table, key, backup):
+        return Verdict("unknown", "unconfirmed", f"no agent reports it, but {lookalikes.describe(pair)}", shown, backup)
     if table == "ips":
         verdict = _unclaimed_address(world, key, rows, shown, backup)
     else:
@@ -253,6 +255,8 @@ def is_held(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow
         return gateway
     if absences.is_unreleased(world, key, rows, backup) or unplaced.is_unplaced(world, key, backup):
         return True
+    if unseen.is_kept(world, key, backup) or world.lookalikes.of("ips", key, backup):
+        return True
     asked = world, "ips", key, rows, backup
     return bool(unsure.hosts_hiding(world, "ips", key) or traces.holder(*asked) or traces.awaited(*asked))
 
@@ -286,6 +290,8 @@ def _unclaimed_address(
         why = "it is a gateway" if world.spaces.is_gateway(key) else "it has been in use and is not released"
         if unplaced.is_unplaced(world, key, backup):
             why = "its port still has it, on a network that its host cannot name"
+        elif unseen.is_still_kept(world, backup):
+            why = "the backup gives it to a port that is still there, and whose host cannot see its addresses"
         return Verdict("reserved", "", f"{because}, but {why}", shown, backup)
     return Verdict("absent", "", because, shown, backup)
 

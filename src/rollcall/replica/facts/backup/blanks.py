@@ -1,0 +1,57 @@
+"""A blank is no report. What a machine cannot know of a thing comes from the backup's row for it."""
+
+import numpy as np
+
+from rollcall.model.made_up import attribute
+from rollcall.model.tables import COLUMNS, Row
+from rollcall.replica.columns.column import Numbers
+from rollcall.replica.columns.hashing import BLANK
+from rollcall.replica.columns.tables import Columns, Rows
+from rollcall.replica.facts.rows.chains import Flags
+
+# Everything has these, so an empty one is not known. Elsewhere it is an answer, such as a port that has no VM.
+NEVER_EMPTY = {
+    "hosts": ("vcpus", "ram_mb"),
+    "vms": ("name", "project", "vcpus", "ram_mb"),
+    "ports": ("network", "mac"),
+    "volumes": ("size_gb", "project"),
+}
+
+
+def unseen(row: Row) -> list[str]:
+    """What the row's source says that it cannot see. A value that it gives for such a column only stands in."""
+    return attribute(row, "unseen").split()
+
+
+def lacking(table: str, row: Row) -> list[str]:
+    """The columns that the row does not report."""
+    said, blank = unseen(row), NEVER_EMPTY.get(table, ())
+    return [
+        name for name, cell in zip(COLUMNS[table], row, strict=False) if name in said or (name in blank and not cell)
+    ]
+
+
+def supplied(table: str, row: Row, backup: Row | None) -> dict[str, str]:
+    """Those of them for which the backup has a value, with that."""
+    old = dict(zip(COLUMNS[table], backup or (), strict=False))
+    return {name: old[name] for name in lacking(table, row) if old.get(name)} if backup else {}
+
+
+def completed(table: str, row: Row, backup: Row | None) -> Row:
+    found = supplied(table, row, backup)
+    return (*(found.get(name, cell) for name, cell in zip(COLUMNS[table], row, strict=False)), row[-1])
+
+
+def are_empty(side: Columns, table: str, column: str, rows: Rows) -> Flags:
+    return np.asarray(side.hashes(table, COLUMNS[table].index(column), rows) == np.uint64(BLANK))
+
+
+def each_lacking(side: Columns, table: str, rows: Numbers) -> dict[str, Flags]:
+    """`lacking` for many rows: by column, which of them lack it."""
+    texts, places = side.values(table, len(COLUMNS[table]), rows)
+    said, found = [unseen((text,)) if "unseen" in text else () for text in texts], {}
+    for column in COLUMNS[table]:
+        found[column] = np.array([column in each for each in said], np.bool_)[places]
+        if column in NEVER_EMPTY.get(table, ()):
+            found[column] |= are_empty(side, table, column, rows)
+    return found

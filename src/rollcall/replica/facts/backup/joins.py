@@ -1,0 +1,130 @@
+"""Which of the backup's ids stands for one that a source made up.
+
+Only what is certain is joined: a VM by its domain's UUID, a port by its VM and MAC, a volume by its path, and a subnet
+by its network and range, each if exactly one fits. The operator's word comes first. No report plays a part, so it does
+not matter which side came first, and a row gets the same ids whenever it is told.
+"""
+
+import ipaddress
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+
+from rollcall.model.ids import subnet_id
+from rollcall.model.made_up import CARD, ID_COLUMNS, attribute, card_id, digits, made_up_columns, renamed
+from rollcall.model.tables import COLUMNS, Row, unpack_attributes
+from rollcall.replica.columns.tables import Columns
+
+Matches = dict[str, dict[str, str]]  # By column and made-up id: the backup's id, or "" if it has none.
+_UUID_COLUMNS = re.compile(r"(vm|domain|libvirt)?[ _-]?uuid|reported_vm", re.IGNORECASE)
+_PATH_COLUMNS = re.compile(r"path|source", re.IGNORECASE)
+_HEX = re.compile("[0-9a-f]{32}")
+_ALL = slice(None)
+
+
+def domain_uuids(vm: Row) -> list[str]:
+    """What a row of the backup gives as its domain's UUID, in a column of its own."""
+    return [digits(text) for text in _cells(vm, _UUID_COLUMNS)]
+
+
+def is_uuid(text: str) -> bool:
+    return bool(_HEX.fullmatch(digits(text)))
+
+
+def _cells(row: Row, headers: re.Pattern[str]) -> list[str]:
+    return [text for name, text in unpack_attributes(row[-1]).items() if headers.fullmatch(name)]
+
+
+def _unique(pairs: Iterable[tuple[str, str]]) -> dict[str, str]:
+    """By key, the one id that has it, or "" if several do."""
+    found: dict[str, str] = {}
+    for key, id in pairs:
+        if found.setdefault(key, id) != id:
+            found[key] = ""
+    return found
+
+
+class Joins:
+    """For one backup and one set of the operator's matches. Each index is built when a row first needs it."""
+
+    def __init__(self, backup: Columns, matches: Matches) -> None:
+        self.backup, self._matches = backup, matches
+        self._ids: dict[str, set[str]] = {}
+
+    def has(self, column: str, id: str) -> bool:
+        """Whether the backup has a VM, port, volume or subnet with this id."""
+        if column not in self._ids:
+            self._ids[column] = set(self.backup.values(f"{column}s", 0)[0])
+        return id in self._ids[column]
+
+    def is_matched(self, column: str, key: str) -> bool:
+        """Whether the operator has had the last word on it."""
+        id = self._matches.get(column, {}).get(key)
+        return id is not None and (not id or self.has(column, id))
+
+    def vm(self, id: str) -> str:
+        return self._joined("vm", id, id) or self._by_uuid.get(digits(id)) or id
+
+    def port(self, id: str, card: str = "") -> str:
+        vm, _, mac = (card := card or id).rpartition("-")
+        return self._joined("port", id, card) or self._by_card.get(f"{self.vm(vm)}-{mac}") or id
+
+    def volume(self, id: str) -> str:
+        return self._joined("volume", id, id) or self._by_path.get(id) or id
+
+    def subnet(self, id: str, ip: str) -> str:
+        if self.has("subnet", id) or id not in self._ranges:
+            return id
+        address = ipaddress.ip_address(ip)
+        found = {name for cidr, name in self._ranges[id] if address in cidr}
+        return found.pop() if len(found) == 1 else id
+
+    def _joined(self, column: str, id: str, key: str) -> str:
+        """By the operator's word, or because the id was right after all. Empty if neither."""
+        if self._matches and self.is_matched(column, key):
+            return self._matches[column][key] or id
+        return id if self.has(column, id) else ""
+
+    def row(self, table: str, row: Row) -> Row:
+        """An agent's row, under the backup's ids."""
+        places, ids = ID_COLUMNS.get(table, {}), {}
+        for column in made_up_columns(row):
+            if column in places and (id := row[places[column]]) and (joined := self._id(column, id, row)) != id:
+                ids[column] = joined
+        return renamed(table, row, ids) if ids else row
+
+    def _id(self, column: str, id: str, row: Row) -> str:
+        if column == "port":
+            return self.port(id, attribute(row, CARD))
+        if column == "subnet":
+            return self.subnet(id, row[COLUMNS["ips"].index("ip")])
+        return self.vm(id) if column == "vm" else self.volume(id)
+
+    @cached_property
+    def _by_uuid(self) -> dict[str, str]:
+        def pairs() -> Iterator[tuple[str, str]]:
+            for row in self.backup.rows("vms", _ALL):
+                uuids = domain_uuids(row) or [digits(row[0])] * is_uuid(row[0])
+                yield from ((uuid, row[0]) for uuid in uuids)
+
+        return _unique(pairs())
+
+    @cached_property
+    def _by_card(self) -> dict[str, str]:
+        ports = self.backup.rows("ports", _ALL, len(COLUMNS["ports"]))
+        return _unique((card_id(vm, mac), port) for port, _, vm, _, mac in ports if vm and mac)
+
+    @cached_property
+    def _by_path(self) -> dict[str, str]:
+        rows = (row for table in ("volumes", "attachments") for row in self.backup.rows(table, _ALL))
+        return _unique((path, row[0]) for row in rows for path in _cells(row, _PATH_COLUMNS))
+
+    @cached_property
+    def _ranges(self) -> dict[str, list[tuple[ipaddress.IPv4Network | ipaddress.IPv6Network, str]]]:
+        """By the id that a hypervisor gives all of a network's addresses of one IP version."""
+        found = defaultdict(list)
+        for name, network, cidr, *_ in self.backup.rows("subnets", _ALL):
+            if network and cidr:
+                found[subnet_id(network, cidr)].append((ipaddress.ip_network(cidr), name))
+        return dict(found)

@@ -1,0 +1,72 @@
+"""How much of a hypervisor is free. A size that its agent cannot see, its own or a VM's, comes from the backup."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from rollcall.model.rows import HostRow
+from rollcall.model.tables import COLUMNS
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.hashing import BLANK
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup import blanks
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import Source
+
+SIZES = ("vcpus", "ram_mb")
+
+
+class _Sizeless:
+    def __init__(self) -> None:
+        self.by_source, self._seen = defaultdict[int, list[int]](list), 0
+
+    def follow(self, facts: Facts) -> None:
+        claims, first = facts.claims, self._seen
+        if first < (length := claims.length("vms")):
+            cells = (claims.columns.hashes("vms", COLUMNS["vms"].index(size), slice(first, None)) for size in SIZES)
+            rows = first + np.flatnonzero(np.any([each == np.uint64(BLANK) for each in cells], axis=0))
+            for source, row in zip(view(claims.source["vms"])[rows].tolist(), rows.tolist(), strict=True):
+                self.by_source[source].append(row)
+            self._seen = length
+
+
+_sizeless = WeakKeyDictionary[Columns, _Sizeless]()
+
+
+def capacity(facts: Facts, row: HostRow) -> list[str]:
+    """For each size, empty if nothing gives it. A roster may, if the backup does not."""
+    known = facts.state.map
+    listed = known.backup_hosts.get(row.host), known.roster_hosts.get(row.host)
+    given = blanks.supplied("hosts", row, listed[1]) | blanks.supplied("hosts", row, listed[0])
+    return [given.get(size) or getattr(row, size) for size in SIZES]
+
+
+def sizeless(facts: Facts) -> Mapping[int, list[int]]:
+    """By source, the rows of VMs that lack a size. Some may have ended."""
+    if (found := _sizeless.get(facts.claims.columns)) is None:
+        found = _sizeless[facts.claims.columns] = _Sizeless()
+    found.follow(facts)
+    return found.by_source
+
+
+def _used_by_the_backups_word(facts: Facts, source: Source) -> list[dict[str, str]]:
+    rows = facts.claims.at("vms", numbers) if (numbers := sizeless(facts).get(source.id)) else ()
+    current = (claim.row for claim in rows if not claim.ending)
+    return [blanks.supplied("vms", vm, next(iter(facts.backup.find("vms", vm[:1])), None)) for vm in current]
+
+
+def free(facts: Facts, source: Source, vm: str = "") -> tuple[int, int]:
+    """Free vcpus and RAM, less open reservations but that for `vm`."""
+    row = facts.state.map.reported_hosts.get(source.id)
+    if not row or row.kind != "hypervisor":
+        return 0, 0
+    _, *reported = facts.state.map.usage.get(source.id, (0, 0, 0))
+    promised = [request for request in facts.reserved.hosts.get(source.host, {}).values() if request.vm != vm]
+    listed = _used_by_the_backups_word(facts, source)
+    vcpus, ram = (
+        int(has or 0) - used - sum(int(each.get(size, 0)) for each in listed) - sum(getattr(r, size) for r in promised)
+        for size, has, used in zip(SIZES, capacity(facts, row), reported, strict=True)
+    )
+    return vcpus, ram

@@ -1,0 +1,238 @@
+"""What the backup has and nobody reports, but which a reported thing may be under an id that its source made up.
+
+A likeness joins nothing. It keeps the backup's VM or port unknown, with all that it has, until the operator says
+whether the two are one.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from math import inf
+from typing import NamedTuple
+
+import numpy as np
+
+from rollcall.model.ids import UUID
+from rollcall.model.made_up import CARD, ID_COLUMNS, attribute, digits, made_up_columns
+from rollcall.model.rows import PortRow, VmRow
+from rollcall.model.tables import Key, Row
+from rollcall.replica.columns.column import Hashes, view
+from rollcall.replica.columns.hashing import hash_keys, hash_texts
+from rollcall.replica.columns.index import Index
+from rollcall.replica.facts.backup.joins import Joins, domain_uuids, is_uuid
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.rows import renaming
+from rollcall.replica.facts.rows.chains import under
+from rollcall.replica.facts.rows.reported import FORGOTTEN
+
+TABLES = {"vms": "vm", "ports": "port"}
+_MAY_LIVE_ON = ("", "migrated")  # How a row ends if its VM or card need not be gone.
+_ALL = slice(None)
+
+
+class Pair(NamedTuple):
+    table: str
+    listed: str  # The backup's id.
+    reported: str
+    shared: frozenset[str]  # What they have in common. Empty if the backup has nothing to tell its VM by.
+
+
+class _Sign(NamedTuple):
+    """A reported row that shares something with the backup's."""
+
+    reported: str
+    shared: str
+    table: str
+    number: int
+
+
+class _Traits:
+    """The backup's VMs and ports, by what a machine might know them by."""
+
+    def __init__(self, joins: Joins) -> None:
+        self._backup = joins.backup
+        found = [((kind, text), row[0]) for row in self._backup.rows("vms", _ALL) for kind, text in _of_listed_vm(row)]
+        found += [(("MAC", digits(mac)), port) for port, _, _, _, mac, _ in self._backup.rows("ports", _ALL) if mac]
+        self._index, self._ids = Index.of(hash_keys([trait for trait, _ in found])), [id for _, id in found]
+
+    def having(self, kind: str, text: str) -> set[str]:
+        return {self._ids[at] for at in self._index.find(hash_texts((kind, text)))} if text else set()
+
+    @cached_property
+    def faceless(self) -> dict[str, None]:
+        """VMs with neither a UUID nor a MAC. Any guest that is joined to nothing may be one of them."""
+        with_mac = {vm for _, _, vm, _, mac, _ in self._backup.rows("ports", _ALL) if mac}
+        rows = (row for row in self._backup.rows("vms", _ALL) if row[0] not in with_mac)
+        return dict.fromkeys(sorted(row[0] for row in rows if not (is_uuid(row[0]) or domain_uuids(row))))
+
+
+def _of_listed_vm(row: Row) -> set[Key]:
+    names = {("name", text) for text in (row[0], VmRow._make(row).name, attribute(row, "domain")) if text}
+    mentioned = {("mention", digits(text)) for text in re.findall(UUID, row[-1].lower())}
+    return names | mentioned | ({("UUID", digits(row[0]))} if is_uuid(row[0]) else set())
+
+
+class Lookalikes:
+    """It finds each row's likenesses once. Whether they still count is asked afresh, so replicas agree."""
+
+    def __init__(self, facts: Facts) -> None:
+        self._state, self._claims, self._backup = facts.state, facts.claims, facts.backup
+        self._joins = facts.joins
+        self._traits: _Traits | None = None
+        self._start()
+
+    def _start(self) -> None:
+        self._numbering, self._seen = self._claims.numbering, dict.fromkeys(TABLES, 0)
+        self._signs: dict[str, dict[str, list[_Sign]]] = {table: defaultdict(list) for table in TABLES}
+        self._unjoined_vms: dict[str, None] = {}
+        self._doubted: tuple[object, dict[str, Hashes], set[str]] | None = None
+
+    def follow(self, joins: Joins) -> "Lookalikes":
+        """Call before each question."""
+        if joins is not self._joins or self._numbering != self._claims.numbering:
+            self._traits = self._traits if joins.backup is self._joins.backup else None
+            self._joins = joins
+            self._start()
+        for table in TABLES if self._state.backup.meets_made_up_ids and joins.backup.layout else ():
+            if (first := self._seen[table]) < (length := self._claims.length(table)):
+                self._seen[table], numbers = length, renaming.marked(self._claims, table, first)
+                for number, row in zip(numbers.tolist(), self._claims.columns.rows(table, numbers), strict=True):
+                    if self._is_unjoined(table, row, TABLES[table]):
+                        (self._take_vm if table == "vms" else self._take_port)(number, row)
+        return self
+
+    def _is_unjoined(self, table: str, row: Row, column: str) -> bool:
+        id = row[ID_COLUMNS[table][column]]
+        if self._joins.has(column, id) or column not in made_up_columns(row):
+            return False
+        return not self._joins.is_matched(column, (column == "port" and attribute(row, CARD)) or id)
+
+    def _known(self) -> _Traits:
+        self._traits = self._traits or _Traits(self._joins)
+        return self._traits
+
+    def _take_vm(self, number: int, row: Row) -> None:
+        self._unjoined_vms[vm := row[0]] = None
+        traits = [("name", attribute(row, "domain") or VmRow._make(row).name), ("mention", digits(vm))]
+        traits += [("UUID", digits(uuid)) for uuid in (vm, *attribute(row, "other_uuids").split())]
+        for kind, text in traits:
+            for listed in self._known().having(kind, text):
+                self._note_vm(listed, _Sign(vm, "name" if kind == "name" else "UUID", "vms", number))
+
+    def _note_vm(self, listed: str, sign: _Sign) -> None:
+        """One whose domain the backup names is no other domain."""
+        uuids = [uuid for row in self._backup.find("vms", (listed,)) for uuid in domain_uuids(row)]
+        if not uuids or digits(sign.reported) in uuids:
+            self._signs["vms"][listed].append(sign)
+
+    def _take_port(self, number: int, row: Row) -> None:
+        card, signs = PortRow._make(row), self._signs["ports"]
+        for id in self._known().having("MAC", digits(card.mac)):
+            for listed in self._backup.find("ports", (id,)):
+                signs[id].append(_Sign(card.port, "MAC", "ports", number))
+                if card.network and card.network == listed.network:
+                    signs[id].append(_Sign(card.port, "network", "ports", number))
+                if listed.vm and self._is_unjoined("ports", row, "vm"):
+                    self._note_vm(listed.vm, _Sign(card.vm, "MAC", "ports", number))
+        for listed in self._backup.children("ports", card.vm) if card.vm else ():  # libvirt may have made up its MAC.
+            if not (card.network and listed.network) or card.network == listed.network:
+                signs[listed.port].append(_Sign(card.port, "VM", "ports", number))
+
+    def _is_there(self, table: str, id: str) -> bool:
+        rows = self._claims.find(table, (id,))
+        last = max(rows, key=lambda claim: claim.ending.log_index if claim.ending else inf, default=None)
+        return last is not None and (not last.ending or last.ending.why in _MAY_LIVE_ON)
+
+    def _pairs_of(self, table: str, listed: str) -> Iterator[Pair]:
+        signs = self._signs[table].get(listed, ())
+        is_faceless = table == "vms" and self._unjoined_vms and listed in self._known().faceless
+        if not (signs or is_faceless) or self._claims.find(table, (listed,)):
+            return
+        shared = defaultdict(set)
+        for sign in signs:
+            if self._claims.status[sign.table][sign.number] != FORGOTTEN:
+                shared[sign.reported].add(sign.shared)
+        there = sorted(reported for reported in shared if self._is_there(table, reported))
+        yield from (Pair(table, listed, reported, frozenset(shared[reported])) for reported in there)
+        if is_faceless and not there and (any_vm := next(self.unjoined_vms(), "")):
+            yield Pair(table, listed, any_vm, frozenset())
+
+    def unjoined_vms(self) -> Iterator[str]:
+        return (vm for vm in self._unjoined_vms if self._is_there("vms", vm))
+
+    def of(self, table: str, key: Key, backup: Sequence[Row]) -> Pair | None:
+        """For a resource that nobody reports: the pair that it, or what it belongs to, is in."""
+        if not (backup and (self._unjoined_vms or self._signs["ports"])):
+            return None
+        if table in TABLES and (pair := next(self._pairs_of(table, key[0]), None)):
+            return pair
+        column = {"ports": "vm", "attachments": "vm", "ips": "port"}.get(table)
+        parents = sorted({row[ID_COLUMNS[table][column]] for row in backup}) if column else ()
+        found = (self.of(f"{column}s", (id,), self._backup.find(f"{column}s", (id,))) for id in parents)
+        return next(filter(None, found), None)
+
+    def pairs(self) -> Iterator[Pair]:
+        """A port's are left out while its VM's are open."""
+        faceless = self._known().faceless if next(self.unjoined_vms(), "") else {}
+        for vm in self._signs["vms"].keys() | faceless.keys():
+            yield from self._pairs_of("vms", vm)
+        for port in list(self._signs["ports"]):
+            for pair in self._pairs_of("ports", port):
+                if not any(next(self._pairs_of("vms", row.vm), None) for row in self._backup.find("ports", (port,))):
+                    yield pair
+
+    def keys(self, table: str) -> Hashes:
+        """Of every resource for which `of` finds a pair."""
+        return self._all_doubted()[0].get(table, np.zeros(0, np.uint64))
+
+    def subnets(self) -> set[str]:
+        """Those in which it does for an address."""
+        return self._all_doubted()[1]
+
+    def _all_doubted(self) -> tuple[dict[str, Hashes], set[str]]:
+        basis = self._state.fleet.changed_index, self._claims.notes.sweeps, self._state.operator.written_off
+        listed = self._backup
+        if not self._doubted or self._doubted[0] != basis:
+            ids: dict[str, set[Key]] = {table: set() for table in TABLES}
+            for pair in self.pairs():
+                ids[pair.table].add((pair.listed,))
+            vms, ports = (hash_keys(list(ids[table])) for table in TABLES)
+            ports = np.append(ports, view(listed.columns.keys["ports"])[under(listed.by_parent("ports"), vms).rows])
+            addresses = under(listed.by_parent("ips"), ports).rows
+            attachments = listed.columns.hashes("attachments", (0, 1), under(listed.by_parent("attachments"), vms).rows)
+            ips = view(listed.columns.keys["ips"])[addresses]
+            keys = {"vms": vms, "ports": ports, "ips": ips, "attachments": attachments}
+            self._doubted = basis, keys, set(listed.columns.values("ips", 0, addresses)[0])
+        return self._doubted[1:]
+
+
+def one_to_one(pairs: list[Pair]) -> list[Pair]:
+    """Those in which each side has more in common with the other than with anything else that is left."""
+    found: list[Pair] = []
+    while clear := _clear(pairs):
+        found += clear
+        taken = {side for pair in clear for side in _sides(pair)}
+        pairs = [pair for pair in pairs if taken.isdisjoint(_sides(pair))]
+    return found
+
+
+def _clear(pairs: list[Pair]) -> list[Pair]:
+    best: dict[tuple[str, bool, str], Counter[int]] = defaultdict(Counter)
+    for pair in pairs:
+        for side in _sides(pair):
+            best[side][len(pair.shared)] += 1
+
+    def is_best(pair: Pair) -> bool:
+        return all(max(best[side].items()) == (len(pair.shared), 1) for side in _sides(pair))
+
+    return [pair for pair in pairs if pair.shared and is_best(pair)]
+
+
+def _sides(pair: Pair) -> list[tuple[str, bool, str]]:
+    return [(pair.table, True, pair.listed), (pair.table, False, pair.reported)]
+
+
+def describe(pair: Pair) -> str:
+    why = f"they share their {' and '.join(sorted(pair.shared))}" if pair.shared else "it has no UUID or MAC to go by"
+    return f"{TABLES[pair.table]} {pair.listed} of the backup may be the one reported as {pair.reported}: {why}"

@@ -1,0 +1,146 @@
+"""An id that a source made up is joined to the backup's, or else whatever it might be is held."""
+
+from random import Random
+
+import pytest
+
+from rollcall.model import blocks
+from rollcall.model.made_up import all_as_reported
+from rollcall.model.protocol.agent import Passage
+from rollcall.model.tables import make_row
+from rollcall.replica.facts.rows import renaming
+from rollcall.replica.queries import diff
+from rollcall.replica.queries.queue import queue
+from rollcall.replica.queries.scopes import Scopes
+from tests.ledger.desk import host_row, rows
+from tests.ledger.plain import HOSTS, SUBNET, cloud, fields, guest, listed, load, mac, refusal, states, uuid
+from tests.machines.samples import some_uuid
+from tests.sim.truth import merged
+
+either_first = pytest.mark.parametrize("backup_first", [True, False])
+
+
+def is_complete(desk):
+    return Scopes(desk.world).get("cloud").state == "complete"
+
+
+@either_first
+@pytest.mark.parametrize("interface", ["", some_uuid("interface")])
+@pytest.mark.parametrize(
+    ("id", "more"),
+    [
+        (uuid(1), {}),
+        (uuid(1).upper().replace("-", ""), {}),
+        ("101", {"UUID": uuid(1)}),
+        (uuid(9), {"vm_uuid": uuid(1)}),
+    ],
+)
+def test_one_guest_is_one_vm_and_one_port_under_the_backups_ids(backup_first, interface, id, more):
+    desk = cloud(listed(1, id, **more), backup_first, a=guest(1, "a", pinned=True, interface=interface))
+    for _ in range(2):
+        assert (states(desk, "vm"), states(desk, "port")) == ({id: "live"}, {"port-1": "live"})
+        assert (fields(desk, "port", "port-1")["vm"], fields(desk, "ip", "10.0.0.1", SUBNET)["port"]) == (id, "port-1")
+        assert (desk.read("vm", uuid(1)), fields(desk, "vm", uuid(1))["vm"]) == ("live", id)
+        assert (is_complete(desk), queue(desk.world), diff.diff(desk.world, "", 10).differences) == (True, [], [])
+        desk.restart()
+    assert refusal(desk, vm=uuid(1), host="b") == "vm-exists"
+
+
+@either_first
+def test_an_address_is_filed_under_the_backups_subnet_and_agrees_with_a_binding_to_the_backups_port(backup_first):
+    subnet = {"subnet": "net-7", "network": "front", "cidr": "10.0.0.0/24", "registrar": "sw"}
+    address = {"subnet": "net-7", "ip": "10.0.0.1", "port": "port-1"}
+    places = rows(hosts=[host_row(name) for name in HOSTS], subnets=[subnet])
+    held = {"a": guest(1, "a", pinned=True), "sw": rows(subnets=[subnet], ips=[address | {"host": "sw"}])}
+    desk = cloud(listed(1) | rows(ips=[address]), backup_first, places, **held)
+    assert (states(desk, "ip", subnet="net-7"), states(desk, "ip", subnet=SUBNET)) == ({"10.0.0.1": "live"}, {})
+    assert is_complete(desk)
+
+
+def test_a_mac_is_compared_however_it_is_spelled():
+    desk = cloud(listed(171, port={"mac": "52-54-00-00-00-AB"}), a=guest(171, "a"))
+    assert states(desk, "port") == {"port-171": "live"}
+
+
+def test_another_backup_gives_other_ids_and_the_agent_is_always_told_its_own():
+    held = guest(1, "a", pinned=True)
+    desk = cloud(listed(1, "101", uuid=uuid(1)), a=held)
+    own = held["ports"][0][0]
+    for name, backup, vm, port in (("c", listed(1, "7", uuid=uuid(1)), "7", "port-1"), ("d", {}, uuid(1), own)):
+        recalled = blocks.decode(renaming.as_agent_has_them(desk.world, desk.source("a")))
+        assert recalled == held | rows(hosts=[host_row("a")])
+        load(desk, backup, name=name)
+        desk.roll_call()
+        assert (states(desk, "vm"), states(desk, "port")) == ({vm: "live"}, {port: "live"})
+    desk.report("a", removed=held, why="deleted", made_up=True)
+    desk.roll_call()
+    assert states(desk, "vm") == {uuid(1): "absent"}
+
+
+def test_a_flight_that_began_before_the_join_stays_open_until_it_arrives():
+    desk = cloud({}, a=guest(1, "a"))
+    left = Passage("vms", uuid(1), "running", None, "migrated", version=1)
+    desk.report("a", removed=guest(1, "a"), why="migrated", passages=[left], made_up=True)
+    load(desk, listed(1, "101", uuid=uuid(1)), name="c")
+    desk.roll_call()
+    assert [desk.read(*name) for name in (("vm", "101"), ("port", "port-1"))] == ["unknown moving"] * 2
+    desk.report("b", guest(1, "b"), passages=[Passage("vms", uuid(1), None, "running", version=1)], made_up=True)
+    desk.report("b", removed=guest(1, "b"), why="deleted", made_up=True)
+    desk.roll_call()
+    assert (states(desk, "vm"), is_complete(desk)) == ({"101": "absent"}, True)
+
+
+LIKENESSES = {
+    "its MAC": (listed(1, "101"), {}),
+    "its domain's name": (listed(1, "101", {"mac": mac(99)}, name="i-1"), {}),
+    "a UUID in its XML": (listed(1, uuid(9), {"mac": ""}), {"metadata": f"<s xmlns='urn:s' id='{uuid(9)}'/>"}),
+    "a card with no MAC on record": (listed(1, port={"mac": ""}), {}),
+    "a card whose MAC libvirt made up": (listed(1, port={"mac": mac(99)}), {}),
+}
+
+
+def test_a_vm_that_may_be_running_under_another_id_keeps_its_volume():
+    backup = merged(listed(1, "101"), rows(attachments=[{"volume": "data", "vm": "101"}]))
+    desk = cloud(backup, a=guest(1, "a"), st=rows(volumes=[{"volume": "data", "host": "st"}]))
+    assert (states(desk, "attachment"), refusal(desk, volume="data")) == ({"101": "unknown"}, "volume-taken")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_it_reads_as_if_the_machines_knew_the_backups_ids_whenever_that_comes(seed):
+    """Two stores hear one story. One is told the true ids. The other loses its backup and gets it again meanwhile."""
+    random, numbers = Random(seed), range(1, 7)
+    backup = merged(*(listed(n, f"vm-{n}", uuid=uuid(n)) for n in numbers))
+    where = {n: {"a"} for n in numbers}
+    true = {uuid(n): f"vm-{n}" for n in numbers} | {guest(n, "a")["ports"][0][0]: f"port-{n}" for n in numbers}
+
+    def known(tables):
+        return {
+            table: [(*(true.get(c, c) for c in row[:-1]), row[-1]) for row in each] for table, each in tables.items()
+        }
+
+    held = merged(*(guest(n, "a", pinned=n % 2) for n in numbers))
+    plain, told = cloud(backup, a=held), cloud(backup, a=known(held))
+    for step in range(25):
+        n, host, why = random.choice(numbers), random.choice(HOSTS), random.choice(["migrated", "deleted", ""])
+        own, leaves = guest(n, host, pinned=n % 2), host in where[n]
+        where[n] ^= {host}
+        for desk, tables, id in ((plain, own, uuid(n)), (told, known(own), f"vm-{n}")):
+            passage = Passage("vms", id, *(["running", None, why] if leaves else [None, "running"]), version=step + 1)
+            change = {"removed": tables, "why": why} if leaves else {"added": tables}
+            desk.report(host, **change, passages=[passage], made_up=desk is plain)
+            if step % 3 == 0:
+                desk.roll_call()
+        if step == 8:
+            load(plain, name="empty")
+        if step == 16:
+            load(plain, backup, name="again")
+            load(told, backup, name="again")
+            plain.restart() if seed % 2 else None
+        for kind in ("vm", "port", "ip") if step >= 16 else ():
+            assert states(plain, kind) == states(told, kind)
+            assert all(fields(plain, "vm", f"vm-{n}")["host"] == fields(told, "vm", f"vm-{n}")["host"] for n in numbers)
+
+
+def test_an_attribute_that_only_looks_like_the_stores_note_is_left_alone():
+    row = make_row("vms", {"vm": "v", "reported_vm": "other"})
+    assert all_as_reported({"vms": [row]}) == {"vms": [row]}
