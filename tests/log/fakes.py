@@ -242,6 +242,7 @@ def _torn(synced, written, random):
 
 class LogMachine:
     """Does what `replica.log.process` does. `machines` is the shared list of all replicas, this one among them.
+    `size` is how many the cluster began with.
 
     `new_store(machine)` is called at each start, and returns an object with `receive(message)`. It answers through
     `from_store`, beginning with `Subscribe`, and writes its snapshots with `folder.put`.
@@ -252,24 +253,27 @@ class LogMachine:
         self.network, self.clock, self.random = network, network.clock, network.random
         self.tuning, self.new_store = tuning, new_store
         self.folder = FakeFolder()
-        storage.create(self.folder, number, size, "simulated")
+        self.outside = FakeFolder()  # As the credentials' folder.
+        if number < size:
+            storage.create(self.folder, number, size, "simulated")
         self.node = self.store = None
         self.disk_seconds = 0.003
         self.paused_until, self._held = 0.0, deque()
 
     def start(self):
-        self.storage = storage.Storage(self.folder, self.number, self.size, self.tuning)
+        self.storage = storage.Storage(self.folder, self.number, self.size, self.tuning, self.outside)
         self._boot()
 
     def kill(self, power_loss=False, reset=True):
         """With `reset`, peers see its connections close."""
-        self.folder.fuse = self.random.randrange(6)
+        self.folder.fuse = self.outside.fuse = self.random.randrange(6)
         with suppress(PowerCut, OSError, Damaged):
             while self._jobs:
                 self.storage.perform(self._jobs)
-        self.folder.fuse = None
+        self.folder.fuse = self.outside.fuse = None
         if power_loss:
             self.folder.lose_power(self.random)
+            self.outside.lose_power(self.random)
         self.node = self.store = None
         self.paused_until, self._held = 0.0, deque()
         for other in self.machines if reset else ():
@@ -278,6 +282,9 @@ class LogMachine:
 
     def from_store(self, message):
         self._later(0, self.node.from_store, message)
+
+    def from_client(self, client, message):
+        self._later(0, self.node.from_client, client, message)
 
     def from_peer(self, envelope):
         if self.node:

@@ -136,6 +136,9 @@ class Cluster:
     def up(self):
         return [machine for machine in self.machines if machine.node]
 
+    def members(self):
+        return self.machines
+
     def leader(self):
         leaders = [machine for machine in self.up() if machine.node.raft.leading]
         return max(leaders, key=lambda machine: machine.node.member.term, default=None)
@@ -198,11 +201,11 @@ class Cluster:
 class Chaos:
     """Stays within the fault model: a minority of disks is bad at once, and at most one of them silently so."""
 
-    sizes = (1, 3, 3, 3, 5, 5)
+    sizes, cluster_type, rounds = (1, 3, 3, 3, 5, 5), Cluster, 25
 
     def __init__(self, seed):
         random = Random(f"shape {seed}")
-        self.cluster = Cluster(random.choice(self.sizes), seed, random.choice([5, 30, 10**9]))
+        self.cluster = self.cluster_type(random.choice(self.sizes), seed, random.choice([5, 30, 10**9]))
         self.random, self.clock, self.network = self.cluster.random, self.cluster.clock, self.cluster.network
         self.copies = {machine.number: [machine.folder.copy()] for machine in self.cluster.machines}
         self.gap = random.choice([0.15, 0.5, 1.2])
@@ -215,7 +218,7 @@ class Chaos:
 
     def run(self):
         self.load()
-        for _ in range(25):
+        for _ in range(self.rounds):
             self.clock.run(self.random.expovariate(1 / self.gap))
             self.random.choice(self.faults)()
         self.calm = True
@@ -241,30 +244,38 @@ class Chaos:
         self.clock.run(5)  # Late messages and pauses end.
         if not self.clock.run(15, cluster.serving):
             self.override_if_due()
-        if not cluster.commit(self.random.choice(cluster.machines), 5):
+        self.finish()
+
+    def finish(self):
+        cluster = self.cluster
+        if not cluster.commit(self.random.choice(cluster.members()), 5):
             raise Violation("nothing commits although the faults have stopped")
-        for machine in cluster.machines:
+        for machine in cluster.members():
             machine.store.answered = 0
             machine.store.read()
-        stores = [machine.store for machine in cluster.machines]
+        stores = [machine.store for machine in cluster.members()]
         if not self.clock.run(5, lambda: all(s.index == len(cluster.entries) and s.answered for s in stores)):
             raise Violation("a store lags, or cannot read, although the faults have stopped")
 
-    def override_if_due(self):
-        """Only a cluster where nobody stayed up, and too few disks are left for a cold start, may need an operator."""
+    def may_need_an_override(self):
+        """The voters, if nobody stayed up and too few disks are left for a cold start. Only that needs an operator."""
         cluster = self.cluster
         standings = [machine.node.member.standing for machine in cluster.machines]
         due = Standing.CURRENT not in standings and standings.count(Standing.EMPTY) == cluster.size // 2 > 0
-        if not due or not all(OVERRIDE in machine.store.status.waiting_for for machine in cluster.machines):
+        return cluster.machines if due else []
+
+    def override_if_due(self):
+        cluster, voters = self.cluster, self.may_need_an_override()
+        if not voters or not all(OVERRIDE in machine.store.status.waiting_for for machine in voters):
             raise Violation(f"no recovery: {[machine.store.status for machine in cluster.machines]}")
         cluster.counts["overrides"] += 1
-        self.random.choice(cluster.machines).node.override()
+        self.random.choice(voters).node.override()
         if not self.clock.run(15, cluster.serving):
             raise Violation("the override did nothing")
 
     def anyone(self):
         leader = self.cluster.leader()
-        return leader if leader and self.random.random() < 0.3 else self.random.choice(self.cluster.machines)
+        return leader if leader and self.random.random() < 0.3 else self.random.choice(self.cluster.members())
 
     def kill(self, machine=None, power_loss=None):
         machine = machine or self.anyone()
@@ -284,31 +295,38 @@ class Chaos:
         if machine.node or self.calm:
             return
         how = self.random.choice(["kept", "kept", "old", "old", "empty", "corrupt"])
-        others = [way for number, way in self.cluster.bad.items() if number != machine.number]
-        allowed = len(others) < self.cluster.size // 2 and (how == "empty" or set(others) <= {"empty"})
-        if how != "kept" and allowed:
-            self.cluster.bad[machine.number] = how
-            self.cluster.counts[how] += 1
-            if how == "corrupt":
-                machine.folder.flip_a_bit(self.random)
-            else:
-                machine.folder = (
-                    self.random.choice(self.copies[machine.number]).copy() if how == "old" else FakeFolder()
-                )
+        if how != "kept" and self.may_spoil(machine, how):
+            self.spoil(machine, how)
         machine.start()
+
+    def may_spoil(self, machine, how):
+        return self._is_within_the_promise(set(range(self.cluster.size)) - {machine.number}, how)
+
+    def _is_within_the_promise(self, other_voters, how):
+        others = [way for number, way in self.cluster.bad.items() if number in other_voters]
+        return len(others) < len(other_voters) // 2 and (how == "empty" or set(others) <= {"empty"})
+
+    def spoil(self, machine, how):
+        self.cluster.bad[machine.number] = how
+        self.cluster.counts[how] += 1
+        if how == "corrupt":
+            machine.folder.flip_a_bit(self.random)
+        else:
+            machine.folder = self.random.choice(self.copies[machine.number]).copy() if how == "old" else FakeFolder()
 
     def copy_disk(self):
         machine = self.anyone()
         self.copies[machine.number].append(machine.folder.copy())
 
     def isolate(self):
-        self.network.isolate(self.anyone().number, range(self.cluster.size))
+        self.network.isolate(self.anyone().number, range(len(self.cluster.machines)))
 
     def outrun(self):
         """Lets a bare majority get ahead, then takes its leader and one more away."""
         if (leader := self.cluster.leader()) and self.cluster.size > 1:
-            others = self.random.sample([m for m in self.cluster.machines if m is not leader], self.cluster.size - 1)
-            self.network.cut = {(leader.number, other.number) for other in others[: self.cluster.size // 2]}
+            others = [machine for machine in self.cluster.members() if machine is not leader]
+            others = self.random.sample(others, len(others))
+            self.network.cut = {(leader.number, other.number) for other in others[: len(others) // 2]}
             self.cluster.commit(leader, 0.1)
             self.kill(leader)
             self.kill(others[-1])

@@ -165,7 +165,7 @@ def test_a_newer_format_and_another_replicas_disk_are_refused_untouched(folder, 
     with pytest.raises(BadInput, match="belongs to replica 0 of 3"):
         Storage(folder, 1, 3, SMALL).open()
     monkeypatch.setattr(frames, "VERSION", 0)
-    with pytest.raises(BadInput, match="has format 1"):
+    with pytest.raises(BadInput, match="has format 2"):
         reopen(folder)
     assert folder.names() == names
 

@@ -1,4 +1,4 @@
-"""Documents that only the operator's key can make: generations, approvals and revocations."""
+"""Documents that only the operator's key can make: generations, approvals, revocations and changes of members."""
 
 import re
 from typing import Annotated, Literal, TypeVar
@@ -8,6 +8,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from rollcall.model.errors import BadInput, Forbidden
+from rollcall.model.replicas import Addresses
 from rollcall.model.tables import Tables
 
 MAX_GENERATION = 2**63 - 1
@@ -56,6 +57,22 @@ class Revocation(msgspec.Struct, frozen=True, tag="revocation/1"):
     serials: list[str]  # As in `tls.Identity`.
 
 
+ReplicaNumber = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
+
+
+class Admission(msgspec.Struct, frozen=True, tag="admission/1"):
+    """A new replica. Agents, gateways and clients take no server's word on where the replicas are either."""
+
+    replica: ReplicaNumber
+    addresses: Addresses
+    zone: Annotated[str, msgspec.Meta(max_length=100)] = ""  # What can fail as one, such as a site.
+
+
+class Removal(msgspec.Struct, frozen=True, tag="removal/1"):
+    replica: ReplicaNumber
+    addresses: Addresses  # For those that dial it to forget.
+
+
 def canonical_serial(text: str) -> str:
     """As in `tls.Identity`, from any of the ways in which tools print one."""
     if not (found := re.fullmatch(r"(?:0x)?([0-9a-f]+)", text.strip().lower().replace(":", ""))):
@@ -63,10 +80,10 @@ def canonical_serial(text: str) -> str:
     return found[1].lstrip("0") or "0"
 
 
-Document = TypeVar("Document", Generation, Approval, Revocation)
+Document = TypeVar("Document", Generation, Approval, Revocation, Admission, Removal)
 
 
-def sign(document: Generation | Approval | Revocation, key: Ed25519PrivateKey) -> Signed:
+def sign(document: Generation | Approval | Revocation | Admission | Removal, key: Ed25519PrivateKey) -> Signed:
     payload = msgspec.json.encode(document)
     return Signed(payload, key.sign(payload))
 

@@ -119,10 +119,11 @@ class ReplicaView(View, kw_only=True):
     leader: int | None
     serving: bool
     waiting_for: str = ""
-    replicas: int = 0  # How many the cluster has.
+    replicas: int = 0  # How many have a vote.
     silent: tuple[int, ...] = ()  # Those that this one does not hear.
     unready: tuple[int, ...] = ()  # Those that it hears, but that are rejoining, cannot write or have no working store.
     can_fail: int = 0  # How many more can fail with a quorum and a working store left.
+    change_waits_for: str = ""  # While the members are being changed.
     slow: bool = False  # Its link or its disk keeps it far behind the others.
     longest_step_s: float = 0  # That its store's thread has taken since it started. Every request waits for a step.
     long_steps: int = 0  # How many took over 50 ms.

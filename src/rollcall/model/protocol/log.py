@@ -8,6 +8,8 @@ from typing import TYPE_CHECKING, Literal
 import msgspec
 
 from rollcall.model.protocol.agent import Message
+from rollcall.model.replicas import Members
+from rollcall.model.signed import Signed
 
 MAX_ENTRY_BYTES = 128 << 20
 HEAD_BYTES = 16  # Large proposals that differ only this near their start, as retries do, cross the network once.
@@ -75,6 +77,20 @@ class RenewLease(Message, frozen=True):
     renewal: Renewal
 
 
+class Change(msgspec.Struct, frozen=True, array_like=True):
+    """The log takes these on trust. Whoever passes them on has checked the signatures."""
+
+    admissions: tuple[Signed, ...] = ()
+    removals: tuple[Signed, ...] = ()
+
+
+class AskMembers(Message, frozen=True):
+    """With a change, the leader answers once a quorum has saved it. That may go unanswered, so ask again."""
+
+    id: int
+    change: Change | None = None
+
+
 class Applied(Message, frozen=True):
     """Flow control: the log keeps only a bounded number of bytes in flight beyond this index."""
 
@@ -128,13 +144,20 @@ class LeaseRenewed(Message, frozen=True):
     slow: bool  # This replica's store is far behind the others'.
 
 
+class MembersAre(Message, frozen=True):
+    id: int
+    members: Members
+    refusal: str = ""
+
+
 class Presence(Message, frozen=True):
-    """The replicas, as one of them hears them."""
+    """The voters, as one of them hears them."""
 
     replicas: int = 0
     silent: tuple[int, ...] = ()
     unready: tuple[int, ...] = ()  # Heard, but rejoining, unable to write or without a working store.
     can_fail: int = 0  # How many of the rest can go with a quorum and a working store left.
+    change_waits_for: str = ""  # While the members are being changed.
 
 
 class LogStatus(Message, frozen=True):
@@ -150,6 +173,6 @@ class LogStatus(Message, frozen=True):
     slow: bool = False  # Its link or its disk keeps it far behind the others. Work is better sent to them.
 
 
-FromStore = Subscribe | Join | Propose | AskIndex | RenewLease | Applied | Compact | Echo
+FromStore = Subscribe | Join | Propose | AskIndex | RenewLease | AskMembers | Applied | Compact | Echo
 ToStore = Committed | Released | Restore | IndexIs | LogStatus | Echo
-ToClient = IndexIs | LeaseRenewed | LogStatus
+ToClient = IndexIs | LeaseRenewed | MembersAre | LogStatus

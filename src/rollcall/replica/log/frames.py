@@ -9,7 +9,7 @@ import google_crc32c
 from rollcall.model.errors import BadInput
 from rollcall.model.protocol.log import Opaque
 
-VERSION = 1
+VERSION = 2  # Format 1 is the same, but its states never hold a configuration.
 _MAGIC = b"RCLG"
 _FIELDS = struct.Struct(">4sBBIQQQI")  # Magic, version, kind, length, index, stamp, synced, the body's CRC.
 _CRC = struct.Struct(">I")
@@ -50,8 +50,8 @@ def parse(data: Opaque, offset: int) -> Frame | None:
     magic, version, kind, length, index, stamp, synced, crc = _FIELDS.unpack(fields)
     if magic != _MAGIC:
         return None
-    if version != VERSION:
-        raise BadInput(f"the log on this disk has format {version}, and this release reads format {VERSION}")
+    if not 1 <= version <= VERSION:
+        raise BadInput(f"the log on this disk has format {version}, and this release reads up to format {VERSION}")
     body = (memoryview(data) if length > STEP_BYTES else data)[start : start + length]
     return Frame(kind, index, stamp, synced, body) if len(body) == length and checksum(body) == crc else None
 

@@ -2,6 +2,8 @@
 
 A replica sends only on connections that it dialled: one for each `Lane`, to each peer. Both ends of each
 say something several times a second, so a link that swallows packets is noticed and redialled.
+
+Any replica of the cluster may dial in, since it may know of a change of members that this one has missed.
 """
 
 import asyncio
@@ -18,6 +20,7 @@ from rollcall.common.net import tls
 from rollcall.common.net.listener import Listener
 from rollcall.model.protocol.log import MAX_ENTRY_BYTES
 from rollcall.replica.log import revoked
+from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.messages import Envelope, Forward, Lane, lane_of
 from rollcall.replica.log.wire import Ping, Wire
 
@@ -50,7 +53,10 @@ class _Refused(Exception):
 class Peers:
     def __init__(self, config: ServerConfig, deliver: Callable[[Envelope], None], lost: Callable[[int], None]) -> None:
         self._config, self._deliver, self._lost = config, deliver, lost
-        self._addresses = {n: split_address(peer.log) for n, peer in enumerate(config.peers) if n != config.replica}
+        self._addresses: dict[int, str] = {}  # Of every replica that there has been.
+        self._members: set[int] = set()
+        self._dialling: dict[int, list[asyncio.Task[None]]] = {}
+        self._changed = asyncio.Event()
         self._client = tls.context(config.credentials, server=False)
         self._server = tls.context(config.credentials, server=True)
         self._dialled: dict[tuple[int, Lane], Wire] = {}
@@ -58,14 +64,18 @@ class Peers:
         self._complaints: dict[str, None] = {}
         self._revoked_version, self._revoked = revoked.version(config.data), revoked.read(config.data)
 
+    def follow(self, configuration: Configuration) -> None:
+        added = {r.number: r.addresses.log for r in (*configuration.replicas, *configuration.former) if r.addresses}
+        self._addresses = added | {number: peer.log for number, peer in enumerate(self._config.peers)}
+        self._members = set(configuration.numbers) - {self._config.replica}
+        self._changed.set()
+
     async def run(self) -> None:
         listener = Listener(self._config.listen_log, self._server, self._accept)
         listener.open()
         try:
             async with asyncio.TaskGroup() as tasks:
-                for number in self._addresses:
-                    for lane in Lane:
-                        tasks.create_task(self._keep_dialled(number, lane))
+                tasks.create_task(self._keep_dialling(tasks))
                 await self._keep_pinging()
         finally:
             listener.close()
@@ -85,6 +95,17 @@ class Peers:
         """To each replica, when nothing is queued on the way."""
         wires = [wire for wire in self._dialled.values() if wire.open and wire.lane is Lane.CONTROL]
         return {wire.peer: _least_round_trip(wire) for wire in wires if not wire.transport.is_closing()}
+
+    async def _keep_dialling(self, tasks: asyncio.TaskGroup) -> None:
+        """A removed replica is dialled only while it dials in, so that it can be told."""
+        while await self._changed.wait():
+            self._changed.clear()
+            wanted = self._members | ({wire.peer for wire in self._accepted} & self._addresses.keys())
+            for number in self._dialling.keys() - wanted:
+                for task in self._dialling.pop(number):
+                    task.cancel()
+            for number in wanted - self._dialling.keys():
+                self._dialling[number] = [tasks.create_task(self._keep_dialled(number, lane)) for lane in Lane]
 
     async def _keep_pinging(self) -> None:
         while True:
@@ -124,7 +145,7 @@ class Peers:
         """Returns when the connection has ended."""
         closed = asyncio.Event()
         wire = Wire(Ping, 64, lambda *_: None, on_close=lambda _: closed.set())
-        host, port = self._addresses[number]
+        host, port = split_address(self._addresses[number])
         async with asyncio.timeout(patience):
             await asyncio.get_running_loop().create_connection(lambda: wire, host, port, ssl=self._client)
         if (found := tls.peer(wire.transport))[:2] != ("replica", str(number)):
@@ -136,8 +157,12 @@ class Peers:
         wire.peer, wire.lane = number, lane
         wire.send(Ping(lane))
         self._dialled[number, lane] = wire
-        await closed.wait()
-        del self._dialled[number, lane]
+        try:
+            await closed.wait()
+        finally:
+            wire.close()
+            if self._dialled.get((number, lane)) is wire:
+                del self._dialled[number, lane]
         if wire.error:
             self._complain(f"dropped a link to replica {number}: {wire.error}")
 
@@ -158,8 +183,9 @@ class Peers:
         if found.serial in self._revoked:
             self._complain(f"refused {found.uri}, whose certificate {found.serial} is revoked")
             wire.close()
-        elif found.role == "replica" and wire.peer in self._addresses:
+        elif found.role == "replica" and 0 <= wire.peer != self._config.replica:
             self._accepted[wire] = None
+            self._changed.set()
         else:
             self._complain(f"refused {found.uri}, which is not another replica of this cluster")
             wire.close()
@@ -176,6 +202,7 @@ class Peers:
         if wire not in self._accepted:
             return
         del self._accepted[wire]
+        self._changed.set()
         if wire.error:
             self._complain(f"dropped a link from replica {wire.peer}: {wire.error}")
         if wire.lane is Lane.CONTROL and (wire.peer, wire.lane) not in [(w.peer, w.lane) for w in self._accepted]:

@@ -20,9 +20,11 @@ import structlog
 import uvloop
 
 from rollcall.common.config import ServerConfig
+from rollcall.common.net.directory import Directory
 from rollcall.model.errors import BadInput
 from rollcall.model.protocol.log import LogStatus
 from rollcall.replica.log import admin
+from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.disk import Adopt
 from rollcall.replica.log.core.member import Diverged
 from rollcall.replica.log.core.node import Node
@@ -45,7 +47,7 @@ _UNKNOWN_REQUEST = f"{admin.OVERRIDE_REFUSED}this log does not know that request
 
 def run(config: ServerConfig, tuning: Tuning | None = None) -> None:
     """Serves until SIGTERM or SIGINT."""
-    admin.check_place(config.replica, len(config.peers))
+    admin.check_place(0, len(config.peers))
     sys.setswitchinterval(0.0005)  # The disk thread needs the interpreter briefly, and every commit waits for it.
     gc.freeze()  # Or a full collection would go through every module, and hold up each commit and read meanwhile.
     with _locked(config.data):
@@ -64,7 +66,8 @@ def _locked(data: Path) -> Iterator[None]:
 
 
 async def _serve(config: ServerConfig, tuning: Tuning) -> None:
-    storage = Storage(RealFolder(config.data / "log"), config.replica, len(config.peers), tuning)
+    folder, outside = RealFolder(config.data / "log"), RealFolder(config.credentials)
+    storage = Storage(folder, config.replica, len(config.peers), tuning, outside)
     while True:
         try:
             return await _Driver(config, storage, tuning).run()
@@ -84,6 +87,7 @@ class _Driver:
         self._worker = Worker(storage, self._event(node.disk_finished), self._event(node.disk_failed), self._end)
         self._locals = Locals(node, self._handle)
         self._flush_due = False
+        self._followed: Configuration | None = None
         self._logged: LogStatus | None = None
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -151,6 +155,8 @@ class _Driver:
     def _flush(self) -> None:
         self._flush_due = False
         ready = self._node.ready()
+        if (configuration := self._node.member.configuration) is not self._followed:
+            self._follow(configuration)
         if ready.jobs:
             self._worker.submit(ready.jobs)
         for envelope in ready.to_peers:
@@ -158,6 +164,17 @@ class _Driver:
         self._locals.send(ready)
         for adoption in ready.adoptions:
             self._spawn(self._adopt(adoption))
+
+    def _follow(self, configuration: Configuration) -> None:
+        self._followed = configuration
+        self._peers.follow(configuration)
+        if configuration.number:
+            voters, outgoing = sorted(configuration.voters), sorted(configuration.outgoing)
+            logger.info("members", replicas=configuration.numbers, voters=voters, outgoing=outgoing)
+            documents, credentials = list(configuration.announcements()), self._config.credentials
+            self._spawn(
+                asyncio.to_thread(lambda: Directory(credentials).learn(documents))
+            )  # For the API and the front.
 
     async def _keep_ticking(self) -> None:
         ticks = itertools.count()

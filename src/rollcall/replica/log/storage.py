@@ -11,7 +11,7 @@ from typing import Any, get_args
 import msgspec
 
 from rollcall.model.errors import BadInput
-from rollcall.replica.log import frames
+from rollcall.replica.log import frames, members_file
 from rollcall.replica.log.core.disk import (
     Install,
     Job,
@@ -27,7 +27,7 @@ from rollcall.replica.log.core.disk import (
     Write,
     WriteChunk,
 )
-from rollcall.replica.log.core.messages import Kind, Record, Snapshot
+from rollcall.replica.log.core.messages import Kind, Record, Snapshot, term_of
 from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.folder import Folder
 from rollcall.replica.log.frames import HEADER_BYTES, Damaged, Frame
@@ -70,8 +70,11 @@ class _Places:
 
 
 class Storage:
-    def __init__(self, folder: Folder, replica: int, size: int, tuning: Tuning) -> None:
-        self._folder, self._tuning = folder, tuning
+    _header: _Header
+
+    def __init__(self, folder: Folder, replica: int, size: int, tuning: Tuning, outside: Folder | None = None) -> None:
+        """`outside` holds the `members_file`. Only a caller that never changes the members may leave it out."""
+        self._folder, self._tuning, self._outside = folder, tuning, outside
         self.snapshots = Snapshots(folder)
         self.notes: list[str] = []  # What `open` dropped or set aside, for the operator.
         self._blank = State("", replica, size, empty=True)
@@ -80,10 +83,29 @@ class Storage:
 
     def open(self) -> Stored:
         try:
-            return self._load()
+            stored = self._load()
         except Damaged as damage:
             self.set_aside(str(damage))
-            return Stored(self._header.state)
+            stored = Stored(self._header.state)
+        stored.state = self._with_newest_members(stored.state)
+        self._header = _Header(stored.state, self._header.snapshot)
+        return stored
+
+    def _with_newest_members(self, state: State) -> State:
+        """The log and the `members_file` each make up for the other. No configuration is newer than the term."""
+        recorded = self._outside and members_file.read(self._outside)
+        if recorded and recorded.version > state.configuration.version:
+            term = max(state.term, term_of(recorded.stamp))
+            return msgspec.structs.replace(
+                state, changed=recorded, term=term, vote=state.vote if term == state.term else None
+            )
+        if state.changed != recorded:
+            self._record_members(state)
+        return state
+
+    def _record_members(self, state: State) -> None:
+        if self._outside and state.changed:
+            members_file.write(self._outside, state.changed)
 
     def set_aside(self, reason: str) -> None:
         """Leaves an empty disk that still knows its cluster."""
@@ -151,6 +173,8 @@ class Storage:
     def _write(self, jobs: list[Save | Write]) -> None:
         states = [job.state for job in jobs if isinstance(job, Save)]
         entries = [pair for job in jobs if isinstance(job, Write) for pair in enumerate(job.records, job.first)]
+        if states and states[-1].changed != self._header.state.changed:
+            self._record_members(states[-1])
         if states and states[-1].empty != self._header.state.empty and entries:
             # The state is written first, so that no entry outlives its term. But "not empty" must follow its entries.
             self._append(entries, _Header(msgspec.structs.replace(states[-1], empty=True), self._header.snapshot))

@@ -11,17 +11,23 @@ from typing import Any
 import msgspec
 
 from rollcall.model.protocol.log import Opaque
+from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.messages import Override, Record, Snapshot
 
 
 class State(msgspec.Struct, frozen=True):
     cluster: str
     replica: int
-    size: int
+    size: int  # How many replicas the cluster began with.
     term: int = 0
     vote: int | None = None
     empty: bool = False  # Stays set across restarts until a rejoin, since half a copy of the log vouches for nothing.
     overrides: tuple[Override, ...] = ()  # Those that this log went through, oldest first.
+    changed: Configuration | None = None  # None until the members are first changed.
+
+    @property
+    def configuration(self) -> Configuration:
+        return self.changed or Configuration.first(self.size)
 
 
 @dataclass(slots=True)

@@ -22,6 +22,7 @@ class Follower:
         self._leader_commit = self._leader_released = 0
         self._rejoin_at = 0
         self._round = 0
+        self._configured = (0, 0)  # The version of the leader's configuration.
         self._overrides = member.state.overrides  # The leader's.
         self._acked = (0, member.standing)
         self._acked_received = 0
@@ -40,6 +41,7 @@ class Follower:
         self._leader_released = max(self._leader_released, beat.released)
         self._round = max(self._round, beat.round)
         self._rejoin_at = self._rejoin_at or beat.rejoin_at
+        self._configured = max(self._configured, beat.configured)
         self._answer |= beat.answer
         self._overrides = beat.overrides
 
@@ -82,7 +84,7 @@ class Follower:
             member.save(overrides=self._overrides)
         member.commit = max(member.commit, min(self._leader_commit, self._received))
         member.released = max(member.released, min(self._leader_released, member.commit))
-        if self._rejoin_at <= self._received:
+        if self._rejoin_at <= self._received and self._configured <= member.recorded:
             member.rejoin_if_reached(self._rejoin_at)
         synced = min(self._received, member.log.synced)
         told, store = self._told, member.store

@@ -8,7 +8,6 @@ from collections import deque
 from collections.abc import Iterator
 
 from rollcall.model.protocol.log import Opaque
-from rollcall.replica.log.core import quorum
 from rollcall.replica.log.core.history import OVERHEAD
 from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import Forward, Ref
@@ -65,7 +64,7 @@ class Intake:
         """For how long this replica has kept a proposal waiting that the others could have committed."""
         member, pool = self._member, self._member.pool
         refs = (proposal.ref for stream in self._streams.values() for proposal in stream if proposal.ref)
-        late = [r.digest for r in refs if not pool.holds(r) and len(pool.holders(r)) >= quorum.majority(member.size)]
+        late = [r.digest for r in refs if not pool.holds(r) and member.configuration.is_majority(pool.holders(r))]
         self._last_to_get = {digest: self._last_to_get.get(digest, member.now) for digest in late}
         return member.now - min(self._last_to_get.values(), default=member.now)
 
@@ -74,4 +73,4 @@ class Intake:
         if member.now > pool.known[ref.digest].arrived_at + member.tuning.patience:
             return True  # News may have been lost. Followers fetch whatever an entry names.
         holders = pool.holders(ref).intersection(*(pool.holders(earlier) for _, earlier in self._uncommitted))
-        return len(holders) + 1 >= quorum.majority(member.size)
+        return member.configuration.is_majority({member.id, *holders})

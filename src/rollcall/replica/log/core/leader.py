@@ -4,11 +4,23 @@ from collections import deque
 from typing import NamedTuple
 
 from rollcall.model.protocol.log import Opaque, Renewal
-from rollcall.replica.log.core import overrides, quorum
+from rollcall.replica.log.core import overrides
+from rollcall.replica.log.core.changes import Changes
 from rollcall.replica.log.core.intake import Intake
 from rollcall.replica.log.core.leases import Leases
 from rollcall.replica.log.core.member import Member
-from rollcall.replica.log.core.messages import STAMP_BITS, Beat, Kind, ReadAt, Record, Ref, Snapshot, Standing
+from rollcall.replica.log.core.messages import (
+    STAMP_BITS,
+    AskChange,
+    AskRead,
+    Beat,
+    Kind,
+    ReadAt,
+    Record,
+    Ref,
+    Snapshot,
+    Standing,
+)
 from rollcall.replica.log.core.pace import Pace
 from rollcall.replica.log.core.progress import Progress
 from rollcall.replica.log.core.spread import Spread
@@ -41,6 +53,7 @@ class Leader:
         self._beat_due = True
         self._kept_up_at = member.now  # When this disk last had all that was committed.
         self.leases, self.pace = Leases(member, self._first, self._add), Pace(member)
+        self.changes = Changes(member, self._stamp, self._add)
         self._nonce = member.random.randbytes(16)
         self._add("cold" if cold else "lead", self._nonce)
         if not cold:  # A cold start ends every lease.
@@ -64,12 +77,18 @@ class Leader:
         progress = self.followers[number] = Progress(member, number, member.log.last)
         if peer.standing is not Standing.CURRENT:
             progress.rejoin_at = self._add_rejoin(number, peer.boot)
-        self._reads = deque(read for read in self._reads if read.asker != number)
-        self._confirmed = deque(read for read in self._confirmed if read.asker != number)
 
     def part_with(self, number: int) -> None:
         if progress := self.followers.pop(number, None):
             progress.transfer = None
+        self._reads = deque(read for read in self._reads if read.asker != number)
+        self._confirmed = deque(read for read in self._confirmed if read.asker != number)
+
+    def ask(self, asker: int, question: AskRead | AskChange) -> None:
+        if isinstance(question, AskChange):
+            self.changes.asked.append((asker, question))
+        else:
+            self.ask_read(asker, question.token, question.renewal)
 
     def ask_read(self, asker: int, token: int, renewal: Renewal | None = None) -> None:
         since = self.leases.renew(renewal) if renewal else None
@@ -89,12 +108,12 @@ class Leader:
         since = member.now - member.tuning.silence
         heard = {number: p.rejoin_at for number, p in self.followers.items() if p.acked_at > since}
         heard[member.id] = self._rejoin_at
-        if self.is_opening and member.cold_quorum(self._standings(list(heard)), self._override):
+        if self.is_opening and member.cold_quorum(member.standings(heard), self._override):
             return True
         # One whose rejoin is committed counts here, as it will soon count everywhere.
-        standings = self._standings(list(heard))
+        standings = member.standings(heard)
         able = [n for n, at in heard.items() if standings[n] is Standing.CURRENT or 0 < at <= member.commit]
-        return len(able) >= quorum.majority(member.size)
+        return member.configuration.is_majority(able)
 
     def disk_holds_others_up(self) -> bool:
         """Whether a majority's disks have done without this hung one, or waited for it, for long.
@@ -103,14 +122,17 @@ class Leader:
         """
         member = self.member
         since = member.now - member.tuning.hung
-        idle = [progress for progress in self._in_touch() if progress.awaited_at < since]
-        return self._kept_up_at < since or len(idle) >= quorum.majority(member.size)
+        idle = [progress.follower for progress in self._in_touch() if progress.awaited_at < since]
+        return self._kept_up_at < since or member.configuration.is_majority(idle)
 
     def unreached(self) -> list[int]:
-        """The followers that answer but get no entries, if nothing can be committed without them."""
-        in_touch = self._in_touch()
-        stalled = [progress.follower for progress in in_touch if progress.is_stalled()]
-        return stalled if 1 + len(in_touch) - len(stalled) < quorum.majority(self.member.size) else []
+        """The voters that answer but get no entries, if nothing can be committed without them."""
+        configuration, stalled = self.member.configuration, self.stalled()
+        reached = {self.member.id, *(progress.follower for progress in self._in_touch())}.difference(stalled)
+        return [] if configuration.is_majority(reached) else [n for n in stalled if n in configuration.voting]
+
+    def stalled(self) -> list[int]:
+        return [progress.follower for progress in self._in_touch() if progress.is_stalled()]
 
     def _in_touch(self) -> list[Progress]:
         since = self.member.now - self.member.tuning.silence
@@ -119,9 +141,9 @@ class Leader:
     def can_be_spared(self) -> bool:
         """Whether a majority without this replica is in touch, can write, and has not been slow itself."""
         member = self.member
-        peers = [member.peers[progress.follower] for progress in self._in_touch()]
-        hellos = [peer.hello for peer in peers if peer.standing is Standing.CURRENT and peer.hello]
-        return sum(not hello.slow and not hello.disk_trouble for hello in hellos) >= quorum.majority(member.size)
+        peers = {progress.follower: member.peers[progress.follower] for progress in self._in_touch()}
+        hellos = {n: peer.hello for n, peer in peers.items() if peer.standing is Standing.CURRENT and peer.hello}
+        return member.configuration.is_majority([n for n, h in hellos.items() if not h.slow and not h.disk_trouble])
 
     def needs(self) -> list[int]:
         """For each follower in touch, the index after which it still needs entries."""
@@ -133,7 +155,8 @@ class Leader:
     def flush(self) -> None:
         member = self.member
         since = member.now - 4 * member.tuning.heartbeat
-        in_touch = {number: each.store for number, each in self.followers.items() if each.acked_at > since}
+        voting = member.configuration.voting  # A learner's store holds nobody up.
+        in_touch = {n: each.store for n, each in self.followers.items() if each.acked_at > since and n in voting}
         self.pace.note(in_touch | {member.id: member.store})
         self._advance_commit()
         if member.commit >= self._first:
@@ -143,7 +166,8 @@ class Leader:
         if self._batch:
             member.write(member.log.last + 1, self._batch)
             self._batch = []
-        member.rejoin_if_reached(self._rejoin_at)
+        if member.recorded == member.configuration.version:
+            member.rejoin_if_reached(self._rejoin_at)
         self._answer_reads()
         if self._reads and self._reads[-1].round > self._round:
             self._round += 1
@@ -152,8 +176,8 @@ class Leader:
             progress.flush()
             if self._beat_due or progress.told != (member.commit, member.released):
                 progress.told = (member.commit, member.released)
-                due, passed = self._beat_due, member.state.overrides
-                beat = Beat(member.commit, self._round, progress.rejoin_at, due, member.released, passed)
+                due, passed, version = self._beat_due, member.state.overrides, member.configuration.version
+                beat = Beat(member.commit, self._round, progress.rejoin_at, due, member.released, passed, version)
                 member.send(number, beat)
         self._beat_due = False
 
@@ -164,31 +188,29 @@ class Leader:
     def _add_rejoin(self, number: int, boot: int) -> int:
         return self._add("member", f"rejoin {number} {boot:x}".encode())
 
-    def _standings(self, numbers: list[int]) -> dict[int, Standing]:
-        member = self.member
-        return {n: member.standing if n == member.id else member.peers[n].standing for n in numbers}
-
     def _advance_commit(self) -> None:
         """An entry is committed once a majority's disks have it, and a quorum has it at least in memory.
 
         One that cannot take the entries that end a cold start need only have answered in this term. It then helps no
         earlier leader, and every later quorum includes one of that majority, or one that has rejoined since.
         """
-        member, need = self.member, quorum.majority(self.member.size)
-        synced = sorted([member.log.synced, *(progress.synced for progress in self.followers.values())], reverse=True)
-        if len(synced) < need or (saved := synced[need - 1]) <= member.commit:
+        member = self.member
+        synced = {number: progress.synced for number, progress in self.followers.items()}
+        if (
+            saved := member.configuration.reached_by_a_majority(synced | {member.id: member.log.synced})
+        ) <= member.commit:
             return
         received = {number: min(progress.received, saved) for number, progress in self.followers.items()}
         received[member.id] = saved
         if self.is_opening and saved >= self._cold_until:
             holders = [number for number, index in received.items() if index >= self._cold_until]
             excused = [number for number, progress in self.followers.items() if progress.only_answers()]
-            if member.cold_quorum(self._standings([*holders, *excused]), self._override):
+            if member.cold_quorum(member.standings([*holders, *excused]), self._override):
                 member.commit = self._cold_until
         for index in sorted(set(received.values()), reverse=True):
             if index <= member.commit or index < self._first:
                 return
-            if quorum.warm(member.size, self._standings([n for n, at in received.items() if at >= index]).values()):
+            if member.warm(member.standings(n for n, at in received.items() if at >= index)):
                 member.commit = index
 
     def _answer_reads(self) -> None:
@@ -197,11 +219,12 @@ class Leader:
             read = self._reads[0]
             # The asker was in this term after the read began, so its question is its confirmation.
             confirmed = [number for number, progress in self.followers.items() if progress.round >= read.round]
-            if not quorum.warm(member.size, self._standings([member.id, read.asker, *confirmed]).values()):
+            if not member.warm(member.standings([member.id, read.asker, *confirmed])):
                 break
             self._reads.popleft()
             if read.since is not None:
-                self._answer(read, (self._nonce, read.since, read.asker in self.pace.slow))
+                slow = read.asker in self.pace.slow or read.asker not in member.configuration.voting
+                self._answer(read, (self._nonce, read.since, slow))
             elif len(self._confirmed) < _MOST_READS:
                 self._confirmed.append(read)
         while self._confirmed and self._confirmed[0].awaited <= member.commit:

@@ -1,6 +1,6 @@
 """What a replica knows in every role: its term, its log, its standing and who else is there."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from random import Random
 from typing import Any
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from rollcall.model.protocol import leases
 from rollcall.replica.log.core import quorum
+from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.disk import Jobs, Save, Stored
 from rollcall.replica.log.core.history import History
 from rollcall.replica.log.core.messages import Body, Envelope, Hello, Lineage, Record, Standing, StoreProgress
@@ -65,7 +66,8 @@ class Member:
     def __init__(self, stored: Stored, random: Random, tuning: Tuning) -> None:
         self.random, self.tuning = random, tuning
         self.state = stored.state
-        self.id, self.size = self.state.replica, self.state.size
+        self.id, self.configuration = self.state.replica, self.state.configuration
+        self.recorded = self.configuration.version  # Of the last one that is on the disk.
         self.boot = random.getrandbits(62) + 1
         self.standing = Standing.EMPTY if self.state.empty else Standing.RESTARTED
         self.jobs = Jobs()
@@ -74,7 +76,7 @@ class Member:
         self.found = self.log.last
         self.commit = self.log.base
         self.released = 0  # Of what is committed, what the stores may apply. See `pace`.
-        self.peers = {number: Peer() for number in range(self.size) if number != self.id}
+        self.peers = {number: Peer() for number in self.configuration.numbers if number != self.id}  # With learners.
         self.outbox: list[Envelope] = []
         self.now = 0.0
         self.clock = 0.0  # Unlike `now`, it counts this process's own stalls.
@@ -105,6 +107,14 @@ class Member:
         return self.standing is Standing.CURRENT
 
     @property
+    def votes(self) -> bool:
+        return self.id in self.configuration.voting
+
+    @property
+    def is_alone(self) -> bool:
+        return self.configuration.voting == {self.id}
+
+    @property
     def lineage(self) -> Lineage:
         return Lineage(self.log.position, self.state.overrides)
 
@@ -117,9 +127,9 @@ class Member:
         return self.now < self.slow_at + self.tuning.slow_lasts
 
     def send(self, to: int, body: Body) -> None:
-        state, boot = self.state, self.peers[to].boot
+        state, boot = self.state, self.peers[to].boot if to in self.peers else 0
         self.outbox.append(
-            Envelope(state.cluster, self.size, self.id, self.boot, self.standing, state.term, to, boot, body)
+            Envelope(state.cluster, state.size, self.id, self.boot, self.standing, state.term, to, boot, body)
         )
 
     def broadcast(self, body: Body) -> None:
@@ -142,6 +152,15 @@ class Member:
         self.state = replace(self.state, **changes)
         self.saving += 1
         self.jobs.submit(Save(self.state), saved)
+
+    def configure(self, configuration: Configuration) -> None:
+        def saved() -> None:
+            self.recorded = configuration.version
+            self.broadcast(self.hello())
+
+        self.configuration = configuration
+        self.peers = {number: self.peers.get(number) or Peer() for number in configuration.numbers if number != self.id}
+        self.save(saved, changed=configuration)
 
     def rejoin_if_reached(self, index: int) -> None:
         """`index` holds this boot's rejoin entry, so the log up to it has all that earlier boots promised."""
@@ -177,20 +196,24 @@ class Member:
             self.state.overrides,
             self.store_works,
             self.override_gives_up if override else (),
+            self.configuration.version,
+            self.recorded,
         )
 
     def present(self) -> dict[int, Standing]:
-        """This replica, and those heard lately."""
-        since = self.now - self.tuning.silence
-        heard = {number: peer.standing for number, peer in self.peers.items() if peer.heard_at > since}
-        return heard | {self.id: self.standing}
+        """This replica, and the voters that it has heard lately."""
+        voting = self.configuration.voting
+        return self.standings([*(n for n in self.peers if n in voting and self.hears(n)), self.id])
+
+    def standings(self, numbers: Iterable[int]) -> dict[int, Standing]:
+        return {number: self.standing if number == self.id else self.peers[number].standing for number in numbers}
 
     def hears(self, number: int, within: float | None = None) -> bool:
         return self.peers[number].heard_at > self.now - (within or self.tuning.silence)
 
     def quick_peers(self) -> list[int]:
-        """Those that are heard, have rejoined, and have not been slow lately."""
-        heard = {n: peer for n, peer in self.peers.items() if self.hears(n) and peer.standing is Standing.CURRENT}
+        """The voters that are heard, have rejoined, and have not been slow lately."""
+        heard = {n: self.peers[n] for n, its in self.present().items() if n != self.id and its is Standing.CURRENT}
         return [number for number, peer in heard.items() if not (peer.hello and peer.hello.slow)]
 
     def stuck(self) -> list[int]:
@@ -198,7 +221,7 @@ class Member:
         return [n for n in self.present() if n != self.id and (hello := self.peers[n].hello) and hello.disk_trouble]
 
     def with_working_stores(self) -> set[int]:
-        """Of those that are present."""
+        """Of those that are heard."""
         told = {n for n, peer in self.peers.items() if self.hears(n) and peer.hello and peer.hello.store_works}
         return told | {self.id} if self.store_works else told
 
@@ -215,9 +238,14 @@ class Member:
     def rolled_back(self, members: Collection[int]) -> list[int]:
         caught = {boot for hello in [self.hello(), *self.hellos()] for boot in hello.rolled_back}
         boots = {number: peer.boot for number, peer in self.peers.items()} | {self.id: self.boot}
-        return [number for number in members if boots[number] in caught]
+        return [number for number in members if boots.get(number) in caught]
 
-    def cold_quorum(self, members: dict[int, Standing], override: bool) -> bool:
+    def warm(self, members: Mapping[int, Standing]) -> bool:
+        halves = self.configuration.halves
+        return all(quorum.warm(len(half), [members[n] for n in half if n in members]) for half in halves)
+
+    def cold_quorum(self, members: Mapping[int, Standing], override: bool) -> bool:
         if override:
-            return len(members) >= quorum.majority(self.size)
-        return quorum.cold(self.size, members.values(), len(self.rolled_back(members)))
+            return self.configuration.is_majority(members)
+        parts = ((len(half), half.intersection(members)) for half in self.configuration.halves)
+        return all(quorum.cold(size, [members[n] for n in part], len(self.rolled_back(part))) for size, part in parts)

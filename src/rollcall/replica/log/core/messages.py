@@ -9,7 +9,10 @@ from typing import Literal
 
 import msgspec
 
-from rollcall.model.protocol.log import Opaque, Renewal
+from rollcall.model.protocol.log import Change, Opaque, Renewal
+from rollcall.model.replicas import Members
+from rollcall.replica.log.core.configuration import Configuration, Version
+from rollcall.replica.log.core.quorum import Standing as Standing
 
 Kind = Literal["lead", "cold", "data", "member"]
 NO_STORE = -1
@@ -18,12 +21,6 @@ STAMP_BITS = 32
 
 def term_of(stamp: int) -> int:
     return stamp >> STAMP_BITS
-
-
-class Standing(IntEnum):
-    EMPTY = 0  # Its disk was empty or set aside, and it has not rejoined since.
-    RESTARTED = 1  # Its disk may be an old copy.
-    CURRENT = 2  # It has rejoined during this boot.
 
 
 class Ref(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -92,10 +89,30 @@ class Hello(_Body, frozen=True):
     overrides: tuple[Override, ...] = ()  # As in `State`, here and below.
     store_works: bool = False  # Its store has caught up since it started, and does not hang.
     gives_up: tuple[Lineage, ...] = ()  # The logs that the sender's override was told to set aside.
+    configured: Version = (0, 0)  # Of its configuration,
+    recorded: Version = (0, 0)  # and of the last one that it has saved.
 
     @property
     def lineage(self) -> Lineage:
         return Lineage(self.last, self.overrides)
+
+
+class Configure(_Body, frozen=True):
+    """To any replica that is not known to have it. It is the one message that counts from a stranger."""
+
+    configuration: Configuration
+    overrides: tuple[Override, ...]
+
+
+class AskChange(_Body, frozen=True):
+    token: int
+    change: Change
+
+
+class Changed(_Body, frozen=True):
+    token: int
+    members: Members
+    refusal: str
 
 
 class AskVote(_Body, frozen=True):
@@ -103,6 +120,7 @@ class AskVote(_Body, frozen=True):
     trial: bool  # A pre-vote, which changes nothing at the voter.
     last: tuple[int, int]
     overrides: tuple[Override, ...] = ()
+    configured: Version = (0, 0)
 
 
 class Vote(_Body, frozen=True):
@@ -120,6 +138,7 @@ class Beat(_Body, frozen=True):
     answer: bool
     released: int = 0
     overrides: tuple[Override, ...] = ()
+    configured: Version = (0, 0)
 
 
 class Append(_Body, frozen=True):
@@ -214,7 +233,8 @@ class ReadAt(_Body, frozen=True):
 
 Spreading = Have | Want | Payload | Served
 Replicating = Beat | Append | Ack | Reject | Chunk | ChunkAck | Forward
-Body = Hello | AskVote | Vote | Resign | AskRead | ReadAt | Replicating | Spreading
+Changing = Configure | AskChange | Changed
+Body = Hello | AskVote | Vote | Resign | AskRead | ReadAt | Replicating | Spreading | Changing
 
 
 class Lane(IntEnum):
@@ -234,7 +254,7 @@ def lane_of(body: Body) -> Lane:
 
 class Envelope(msgspec.Struct, frozen=True, array_like=True, tag=True):
     cluster: str  # Empty until an empty disk has met a leader.
-    size: int
+    size: int  # As in `State`.
     sender: int
     boot: int
     standing: Standing

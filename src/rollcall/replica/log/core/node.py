@@ -13,13 +13,15 @@ from rollcall.model.protocol.log import (
     MAX_ENTRY_BYTES,
     Applied,
     AskIndex,
+    AskMembers,
+    Change,
     Compact,
     FromStore,
     IndexIs,
     Join,
     LeaseRenewed,
     LogStatus,
-    Presence,
+    MembersAre,
     Propose,
     Renewal,
     RenewLease,
@@ -27,11 +29,21 @@ from rollcall.model.protocol.log import (
     ToClient,
     ToStore,
 )
-from rollcall.replica.log.core import overrides, quorum
+from rollcall.replica.log.core import overrides, quorum, roll
 from rollcall.replica.log.core.disk import Adopt, Job, Overtook, Stored, Trim
 from rollcall.replica.log.core.feed import Feed
 from rollcall.replica.log.core.member import Chase, Member
-from rollcall.replica.log.core.messages import AskRead, Envelope, Forward, Ref, Snapshot, Standing, StoreProgress
+from rollcall.replica.log.core.messages import (
+    AskChange,
+    AskRead,
+    Changed,
+    Envelope,
+    Forward,
+    ReadAt,
+    Ref,
+    Snapshot,
+    StoreProgress,
+)
 from rollcall.replica.log.core.overrides import NoOverride
 from rollcall.replica.log.core.pool import ref_to
 from rollcall.replica.log.core.raft import Raft
@@ -64,6 +76,7 @@ class Node:
         self._new_reads: list[tuple[int, int]] = []  # A client, and its id for the read.
         self._reads: dict[int, list[tuple[int, int]]] = {}  # By the token of their batch.
         self._token = 0
+        self._asking_members: list[tuple[int, int]] = []
         self._status_at: object = None
         self._status = self.status()
 
@@ -82,7 +95,7 @@ class Node:
 
     def from_peer(self, envelope: Envelope) -> None:
         """May raise `Diverged`, after which this node must not be used."""
-        if envelope.to == self.member.id and envelope.sender in self.member.peers:
+        if envelope.to == self.member.id != envelope.sender:
             self.raft.receive(envelope)
 
     def peer_lost(self, number: int) -> None:
@@ -97,6 +110,10 @@ class Node:
                 self._new_reads.append((client, message.id))
             case RenewLease():
                 self._ask([(client, message.id)], message.renewal)
+            case AskMembers(change=None):
+                self._asking_members.append((client, message.id))
+            case AskMembers():
+                self._ask([(client, message.id)], message.change)
             case Join():
                 self._told[client] = None
 
@@ -106,7 +123,7 @@ class Node:
         if leader is None or not member.current or len(data) > MAX_ENTRY_BYTES:
             return
         forward = Forward(data, proposal.urgent, f"{client} {proposal.stream}")
-        if len(data) >= member.tuning.payload_bytes and member.size > 1:
+        if len(data) >= member.tuning.payload_bytes and member.peers:
             ref = ref or ref_to(data)
             if not member.pool.offer(ref, data, member.quick_peers(), member.now):
                 return
@@ -170,17 +187,20 @@ class Node:
 
         It chooses between rival logs only with `keep_own`, which has this one's rivals set aside.
         """
-        member = self.member
+        member, configuration = self.member, self.member.configuration
+        if not member.votes:
+            raise NoOverride(f"replica {member.id} has no vote; run this on the machine of one that has")
         present, logs = member.present(), overrides.present_logs(member)
         split = overrides.need_a_choice(member, logs)
         led = self.raft.leader is not None or any(p.has_quorum for n, p in member.peers.items() if n in present)
-        if led or (quorum.warm(member.size, present.values()) and not split):
+        if led or (member.warm(present) and not split):
             raise NoOverride("the cluster has a quorum, so there is nothing to override")
-        if len(present) < quorum.majority(member.size):
-            raise NoOverride(
-                f"only {len(present)} of {member.size} replicas are running and in touch; an override needs"
-                f" {quorum.majority(member.size)}, so start more, with empty disks if need be"
-            )
+        for half in configuration.halves:
+            if (running := len(half.intersection(present))) < quorum.majority(len(half)):
+                raise NoOverride(
+                    f"only {running} of {len(half)} replicas are running and in touch; an override needs"
+                    f" {quorum.majority(len(half))}, so start more, with empty disks if need be"
+                )
         if not member.state.cluster and not any(p.cluster for n, p in member.peers.items() if n in present):
             raise NoOverride("every disk here is empty and belongs to no cluster; only `rollcall init` makes one")
         rivals = overrides.rivals_of(member.lineage, logs) if split and keep_own else {}
@@ -198,16 +218,7 @@ class Node:
             role = "leader" if self.raft.leading else "candidate" if leader is None else "follower"
         serving = member.current and leader is not None
         awaited, slow = waiting_for(self.raft), self.raft.slow
-        return LogStatus(member.id, role, member.term, leader, serving, awaited, self._presence(), slow)
-
-    def _presence(self) -> Presence:
-        member = self.member
-        present, stuck = member.present(), {*member.stuck(), *[member.id] * bool(member.disk_trouble)}
-        silent = tuple(number for number in range(member.size) if number not in present)
-        logs = {n for n, standing in present.items() if standing is Standing.CURRENT and n not in stuck}
-        working = logs & member.with_working_stores()
-        spare = min(len(logs) - quorum.majority(member.size), len(working) - 1)  # One store can answer for all.
-        return Presence(member.size, silent, tuple(sorted(present.keys() - working)), max(spare, 0))
+        return LogStatus(member.id, role, member.term, leader, serving, awaited, roll.presence(member), slow)
 
     def _watch_store(self) -> None:
         """A new store has caught up once it reaches what was released only a moment before. Under load it may never
@@ -226,7 +237,7 @@ class Node:
         self.raft.flush()
         ready = Ready(to_store=self._feed.take() if self._feed else [], adoptions=self._adoptions)
         for client, message in self._for_clients():
-            if client == STORE and not isinstance(message, LeaseRenewed):
+            if client == STORE and not isinstance(message, LeaseRenewed | MembersAre):
                 ready.to_store.append(message)
             else:
                 ready.to_clients.append((client, message))
@@ -244,19 +255,20 @@ class Node:
         ids, self._new_reads = self._new_reads, []
         self._ask(ids, None)
 
-    def _ask(self, ids: list[tuple[int, int]], renewal: Renewal | None) -> None:
+    def _ask(self, ids: list[tuple[int, int]], about: Renewal | Change | None) -> None:
         if not ids or not self.member.current or (leader := self.raft.leader) is None:
             return
         self._token += 1
         self._reads[self._token] = ids
         self._reads.pop(self._token - _MOST_READ_BATCHES, None)
+        ask = AskChange(self._token, about) if isinstance(about, Change) else AskRead(self._token, about)
         if self.raft.leading:
-            self.raft.leading.ask_read(leader, self._token, renewal)
+            self.raft.leading.ask(leader, ask)
         else:
-            self.member.send(leader, AskRead(self._token, renewal))
+            self.member.send(leader, ask)
 
     def _for_clients(self) -> Iterator[tuple[int, ToClient]]:
-        answers, self.raft.read_answers = self.raft.read_answers, []
+        answers, self.raft.answers = self.raft.answers, []
         now = self.member.now, self.member.term, self.member.standing, self.raft.leader
         if now != self._status_at:  # The rest of it can wait for the next tick.
             self._status_at, self._status = now, self.status()
@@ -267,7 +279,15 @@ class Node:
                 yield client, status
         for answer in answers:
             for client, read in self._reads.pop(answer.token, ()):
-                if client in self._told and answer.lease:
-                    yield client, LeaseRenewed(read, answer.index, *answer.lease)
-                elif client in self._told:
-                    yield client, IndexIs(read, answer.index)
+                if client in self._told:
+                    yield client, _for_client(read, answer)
+        asking, self._asking_members = self._asking_members, []
+        yield from (
+            (client, MembersAre(id, roll.members(self.member))) for client, id in asking if client in self._told
+        )
+
+
+def _for_client(id: int, answer: ReadAt | Changed) -> ToClient:
+    if isinstance(answer, Changed):
+        return MembersAre(id, answer.members, answer.refusal)
+    return LeaseRenewed(id, answer.index, *answer.lease) if answer.lease else IndexIs(id, answer.index)

@@ -8,7 +8,6 @@ No saved write rests on that. Clocks can be wrong and disks can return, so a log
 last override. Between other logs, which are *rivals*, an operator chooses.
 """
 
-from rollcall.replica.log.core import quorum
 from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import Lineage, Override, Standing
 
@@ -48,22 +47,27 @@ def last_of(log: Lineage) -> Override | None:
     return next((each for each in reversed(log.overrides) if each.stamp <= log.last[0]), None)
 
 
+def knows_of(overrides: tuple[Override, ...], log: Lineage) -> bool:
+    """Whether a history that went through these has heard of that log's last override."""
+    known = {stamp for each in overrides for stamp in (each.stamp, *each.gave_up)}
+    return (last := last_of(log)) is None or last.stamp in known
+
+
 def may_replace(winner: Lineage, loser: Lineage) -> bool:
-    known = {stamp for each in winner.overrides for stamp in (each.stamp, *each.gave_up)}
-    return winner.last >= loser.last and ((last := last_of(loser)) is None or last.stamp in known)
+    return winner.last >= loser.last and knows_of(winner.overrides, loser)
 
 
 def present_logs(member: Member) -> dict[int, Lineage]:
-    hellos = {number: peer.hello for number, peer in member.peers.items() if peer.hello and member.hears(number)}
-    return {number: hello.lineage for number, hello in hellos.items()} | {member.id: member.lineage}
+    hellos = {number: member.peers[number].hello for number in member.present() if number != member.id}
+    return {number: hello.lineage for number, hello in hellos.items() if hello} | {member.id: member.lineage}
 
 
 def need_a_choice(member: Member, logs: dict[int, Lineage]) -> bool:
     """Whether rivals keep each of these logs from being elected."""
     standings = member.present()
     for number, log in logs.items():
-        voters = [standings[voter] for voter, other in logs.items() if may_replace(log, other)]
-        if len(voters) == len(logs) or (standings[number] is Standing.CURRENT and quorum.warm(member.size, voters)):
+        voters = {voter: standings[voter] for voter, other in logs.items() if may_replace(log, other)}
+        if len(voters) == len(logs) or (standings[number] is Standing.CURRENT and member.warm(voters)):
             return False
     return True
 

@@ -1,12 +1,17 @@
-"""Which sets of replicas may decide.
+"""Which of one set of voters may decide.
 
 Whatever was committed is on a majority's disks. A set may decide if it must hold one of those copies, intact. Its
 members answer from memory, so one that cannot write still counts. What they decide must reach a majority's disks too.
 """
 
 from collections.abc import Collection
+from enum import IntEnum
 
-from rollcall.replica.log.core.messages import Standing
+
+class Standing(IntEnum):
+    EMPTY = 0  # Its disk was empty or set aside, and it has not rejoined since.
+    RESTARTED = 1  # Its disk may be an old copy.
+    CURRENT = 2  # It has rejoined during this boot.
 
 
 def majority(size: int) -> int:

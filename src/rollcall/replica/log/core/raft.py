@@ -1,9 +1,10 @@
-"""Elections, and every change of role."""
+"""Elections, and every change of role or of members."""
 
 from dataclasses import dataclass, field
 from functools import partial
 
-from rollcall.replica.log.core import overrides, quorum
+from rollcall.replica.log.core import overrides
+from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.follower import Follower
 from rollcall.replica.log.core.leader import Leader
 from rollcall.replica.log.core.member import HUNG, NEVER, Chase, Diverged, Member
@@ -11,12 +12,15 @@ from rollcall.replica.log.core.messages import (
     NO_STORE,
     Ack,
     Append,
+    AskChange,
     AskRead,
     AskVote,
     Beat,
     Body,
+    Changed,
     Chunk,
     ChunkAck,
+    Configure,
     Envelope,
     Forward,
     Hello,
@@ -53,7 +57,7 @@ class Raft:
         self.leading: Leader | None = None
         self.following: Follower | None = None  # Kept for the whole term, even while its leader is silent.
         self.campaign: Campaign | None = None
-        self.read_answers: list[ReadAt] = []
+        self.answers: list[ReadAt | Changed] = []
         self._campaign_at = 0.0
         self._heartbeat_at = 0.0
         self._fruitless = 0  # Terms since there was a leader. Each waits longer, in case disks are slow.
@@ -72,6 +76,7 @@ class Raft:
         if member.now >= self._heartbeat_at:
             self._heartbeat_at = member.now + member.tuning.heartbeat
             member.broadcast(member.hello())
+            self._pass_configuration_on()
             self.spread.heartbeat()
             self._watch_speed()
             self._watch_disk()
@@ -82,9 +87,7 @@ class Raft:
         if self.leading and not self.leading.has_quorum():
             self._stop_leading()
         if self.leading and self._should_resign(self.leading):
-            self._stop_leading()
-            member.broadcast(Resign())
-            self._wait(2 * member.tuning.silence)  # Until the others have had their turn.
+            self._resign()
         if self.leader is None and member.now >= self._campaign_at:
             self._wait(member.tuning.retry)
             if self._may_campaign():
@@ -93,12 +96,19 @@ class Raft:
 
     def lose(self, number: int) -> None:
         """A hint that a peer has died. If it is wrong, the others refuse the pre-vote and nothing changes."""
-        self.member.peers[number].heard_at = NEVER
+        if peer := self.member.peers.get(number):
+            peer.heard_at = NEVER
         if self.following and self.leader == number:
             self._succeed(self.following)
 
     def receive(self, envelope: Envelope) -> None:
         member, sender, body = self.member, envelope.sender, envelope.body
+        if isinstance(body, Configure) and not self._estrangement(envelope):
+            self._on_configure(body)
+        if sender not in member.peers:
+            if isinstance(body, Hello) and sender in member.configuration.removed:
+                self._configure_if_behind(sender, body)
+            return
         if not self._admit(envelope):
             return
         if isinstance(body, Hello):
@@ -118,8 +128,8 @@ class Raft:
             self._on_ask_vote(envelope, body)
         elif isinstance(body, Vote):
             self._count(sender, envelope.standing, body)
-        elif isinstance(body, ReadAt):
-            self.read_answers.append(body)
+        elif isinstance(body, ReadAt | Changed):
+            self.answers.append(body)
         elif isinstance(body, Spreading):
             self.spread.receive(sender, body)
         elif isinstance(body, Forward):
@@ -137,8 +147,9 @@ class Raft:
     def flush(self) -> None:
         if self.leading:
             self.leading.flush()
-            self.read_answers += self.leading.own_reads
+            self.answers += self.leading.own_reads
             self.leading.own_reads.clear()
+            self._change_members(self.leading)
         elif self.following:
             self.following.flush()
         self.spread.flush()
@@ -148,12 +159,68 @@ class Raft:
         if member.has_quorum:
             member.override_until = NEVER
 
+    def _change_members(self, leading: Leader) -> None:
+        member, changes = self.member, leading.changes
+        following = changes.step(leading.stalled)
+        for asker, answer in changes.answers:
+            if asker == member.id:
+                self.answers.append(answer)
+            else:
+                member.send(asker, answer)
+        changes.answers.clear()
+        if following:
+            self._configure(following)
+            if member.votes:
+                leading.flush()
+            else:
+                self._resign()
+
+    def _on_configure(self, told: Configure) -> None:
+        """A replica that has rejoined takes none from a rival history, since a quorum that runs goes on."""
+        member, configuration = self.member, told.configuration
+        if configuration.version <= member.configuration.version:
+            return
+        if (term := term_of(configuration.stamp)) > member.term:
+            self._enter_term(term, None)
+        if self.leading:
+            self.leading.changes.is_contested = True
+        elif not member.current or overrides.knows_of(told.overrides, member.lineage):
+            self._configure(configuration)
+
+    def _configure(self, configuration: Configuration) -> None:
+        member, self.campaign = self.member, None  # Its votes were asked for under another.
+        staying = configuration.numbers if member.id in configuration.numbers else []
+        for number in [number for number in member.peers if number not in staying]:
+            member.send(number, Configure(configuration, member.state.overrides))
+            self.lose(number)
+            if self.leading:
+                self.leading.part_with(number)
+        member.configure(configuration)
+        self.spread.follow_peers()
+        self._pass_configuration_on()
+
+    def _pass_configuration_on(self) -> None:
+        member = self.member
+        for number, peer in member.peers.items() if member.state.changed else ():
+            if member.id in member.configuration.numbers or member.hears(number):
+                self._configure_if_behind(number, peer.hello)
+
+    def _configure_if_behind(self, number: int, hello: Hello | None) -> None:
+        member = self.member
+        if hello is None or hello.configured < member.configuration.version:
+            member.send(number, Configure(member.configuration, member.state.overrides))
+
+    def _resign(self) -> None:
+        self._stop_leading()
+        self.member.broadcast(Resign())
+        self._wait(2 * self.member.tuning.silence)  # Until the others have had their turn.
+
     def _should_resign(self, leading: Leader) -> bool:
         """Heartbeats show that a leader is there, not that it gets anything done."""
         member = self.member
-        if member.disk_trouble == HUNG and leading.disk_holds_others_up() and member.size > 1:
+        if member.disk_trouble == HUNG and leading.disk_holds_others_up() and not member.is_alone:
             return True
-        if member.disk_full and not leading.is_opening and member.size > 1:
+        if member.disk_full and not leading.is_opening and not member.is_alone:
             return True
         if leading.unreached() and leading.can_be_spared():
             member.slow_at = member.now
@@ -170,18 +237,24 @@ class Raft:
     def _stands_last(self) -> bool:
         return self.member.was_slow or not self.store_moves
 
+    def _turn(self, after: int) -> int:
+        """This replica's place among the voters, counted from the first whose number is above `after`."""
+        voting = self.member.configuration.voting
+        place = sum(number < self.member.id for number in voting) - sum(number <= after for number in voting)
+        return place % len(voting) + len(voting) * self._stands_last()
+
     def _succeed(self, following: Follower) -> None:
         """Survivors stand one by one, so as not to split the vote, and last those that are slow or lack a store."""
         member = self.member
         following.heard_at = NEVER
-        turn = (member.id - following.leader - 1) % member.size + member.size * self._stands_last()
-        self._campaign_at = member.now + member.tuning.retry * (0.1 + turn / 2)
+        self._campaign_at = member.now + member.tuning.retry * (0.1 + self._turn(following.leader) / 2)
 
     def _watch_speed(self) -> None:
         member, tuning = self.member, self.member.tuning
         self.behind_s = self.following.lag() if self.following else 0
         link = self.leading.intake.lag() if self.leading else self.behind_s / 2
-        if sum(hello.pull_rate > tuning.slower * member.pull_rate for hello in member.hellos()) <= member.size // 2:
+        faster = sum(hello.pull_rate > tuning.slower * member.pull_rate for hello in member.hellos())
+        if faster <= len(member.configuration.voting) // 2:
             link = 0  # Among equals a queue gathers somewhere too, and moving the work would only move it.
         disk = self._disk.lag(member.log.synced, member.commit, member.now)
         if member.current and self.leader is not None and (link > tuning.slow or disk > tuning.slow_disk):
@@ -190,15 +263,20 @@ class Raft:
         store = self._store.lag(member.store.applied, member.released, member.now)
         self.store_moves = member.store.applied != NO_STORE and store < tuning.store_hung
 
+    def _estrangement(self, envelope: Envelope) -> str:
+        state = self.member.state
+        if envelope.size != state.size:
+            return f"is configured for {envelope.size} replicas, not {state.size}"
+        if envelope.cluster and state.cluster and envelope.cluster != state.cluster:
+            return f"belongs to cluster {envelope.cluster}, not {state.cluster}"
+        return ""
+
     def _admit(self, envelope: Envelope) -> bool:
         """Screens a message, and notes what it shows of its sender."""
         member, sender = self.member, envelope.sender
         peer = member.peers[sender]
-        if envelope.size != member.size:
-            peer.stranger = f"is configured for {envelope.size} replicas, not {member.size}"
-            return False
-        if envelope.cluster and member.state.cluster and envelope.cluster != member.state.cluster:
-            peer.stranger = f"belongs to cluster {envelope.cluster}, not {member.state.cluster}"
+        if estrangement := self._estrangement(envelope):
+            peer.stranger = estrangement
             return False
         if envelope.boot != peer.boot:
             self.lose(sender)
@@ -223,7 +301,7 @@ class Raft:
         if not following.resigned:
             following.heard_at = member.now
             self.campaign, self._fruitless = None, 0
-            turn = 1 + member.id + member.size * self._stands_last()
+            turn = 1 + self._turn(-1)
             self._campaign_at = member.now + member.tuning.silence + member.tuning.retry * turn / 2
         if isinstance(body, Beat):
             following.on_beat(body)
@@ -240,8 +318,8 @@ class Raft:
             progress.on_reject(body)
         elif isinstance(body, ChunkAck):
             progress.on_chunk_ack(body)
-        elif isinstance(body, AskRead):
-            leading.ask_read(sender, body.token, body.renewal)
+        elif isinstance(body, AskRead | AskChange):
+            leading.ask(sender, body)
 
     def _enter_term(self, term: int, vote: int | None) -> None:
         self._stop_leading()
@@ -264,28 +342,30 @@ class Raft:
         self._wait(self.member.tuning.retry * 2 ** min(self._fruitless, 4))
 
     def _warm_possible(self) -> bool:
-        return quorum.warm(self.member.size, self.member.present().values())
+        return self.member.warm(self.member.present())
 
     def _may_campaign(self) -> bool:
         member = self.member
-        if member.installing or not member.state.cluster:
+        if member.installing or not member.state.cluster or not member.votes:
             return False
         if member.saving or member.disk_trouble:
             return self._must_lend_its_log()
         if self._warm_possible():
             return member.current
-        settled = member.size == 1 or member.now >= member.last_boot_seen_at + member.tuning.settle
+        settled = member.is_alone or member.now >= member.last_boot_seen_at + member.tuning.settle
         return settled and all(hello.last <= member.log.position for hello in member.hellos())
 
     def _must_lend_its_log(self) -> bool:
         """A cold start needs the longest log. If its disk cannot write, it leads until the others have a copy."""
         member = self.member
-        if not member.disk_trouble or member.size == 1 or self._warm_possible() or member.overridden():
+        if not member.disk_trouble or member.is_alone or self._warm_possible() or member.overridden():
             return False
-        hellos = member.hellos()
+        hellos, unheard = member.hellos(), [number for number, peer in member.peers.items() if not peer.hello]
         able = [hello for hello in hellos if not hello.disk_trouble]
         longest = all(h.last <= member.log.position for h in hellos) and all(h.last < member.log.position for h in able)
-        return longest and len(able) >= quorum.majority(member.size)
+        return longest and member.configuration.is_majority(
+            member.present().keys() - {member.id, *member.stuck(), *unheard}
+        )
 
     def _start(self, campaign: Campaign) -> None:
         member = self.member
@@ -294,8 +374,8 @@ class Raft:
             campaign.votes[member.id] = member.standing
         if not campaign.trial:
             self._enter_term(campaign.term, member.id)
-        self.campaign = campaign
-        member.broadcast(AskVote(campaign.term, campaign.trial, member.log.position, member.state.overrides))
+        self.campaign, version = campaign, member.configuration.version
+        member.broadcast(AskVote(campaign.term, campaign.trial, member.log.position, member.state.overrides, version))
         if campaign.trial:
             own_vote()
         else:
@@ -306,14 +386,17 @@ class Raft:
         return isinstance(ask, AskVote) and not ask.trial and self._is_fit(ask)
 
     def _is_fit(self, ask: AskVote) -> bool:
-        return overrides.may_replace(Lineage(ask.last, ask.overrides), self.member.lineage)
+        member = self.member
+        has_the_log = overrides.may_replace(Lineage(ask.last, ask.overrides), member.lineage)
+        return has_the_log and ask.configured >= member.configuration.version
 
     def _on_ask_vote(self, envelope: Envelope, ask: AskVote) -> None:
         member, candidate = self.member, envelope.sender
 
         def vote() -> None:
             # While the vote was being synced, the election may have ended or its candidate restarted.
-            if member.term == ask.term and member.peers[candidate].boot == envelope.boot and not self.following:
+            peer = member.peers.get(candidate)
+            if member.term == ask.term and peer and peer.boot == envelope.boot and not self.following:
                 member.send(candidate, Vote(ask.term, trial=False))
                 self._wait_for_election()
 
@@ -348,9 +431,9 @@ class Raft:
 
     def _decide(self, campaign: Campaign) -> None:
         member = self.member
-        if member.id not in campaign.votes or len(campaign.saved) < quorum.majority(member.size):
+        if member.id not in campaign.votes or not member.configuration.is_majority(campaign.saved):
             return
-        cold = not quorum.warm(member.size, campaign.votes.values())
+        cold = not member.warm(campaign.votes)
         override = cold and campaign.override and member.overridden()
         if cold and (self._warm_possible() or not member.cold_quorum(campaign.votes, override)):
             return

@@ -83,6 +83,14 @@ class Spread:
         self._release(self._sources[number], list(self._sources[number].asked))
         self._pool.part_with(number)
 
+    def follow_peers(self) -> None:
+        """The members have changed."""
+        peers = self._member.peers
+        for number in self._sources.keys() - peers.keys():
+            self.part_with(number)
+        self._sources = {number: self._sources.get(number) or _Source() for number in peers}
+        self.round_trips = {number: self.round_trips.get(number, 0.0) for number in peers}
+
     def receive(self, sender: int, body: Have | Want | Payload | Served) -> None:
         pool, source, now = self._pool, self._sources[sender], self._member.now
         match body:

@@ -4,6 +4,7 @@ from rollcall.replica.log.core import overrides, quorum
 from rollcall.replica.log.core.member import HUNG, Member
 from rollcall.replica.log.core.messages import Override, Standing
 from rollcall.replica.log.core.raft import Raft
+from rollcall.replica.log.core.roll import names
 
 OVERRIDE = "rollcall override --config SERVER_TOML --accept-data-loss"
 KEEP = f"{OVERRIDE} --keep-this-history"
@@ -11,47 +12,49 @@ KEEP = f"{OVERRIDE} --keep-this-history"
 
 def waiting_for(raft: Raft) -> str:
     member, leader = raft.member, raft.leader
+    if member.id in member.configuration.removed:
+        return f"nothing: replica {member.id} was removed from the cluster. Stop it"
+    if member.id not in member.configuration.numbers:
+        return f"the other replicas to say that replica {member.id} is a member"
     if member.disk_trouble:
         return f"a working disk: replica {member.id} acknowledges nothing while it cannot write ({member.disk_trouble})"
     present, stuck = member.present(), member.stuck()
-    working = [standing for number, standing in present.items() if number not in stuck]
-    if stuck and (leader is None or not quorum.warm(member.size, working)):
+    working = {number: standing for number, standing in present.items() if number not in stuck}
+    if stuck and (leader is None or not member.warm(working)):
         return f"{_disks(member, stuck)}: nothing is acknowledged there until it can be written"
     if raft.leading and (unreached := raft.leading.unreached()):
-        return f"entries to reach {_names(unreached)}, although heartbeats do: check the links, and their MTU"
+        return f"entries to reach {names(unreached)}, although heartbeats do: check the links, and their MTU"
     if leader is not None and member.current and raft.behind_s > 2 * member.tuning.hung:
         return f"entries from leader {leader}, whose heartbeats do arrive: check the link, and its MTU"
     if leader is not None:
         return (
             "" if member.current else f"its copy of the log to catch up with leader {leader}, and its rejoin to commit"
         )
+    if not member.votes:
+        return "the voters to elect a leader. It is a learner, and has no vote"
     if overrides.need_a_choice(member, overrides.present_logs(member)):
         return f"an operator: {choice(member)}"
-    if quorum.warm(member.size, present.values()):
+    if member.warm(present):
         return "an election among the replicas that are up"
     if silent := [number for number in member.override_among() if number not in present]:
-        return f"{_names(silent)}, named by the override but silent since. {_way_out(member, present)}"
+        return f"{names(silent)}, named by the override but silent since. {_way_out(member, present)}"
     if member.cold_quorum(present, member.overridden()):
         return _deaf(member) or "the election that ends a cold start"
     return f"{_lacking(member, present)}: {'; '.join(_facts(member, present))}. {_way_out(member, present)}"
-
-
-def _names(numbers: list[int]) -> str:
-    return f"replica{'s' if len(numbers) > 1 else ''} {', '.join(map(str, sorted(numbers)))}"
 
 
 def _disks(member: Member, stuck: list[int]) -> str:
     hung = [number for number in stuck if (hello := member.peers[number].hello) and hello.disk_trouble == HUNG]
     full = [number for number in stuck if number not in hung]
     groups = {"room on the disk of": full, "a sync to return on the disk of": hung}
-    return ", and ".join(f"{what} {_names(numbers)}" for what, numbers in groups.items() if numbers)
+    return ", and ".join(f"{what} {names(numbers)}" for what, numbers in groups.items() if numbers)
 
 
 def choice(member: Member) -> str:
     groups: dict[str, list[int]] = {}
     for number, log in sorted(overrides.present_logs(member).items()):
         groups.setdefault(_told(overrides.last_of(log)), []).append(number)
-    histories = "; ".join(f"{_names(numbers)} went through {what}" for what, numbers in groups.items())
+    histories = "; ".join(f"{names(numbers)} went through {what}" for what, numbers in groups.items())
     return (
         f"the logs hold rival histories, and nothing proves which came later: {histories}."
         f" Run `{KEEP}` on the machine of a replica whose history is to stay"
@@ -62,26 +65,33 @@ def _told(override: Override | None) -> str:
     if override is None:
         return "no override"
     when = max(override.clocks.values())
-    empty = f", with no disk at {_names(list(override.empty))}" if override.empty else ""
-    return f"an override among {_names(list(override.clocks))} at Unix time {when:.0f} by their clocks{empty}"
+    empty = f", with no disk at {names(list(override.empty))}" if override.empty else ""
+    return f"an override among {names(list(override.clocks))} at Unix time {when:.0f} by their clocks{empty}"
 
 
 def _deaf(member: Member) -> str:
     if member.overridden():
         return ""
-    unheard = {number: peer.hello.unheard for number, peer in member.peers.items() if peer.hello}
-    facts = [f"replica {number} to hear {_names(others)}" for number, others in unheard.items() if others]
+    voting = member.configuration.voting
+    unheard = {
+        number: [other for other in peer.hello.unheard if other in voting]
+        for number, peer in member.peers.items()
+        if peer.hello and number in voting
+    }
+    facts = [f"replica {number} to hear {names(others)}" for number, others in unheard.items() if others]
     return f"{', and '.join(facts)}: a cold start needs every replica" if facts else ""
 
 
 def _lacking(member: Member, present: dict[int, Standing]) -> str:
-    size = member.size
-    absent = [number for number in range(size) if number not in present]
+    configuration = member.configuration
+    absent, size = [number for number in configuration.voting if number not in present], len(configuration.voters)
     rule = (
         f"A quorum is {quorum.majority(size)} of {size} that stayed up or rejoined,"
         f" or after restarts all {size}, and {quorum.cold_size(size)} of them with their disks"
     )
-    return f"{_names(absent) if absent else 'the lost disks, or an operator'}. {rule}"
+    if configuration.outgoing:
+        rule += f". The members are being changed, so {names(list(configuration.outgoing))} must give one too"
+    return f"{names(absent) if absent else 'the lost disks, or an operator'}. {rule}"
 
 
 def _facts(member: Member, present: dict[int, Standing]) -> list[str]:
@@ -91,19 +101,19 @@ def _facts(member: Member, present: dict[int, Standing]) -> list[str]:
         "restarted": [n for n, standing in present.items() if standing is Standing.RESTARTED and n not in old],
         "came back with an old disk": old,
         "came back with an empty disk": [n for n, standing in present.items() if standing is Standing.EMPTY],
-        "cannot be heard": [n for n, peer in member.peers.items() if n not in present and not peer.stranger],
+        "cannot be heard": [
+            n for n in member.configuration.voting if n not in present and not member.peers[n].stranger
+        ],
     }
-    facts = [f"{_names(numbers)} {what}" for what, numbers in groups.items() if numbers]
+    facts = [f"{names(numbers)} {what}" for what, numbers in groups.items() if numbers]
     return facts + [f"replica {number} {peer.stranger}" for number, peer in member.peers.items() if peer.stranger]
 
 
 def _way_out(member: Member, present: dict[int, Standing]) -> str:
-    need = quorum.majority(member.size)
-    lacks_one = len(present) == member.size - 1
-    harmless = lacks_one and quorum.cold(
-        member.size, [*present.values(), Standing.EMPTY], len(member.rolled_back(present))
-    )
+    configuration = member.configuration
+    absent, need = configuration.voting.difference(present), quorum.majority(len(configuration.voting))
+    harmless = len(absent) == 1 and member.cold_quorum(present | dict.fromkeys(absent, Standing.EMPTY), False)
     replace = "If its disk is lost, start it with an empty one. " * harmless
-    first = f"start {need} replicas (empty disks will do), then " if len(present) < need else ""
+    first = f"start {need} replicas (empty disks will do), then " * (not configuration.is_majority(present))
     override = f"{first}run `{OVERRIDE}` on a replica's machine"
     return f"{replace}To go on regardless, which may lose acknowledged writes, {override}"

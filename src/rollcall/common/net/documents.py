@@ -1,0 +1,93 @@
+"""A growing set of documents that the operator signed, which a machine keeps once it has heard of them.
+
+Only the signature counts, so a stolen server cannot talk anyone out of the honest ones. Each document is a JSON file of
+its own in a folder beside the credentials, so processes that share the folder need no lock.
+"""
+
+import contextlib
+import hashlib
+import logging
+import secrets
+from abc import ABC, abstractmethod
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any, ClassVar
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from rollcall.common import disk
+from rollcall.common.net import tls
+from rollcall.model.errors import Forbidden
+from rollcall.model.signed import Signed, contents, verify
+
+
+class Documents(ABC):
+    folder_name: ClassVar[str]
+    kinds: ClassVar[tuple[Any, ...]]  # Documents of any other kind are passed over.
+    digest_header: ClassVar[str]  # On the API's answers: which documents the replica has.
+
+    def __init__(self, credentials: Path, key: Ed25519PublicKey | None = None) -> None:
+        """`key` is the operator's, for a folder that has no operator.pub."""
+        self._key = key
+        self._credentials, self._folder = credentials, credentials / self.folder_name
+        self._by_name: dict[str, Signed] = {}
+        self._digest = 0
+        self.load()
+
+    @abstractmethod
+    def _note(self, document: Any) -> None: ...
+
+    @property
+    def digest(self) -> str:
+        """Of the documents, in whatever order they came."""
+        return f"{self._digest:x}"
+
+    @property
+    def documents(self) -> list[Signed]:
+        return list(self._by_name.values())
+
+    def load(self) -> None:
+        """Take in what other processes have saved. A damaged file is written again when a server next tells of it."""
+        for path in self._folder.glob("*.json"):
+            if path.name not in self._by_name:
+                with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+                    document = msgspec.json.decode(path.read_bytes(), type=Signed)
+                    self._take(document, saved=path.name == _name(document))
+
+    def learn(self, documents: Iterable[Signed]) -> bool:
+        """Returns whether any was new. If it cannot be saved, it still counts until this process ends."""
+        new = [document for document in documents if self._take(document)]
+        for document in new:
+            try:
+                self._save(document)
+            except OSError as error:
+                # Not structlog, which in a client would write to stdout.
+                logging.getLogger(__name__).warning("cannot save in %s: %s", self._folder, error)
+        return bool(new)
+
+    def _take(self, document: Signed, *, saved: bool = False) -> bool:
+        """One that is `saved` was checked before, perhaps with a signing key that has been replaced since."""
+        for kind in self.kinds if (name := _name(document)) not in self._by_name else ():
+            with contextlib.suppress(Forbidden):
+                said = contents(document, kind)
+                if not saved:
+                    verify(document, kind, self._key or tls.operator_public_key(self._credentials))
+                self._by_name[name] = document
+                self._digest ^= int(name[:32], 16)
+                self._note(said)
+                return True
+        return False
+
+    def _save(self, document: Signed) -> None:
+        self._folder.mkdir(exist_ok=True)
+        partial = self._folder / f"{secrets.token_hex(8)}.partial"
+        partial.write_bytes(msgspec.json.encode(document))
+        disk.sync(partial)
+        partial.replace(self._folder / _name(document))
+        disk.sync(self._folder)
+        disk.sync(self._credentials)
+
+
+def _name(document: Signed) -> str:
+    return f"{hashlib.sha256(document.payload).hexdigest()}.json"

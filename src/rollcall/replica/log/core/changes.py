@@ -1,0 +1,65 @@
+"""The leader's part in a change of members: one configuration at a time, each installed before the next.
+
+A configuration is *installed* once a quorum of its own has saved it in this term, and has committed an entry that was
+added after it. No older one can then win an election, and every earlier entry is on a majority of its voters' disks.
+"""
+
+from collections import deque
+from collections.abc import Callable, Collection
+
+from msgspec.structs import replace
+
+from rollcall.model.protocol.log import Opaque
+from rollcall.replica.log.core import roll
+from rollcall.replica.log.core.configuration import Configuration, Invalid
+from rollcall.replica.log.core.member import Member
+from rollcall.replica.log.core.messages import AskChange, Changed, Kind
+
+_MOST_ASKED = 100
+
+
+class Changes:
+    def __init__(self, member: Member, stamp: int, add: Callable[[Kind, Opaque], int]) -> None:
+        self._member, self._stamp, self._add = member, stamp, add
+        self.asked: deque[tuple[int, AskChange]] = deque(maxlen=_MOST_ASKED)
+        self.answers: list[tuple[int, Changed]] = []
+        self.is_contested = False  # Some replica has a higher configuration, which an earlier leader never installed.
+        self._marker = 0
+
+    def step(self, stalled: Callable[[], Collection[int]]) -> Configuration | None:
+        """The next configuration, if one is due. The caller must make it this replica's at once."""
+        member, now = self._member, self._member.configuration
+        if not (self.asked or self.is_contested or now.is_changing):
+            return None
+        if now.stamp != self._stamp:  # Or one that an earlier leader left on a few disks could outrank the next.
+            return self._issue(replace(now, stamp=self._stamp))
+        self.is_contested = False
+        if not self._is_installed():
+            return None
+        wished = now.following(roll.ready(member).difference(stalled()))
+        while self.asked and wished == now:
+            wished = self._take_request(now)
+        return None if wished == now else self._issue(replace(wished, number=now.number + 1))
+
+    def _take_request(self, now: Configuration) -> Configuration:
+        """It is answered only once it changes nothing, that is, once an installed configuration has it."""
+        (asker, ask), refusal = self.asked[0], ""
+        try:
+            if (wished := now.asked(ask.change.admissions, ask.change.removals)) != now:
+                return wished
+        except Invalid as error:
+            refusal = str(error)
+        self.asked.popleft()
+        self.answers.append((asker, Changed(ask.token, roll.members(self._member), refusal)))
+        return now
+
+    def _issue(self, configuration: Configuration) -> Configuration:
+        self._marker = self._add("member", f"configuration {configuration.number}".encode())
+        return configuration
+
+    def _is_installed(self) -> bool:
+        member = self._member
+        saved = {number: peer.hello.recorded for number, peer in member.peers.items() if peer.hello}
+        saved[member.id] = member.recorded
+        holders = [number for number, version in saved.items() if version == member.configuration.version]
+        return member.commit >= self._marker and member.warm(member.standings(holders))

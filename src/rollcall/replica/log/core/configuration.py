@@ -1,0 +1,127 @@
+"""Who the replicas are and which of them vote, and the steps by which that may change. See journal/members.md.
+
+A request only says who is wanted. `following` then goes there a step at a time: a newcomer is a *learner*, with no
+vote, until it has caught up; then the old voters and the new must each give a quorum; then the new go on alone.
+
+A configuration is no entry of the log. It carries the stamp of the leader that made it, and the highest one counts.
+"""
+
+from collections.abc import Collection, Iterator, Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from rollcall.model.replicas import Addresses
+from rollcall.model.signed import Admission, Removal, Signed, contents
+from rollcall.replica.log.core import quorum
+
+LEAST_VOTERS, MOST_VOTERS, MOST_REPLICAS = 3, 7, 15
+
+Version = tuple[int, int]
+
+
+class Invalid(Exception):
+    """Why a change is refused."""
+
+
+class Replica(msgspec.Struct, frozen=True):
+    number: int
+    addresses: Addresses | None = None  # None for the first replicas, whose addresses are in each server.toml.
+    zone: str = ""
+    admission: Signed | None = None
+    removal: Signed | None = None  # It goes as soon as it has no vote.
+
+
+class Configuration(msgspec.Struct, frozen=True):
+    replicas: tuple[Replica, ...]
+    voters: frozenset[int]
+    wanted: frozenset[int]  # The voters once the change is done. Any other replica that is not removed stays a learner.
+    outgoing: frozenset[int] = frozenset()  # The voters before, for as long as they must agree too.
+    former: tuple[Replica, ...] = ()
+    stamp: int = 0
+    number: int = 0
+
+    @classmethod
+    def first(cls, size: int) -> "Configuration":
+        return cls(tuple(map(Replica, range(size))), frozenset(range(size)), frozenset(range(size)))
+
+    @property
+    def version(self) -> Version:
+        return self.stamp, self.number
+
+    @property
+    def numbers(self) -> list[int]:
+        return [replica.number for replica in self.replicas]
+
+    @property
+    def removed(self) -> list[int]:
+        return [replica.number for replica in self.former]
+
+    @property
+    def halves(self) -> tuple[frozenset[int], ...]:
+        """The sets of voters that must each give a quorum."""
+        return (self.voters, self.outgoing) if self.outgoing else (self.voters,)
+
+    @property
+    def voting(self) -> frozenset[int]:
+        return self.voters | self.outgoing
+
+    @property
+    def is_changing(self) -> bool:
+        return bool(self.outgoing) or self.voters != self.wanted or any(each.removal for each in self.replicas)
+
+    def is_majority(self, numbers: Collection[int]) -> bool:
+        return all(len(half.intersection(numbers)) >= quorum.majority(len(half)) for half in self.halves)
+
+    def reached_by_a_majority(self, indexes: Mapping[int, int]) -> int:
+        ranked = (sorted((indexes.get(number, 0) for number in half), reverse=True) for half in self.halves)
+        return min(each[quorum.majority(len(each)) - 1] for each in ranked)
+
+    def announcements(self) -> Iterator[Signed]:
+        """For agents, gateways and clients: an admission once its replica votes, and a removal once it is done."""
+        yield from (each.admission for each in self.replicas if each.admission and each.number in self.voting)
+        yield from (each.removal for each in self.former if each.removal)
+
+    def check(self) -> "Configuration":
+        numbers = self.numbers + self.removed
+        places = [each.addresses.log for each in self.replicas if each.addresses]
+        staying = {each.number for each in self.replicas if not each.removal}
+        if len(set(numbers)) < len(numbers):
+            raise Invalid("a replica's number is never used again, and this one is taken")
+        if len(set(places)) < len(places):
+            raise Invalid("two replicas would have one address")
+        if not (self.voters and self.voting <= set(self.numbers) and self.wanted <= staying):
+            raise Invalid("the voters must be among the replicas")
+        if len(self.wanted) > MOST_VOTERS or len(self.replicas) > MOST_REPLICAS:
+            raise Invalid(f"a cluster has at most {MOST_VOTERS} voters, and {MOST_REPLICAS} replicas in all")
+        return self
+
+    def asked(self, admissions: Collection[Signed], removals: Collection[Signed]) -> "Configuration":
+        """With the operator's wishes noted, and the same voters. A request that is repeated changes nothing."""
+        known = [each.admission for each in (*self.replicas, *self.former)]
+        admitted = {signed: contents(signed, Admission) for signed in admissions if signed not in known}
+        replicas = [*self.replicas, *(Replica(a.replica, a.addresses, a.zone, s) for s, a in admitted.items())]
+        going = {contents(signed, Removal).replica: signed for signed in removals}
+        if strangers := going.keys() - {each.number for each in (*replicas, *self.former)}:
+            raise Invalid(f"there is no replica {min(strangers)}")
+        replicas = [replace(each, removal=each.removal or going.get(each.number)) for each in replicas]
+        wanted = self.wanted.union(each.replica for each in admitted.values()).difference(going)
+        if len(wanted) < min(LEAST_VOTERS, len(self.wanted)):
+            raise Invalid(f"a cluster keeps at least {LEAST_VOTERS} voters, so replace the replica instead")
+        return replace(self, replicas=tuple(replicas), wanted=wanted).check()
+
+    def awaited(self, ready: Collection[int]) -> frozenset[int]:
+        """The wanted voters take over once every newcomer is ready, and a majority of them all."""
+        unready = self.wanted.difference(ready)
+        is_enough = len(self.wanted - unready) >= quorum.majority(len(self.wanted))
+        return unready - self.voters if is_enough else unready
+
+    def following(self, ready: Collection[int]) -> "Configuration":
+        """The next step, or the same if there is none yet."""
+        going = tuple(each for each in self.replicas if each.removal and each.number not in self.voters)
+        if self.outgoing or going:
+            replicas = tuple(each for each in self.replicas if each not in going)
+            return replace(self, replicas=replicas, outgoing=frozenset(), former=self.former + going).check()
+        if self.voters != self.wanted and not self.awaited(ready):
+            return replace(self, voters=self.wanted, outgoing=self.voters).check()
+        return self
