@@ -76,7 +76,7 @@ class Gateway:
             message=lambda message: self._step(partial(self._on_message, message)),
             probed=lambda: self._step(uplink.on_probed),
             knock_answered=uplink.on_knock_answered,
-            revoked=lambda: None,
+            told=lambda documents: None,
         )
         self._stores = Stores(tls.context(credentials, server=False), Revocations(credentials), events)
         for connection, (host, _) in self._reports.items():

@@ -18,6 +18,7 @@ from rollcall.common import config
 from rollcall.common.net import tls
 from rollcall.model import views
 from rollcall.model.protocol.api import SOCKET
+from rollcall.model.replicas import Members
 from rollcall.replica.api.board import Board
 from rollcall.replica.api.bridge import Bridge
 from rollcall.replica.api.proxy import Proxy, StoreLink
@@ -73,6 +74,9 @@ class Scripted:
             "provision": views.Provisioned(vm="vm", outcome="created", host="h1", port="p", ip="10.0.0.2"),
             "queue_page": self._queue_page,
             "backup_part": None,
+            **dict.fromkeys(
+                ("members", "change_members"), Members(configuration=0, members=[], removed=[], waiting_for="")
+            ),
             **dict.fromkeys(("losses", "write_off"), views.Losses(hosts=[], racks=[], unheard=0, counts={}, vms=[])),
             **dict.fromkeys(("decide", "rebuild"), views.Decided(index=8, summary="Done.")),
             **{name: [] for name in ("hosts", "scopes", "queue", "audit", "search")},

@@ -13,7 +13,7 @@ from rollcall.common.net.tls import Identity
 from rollcall.replica.api.routes import ROUTES
 from tests.api.scripted import eventually
 
-WRITES = {"/v1/provision"}, {"/v1/draft", "/v1/decide", "/v1/rebuild", "/v1/backup"}
+WRITES = {"/v1/provision"}, {"/v1/draft", "/v1/decide", "/v1/rebuild", "/v1/backup", "/v1/change-members"}
 ALL = {route.path for route in ROUTES}
 BARRED = {
     "operate": set(),

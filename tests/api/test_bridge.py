@@ -25,7 +25,12 @@ READ = "/v1/read?kind=vm&id=1"
 
 
 def test_the_store_has_every_method_that_crosses_to_it():
-    for name in {name for name in vars(Service) if name[0] != "_"} - {"read", "backup_part"}:
+    for name in {name for name in vars(Service) if name[0] != "_"} - {
+        "read",
+        "backup_part",
+        "members",
+        "change_members",
+    }:
         wanted, found = (list(inspect.signature(getattr(kind, name)).parameters) for kind in (Service, StoreService))
         assert wanted == found and method(name)
 

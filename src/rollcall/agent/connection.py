@@ -16,6 +16,7 @@ from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.versions import AGENTS
 from rollcall.model.protocol.agent import MAX_REPORT_BYTES, FromAgent, Revoking, ToAgent, ToAgentLink
+from rollcall.model.signed import Signed
 
 CONNECT_TIMEOUT_S = 1.5  # For TCP alone. Trying again sooner than the kernel would finds a healed network quickly.
 ANSWERED_TIMEOUT_S = 10.0  # More for a handshake that the gateway has begun.
@@ -43,6 +44,7 @@ class Listener(Protocol):
 
     def on_open(self, connection: "Connection") -> None: ...
     def on_message(self, connection: "Connection", message: ToAgent) -> None: ...
+    def on_documents(self, connection: "Connection", documents: list[Signed]) -> None: ...
     def on_part(self, connection: "Connection") -> None: ...
     def on_close(self, connection: "Connection", reason: str, stalled: bool) -> None: ...
 
@@ -114,7 +116,8 @@ class Connection:
     def _deliver(self, message: ToAgentLink) -> None:
         if isinstance(message, Revoking):
             self._listener.revocations.learn(message.documents)
-            self._hangs_up_if_revoked()
+            if not self._hangs_up_if_revoked():
+                self._listener.on_documents(self, message.documents)
         elif not (self._closed or self._hangs_up_if_revoked()):
             self._listener.on_message(self, message)
 

@@ -25,10 +25,12 @@ from rollcall.agent.memory import GenerationFile, StateFile
 from rollcall.agent.threads import Savers, Threads, attempt
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import tls
+from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import UNCERTAIN, ActionFailed, Actuator, Blind, Change, Collector, Scan
 from rollcall.model.protocol.agent import Declined, FromAgent, Order, Ping, Pong, Reset, ToAgent
+from rollcall.model.signed import Signed
 
 __all__ = ["Agent", "Observer", "Route", "Savers"]
 
@@ -81,7 +83,7 @@ class Agent:
         self._probes = self._threads if collector.blocking else None
         self._context = tls.context(config.credentials, server=False)
         self._operator = tls.operator_public_key(config.credentials)
-        self.revocations = Revocations(config.credentials)
+        self.revocations, self._directory = Revocations(config.credentials), Directory(config.credentials)
         self._routes: dict[int, Route] = {}
         self._connections: dict[int, Connection] = {}
         self._dials: dict[int, Connection] = {}
@@ -112,7 +114,17 @@ class Agent:
         if self._threads in (self._savers, self._probes):
             self._threads.keep_spare()
         rehearse()
-        self.add_link(config.gateways, self._first_route)
+        self.add_link(self._gateways(), self._first_route)
+
+    def _gateways(self) -> list[str]:
+        return self._directory.follow(self._config.gateways, "agents")
+
+    def on_documents(self, connection: Connection, documents: list[Signed]) -> None:
+        """An agent whose gateways have machines of their own has no use for the replicas' addresses."""
+        if self._defers(partial(self.on_documents, connection, documents)):
+            return
+        if connection.peer.role == "replica" and self._directory.learn(documents) and (line := self._core.lines.get(0)):
+            line.follow(self._gateways())
 
     def add_link(self, addresses: list[str], route: Route | None = None) -> int:
         _check_addresses(addresses)

@@ -31,6 +31,7 @@ from rollcall.common.net import pki
 from rollcall.model import blocks
 from rollcall.model.errors import RollcallError, Unavailable
 from rollcall.model.protocol.api import CATCH_UP_S
+from rollcall.model.views import ReplicaView
 
 EXPIRY_WARNING_S = 30 * 86_400
 DISK_WARNING_BYTES, DISK_FAILURE_BYTES = 4 << 30, 256 << 20
@@ -92,12 +93,21 @@ def _replica(client: Client, server: str) -> Iterator[Finding]:
         )
 
 
+def _members(view: ReplicaView) -> Finding:
+    if view.change_waits_for:
+        return _judge("members", "store", f"a change waits for {view.change_waits_for}", warning=True)
+    is_even = view.replicas > 0 and not view.replicas % 2
+    advice = f", which survive no more failures than {view.replicas - 1}: see `rollcall replicas`" * is_even
+    return _judge("members", "store", f"{view.replicas} voters{advice}", warning=is_even)
+
+
 def _store(client: Client) -> Iterator[Finding]:
     status = client.status()
     detail = "none: see the replicas above" if status.stale else f"replica {status.replica.leader} leads"
     yield _judge("quorum", "store", detail, failed=status.stale)
     if status.stale:
         return
+    yield _members(status.replica)
     yield _judge("gateways", "store", f"{status.gateways} attached", failed=not status.gateways)
     trouble = {name: status.hosts.get(name, 0) for name in ("silent", "blind", "declined", "clone")}
     expected = status.hosts.get("expected", 0)

@@ -26,6 +26,8 @@ Gateways = Annotated[
     list[str] | None,
     typer.Option("--gateway", metavar="HOST:PORT", help="Where agents connect. Repeatable. Default: the replicas."),
 ]
+BindOption = Annotated[str, typer.Option(metavar="HOST", help="Listen here instead of on its own address.")]
+GatewayCountOption = Annotated[int, typer.Option("--gateways", min=0, max=256, help="Gateway processes.")]
 
 
 def _hosts(named: list[str] | None, roster: Path | None) -> list[str]:
@@ -46,7 +48,7 @@ def _token(site: Path, hosts: list[str], hours: float, gateways: list[str] | Non
     ticket = Ticket(
         root=cluster.authority.root.pem.decode(),
         operator=cluster.authority.operator_public,
-        servers=[replica.enroll for replica in cluster.replicas if replica.enroll],
+        servers=[replica.enroll for replica in cluster.members.values() if replica.enroll],
         gateways=cluster.agent_gateways(gateways or ()),
         hosts=hosts,
         expires_at=time.time() + hours * 3600,
@@ -206,16 +208,17 @@ def gateway(
 
 @app.command()
 def replica(
-    number: Annotated[int, typer.Argument(min=0, help="Its place among the replicas, from 0.")],
+    number: Annotated[int, typer.Argument(min=0, help="The replica's number.")],
     out: Out,
-    bind: Annotated[str, typer.Option(metavar="HOST", help="Listen here instead of on its own address.")] = "",
-    gateways: Annotated[int, typer.Option(min=0, max=256, help="Gateway processes.")] = 2,
+    bind: BindOption = "",
+    gateways: GatewayCountOption = 2,
     site: SiteOption = DEFAULT_SITE,
     json: JsonOption = False,
 ) -> None:
     """Write the folder of a machine that replaces a lost replica, at the same address. The others fill its log."""
     cluster = Site.load(site)
-    if number >= len(cluster.replicas):
-        raise BadInput(f"this cluster's replicas are 0 to {len(cluster.replicas) - 1}")
+    if number not in cluster.members:
+        numbers, next_step = ", ".join(map(str, cluster.members)), "For a new one, use `rollcall replicas add`."
+        raise BadInput(f"this cluster's replicas are {numbers}", next_step=next_step)
     require_empty(out)
     _report(cluster.write_replica(out, number, gateways, bind), json)

@@ -21,6 +21,7 @@ COMMANDS = {
         "init": "setup.init",
         "enroll": "enroll.app",
         "server": "setup.server",
+        "replicas": "replicas.app",
         "gateway": "setup.gateway",
         "agent": "setup.agent",
         "override": "setup.override",

@@ -55,6 +55,7 @@ def print_status(status: Status) -> None:
         "Replicas": f"{working} of {replica.replicas} working; {replica.can_fail} more can fail"
         if replica.replicas and not status.stale
         else "",
+        "Members": replica.change_waits_for and f"being changed; that waits for {replica.change_waits_for}",
         "Waiting for": replica.waiting_for,
     }
     for label, value in lines.items():

@@ -4,7 +4,8 @@ import asyncio
 import ssl
 import time
 from collections import deque
-from functools import cached_property
+from collections.abc import Callable
+from functools import cache, cached_property
 from typing import Any, Self, TypeVar
 
 import aiohttp
@@ -50,9 +51,8 @@ class AsyncClient(BaseClient):
         )
 
     @cached_property
-    def _turns(self) -> dict[tuple[str, str], asyncio.Semaphore]:
-        servers = self.config.servers
-        return {(server, lane): asyncio.Semaphore(most) for server in servers for lane, most in AT_ONCE.items()}
+    def _turns(self) -> Callable[[str, str], asyncio.Semaphore]:
+        return cache(lambda server, lane: asyncio.Semaphore(AT_ONCE[lane]))
 
     @cached_property
     def _outages(self) -> dict[str, Outage]:
@@ -94,7 +94,7 @@ class AsyncClient(BaseClient):
 
         async def attempt(server: str, sent: Call[Any]) -> None:
             with self.timing(server, sent):
-                async with self._turns[server, "point" if sent.point else sent.method]:
+                async with self._turns(server, "point" if sent.point else sent.method):
                     unsent.discard(asyncio.current_task())  # Breaking it off from here on would cost a handshake.
                     results.append((server, sent, await self.send(server, sent)))
             news.set()
@@ -142,8 +142,8 @@ class AsyncClient(BaseClient):
                 allow_redirects=False,
             ) as response:
                 reply = Reply(response.status, await response.read(), response.headers.get("Retry-After", ""))
-            if self._must_fetch(server, response.headers):
-                self._learn(server, await self.send(server, calls.REVOCATIONS))
+            for fetch, known in self._must_fetch(server, response.headers):
+                self._learn(server, fetch, known, await self.send(server, fetch))
             return reply
         except aiohttp.ClientConnectorCertificateError as error:
             return Failure(error.certificate_error, sent=False)

@@ -2,7 +2,7 @@
 
 import ssl
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import cached_property
 from pathlib import Path
@@ -16,8 +16,11 @@ from rollcall.client.lags import Lags
 from rollcall.common import config
 from rollcall.common.config import ClientConfig
 from rollcall.common.net import tls
-from rollcall.common.net.revocations import DIGEST_HEADER, Revocations
+from rollcall.common.net.directory import Directory
+from rollcall.common.net.documents import Documents
+from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
+from rollcall.model.signed import Signed
 
 if TYPE_CHECKING:
     from rollcall.client.aio import AsyncClient
@@ -56,6 +59,8 @@ class BaseClient(ABC):
     status = _Method(calls.status)
     replica = _Method(calls.replica)
     machine = _Method(calls.machine)
+    members = _Method(calls.members)
+    change_members = _Method(calls.change_members)
     read = _Method(calls.read)
     explain = _Method(calls.explain)
     search = _Method(calls.search)
@@ -74,33 +79,42 @@ class BaseClient(ABC):
     backup_part = _Method(calls.backup_part)
     provision = _Method(calls.provision)
 
-    def __init__(self, config: ClientConfig, timeout_s: float = 20) -> None:
+    def __init__(self, config: ClientConfig, timeout_s: float = 20, *, follows: bool = True) -> None:
+        """If it `follows`, `self.config.servers` keeps up with the replicas that are added and removed."""
         if not config.servers:
             raise BadInput("the client's config lists no servers")
         self.config, self.timeout_s = config, timeout_s
         self.preferred = config.servers[0]  # The last one that gave a final answer.
         self.answered_at: dict[tuple[str, str], float] = {}  # By server and method: its last final answer.
-        self.lags = Lags(config.servers)
+        self.lags = Lags()
         self._tls = tls.context(config.credentials, server=False)
-        self.revocations = Revocations(config.credentials)
-        self._fetched: dict[str, str] = {}  # By server: the digest of its revocations when it was last asked for them.
+        self.revocations, self.directory = Revocations(config.credentials), Directory(config.credentials)
+        self._configured = config.servers if follows else None
+        self._fetched: dict[tuple[str, str], str] = {}  # By server and call: the digest when it was last asked.
+        self._follow()
+
+    def _follow(self) -> None:
+        if self._configured and (servers := self.directory.follow(self._configured, "api")) != self.config.servers:
+            self.config = msgspec.structs.replace(self.config, servers=servers)
+            self.preferred = self.preferred if self.preferred in servers else servers[0]
 
     @abstractmethod
     def call(self, call: Call[Any]) -> Any: ...
 
-    def _must_fetch(self, server: str, headers: Mapping[str, str]) -> bool:
-        """Whether this answer shows that its server may know of revocations that this client does not."""
-        if (digest := headers.get(DIGEST_HEADER)) is None or digest == self._fetched.get(server):
-            return False
-        self._fetched[server] = digest
-        return digest != self.revocations.digest
+    def _must_fetch(self, server: str, headers: Mapping[str, str]) -> Iterator[tuple[Call[list[Signed]], Documents]]:
+        """The calls for any signed documents that, by this answer, its server may have and this client lack."""
+        for call, known in ((calls.REVOCATIONS, self.revocations), (calls.DIRECTORY, self.directory)):
+            if (digest := headers.get(known.digest_header)) not in (None, self._fetched.get((server, call.target))):
+                self._fetched[server, call.target] = digest or ""
+                if digest != known.digest:
+                    yield call, known
 
-    def _learn(self, server: str, reply: "Reply | Failure") -> None:
-        """From the answer to `calls.REVOCATIONS`. After a failure, the server's next answer has it asked again."""
+    def _learn(self, server: str, call: Call[list[Signed]], known: Documents, reply: "Reply | Failure") -> None:
+        """After a failure, the server's next answer has it asked again."""
         with suppress(msgspec.DecodeError, UnicodeError):
-            self.revocations.learn(msgspec.json.decode(getattr(reply, "body", b""), type=calls.REVOCATIONS.answer))
-            return
-        self._fetched.pop(server, None)
+            known.learn(msgspec.json.decode(getattr(reply, "body", b""), type=call.answer))
+            return self._follow()
+        self._fetched.pop((server, call.target), None)
 
     def timing(self, server: str, call: Call[Any]) -> AbstractContextManager[None]:
         return self.lags.timing(server) if call.point else nullcontext()
@@ -121,4 +135,6 @@ class BaseClient(ABC):
 
     def only(self, server: str, timeout_s: float | None = None) -> Self:
         """A new client that asks this one replica."""
-        return type(self)(msgspec.structs.replace(self.config, servers=[server]), timeout_s or self.timeout_s)
+        return type(self)(
+            msgspec.structs.replace(self.config, servers=[server]), timeout_s or self.timeout_s, follows=False
+        )

@@ -16,7 +16,7 @@ from urllib3.exceptions import HTTPError
 
 from rollcall.client import calls
 from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica
-from rollcall.client.calls import REVOCATIONS, Call
+from rollcall.client.calls import Call
 from rollcall.client.failover import Failover, Failure, Reply
 from rollcall.common.config import split_address
 from rollcall.common.net import tls
@@ -71,9 +71,14 @@ class Client(BaseClient):
 
     @cached_property
     def _pools(self) -> dict[str, _Pool]:
-        options: dict[str, Any] = {"ssl_context": self._tls, "assert_hostname": False, "retries": False}
-        options["revocations"] = self.revocations
-        return {server: _Pool(*split_address(server), maxsize=MOST_IDLE, **options) for server in self.config.servers}
+        return {}
+
+    def _pool(self, server: str) -> _Pool:
+        if server not in self._pools:
+            options: dict[str, Any] = {"ssl_context": self._tls, "assert_hostname": False, "retries": False}
+            pool = _Pool(*split_address(server), maxsize=MOST_IDLE, revocations=self.revocations, **options)
+            self._pools.setdefault(server, pool)
+        return self._pools[server]
 
     def __enter__(self) -> Self:
         return self
@@ -82,7 +87,7 @@ class Client(BaseClient):
         self.close()
 
     def close(self) -> None:
-        for pool in self.__dict__.pop("_pools", {}).values():
+        for pool in list(self.__dict__.pop("_pools", {}).values()):
             pool.close()
 
     def call(self, call: Call[T]) -> T:
@@ -133,11 +138,11 @@ class Client(BaseClient):
     def _send(self, server: str, call: Call[Any]) -> Reply | Failure:
         headers, timeout_s = {"Content-Type": call.content_type}, self.attempt_s(call)
         try:
-            response = self._pools[server].urlopen(
+            response = self._pool(server).urlopen(
                 call.method, call.target, call.body, headers, timeout=timeout_s, preload_content=not call.streams
             )
-            if self._must_fetch(server, response.headers):
-                self._learn(server, self._send(server, REVOCATIONS))
+            for fetch, known in self._must_fetch(server, response.headers):
+                self._learn(server, fetch, known, self._send(server, fetch))
             if call.streams and response.status == 200:
                 return Reply(200, b"", stream=response)
             return Reply(response.status, response.data, response.headers.get("Retry-After", ""))

@@ -1,7 +1,7 @@
 """The API's operations as values, shared by both clients. Every one is safe to send twice, and to several replicas."""
 
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 from urllib.parse import urlencode
@@ -11,6 +11,7 @@ from msgspec.structs import asdict
 
 from rollcall.model import requests, views
 from rollcall.model.errors import BadInput
+from rollcall.model.replicas import Members
 from rollcall.model.signed import Signed
 from rollcall.model.views import MachineView
 
@@ -38,6 +39,7 @@ class Call(Generic[T]):
 
 WORKING = Call("GET", "/v1/working", bool)
 REVOCATIONS = Call("GET", "/v1/revocations", list[Signed])
+DIRECTORY = Call("GET", "/v1/directory", list[Signed])
 
 
 def _target(name: str, query: dict[str, object]) -> str:
@@ -79,6 +81,17 @@ def replica() -> Call[views.ReplicaView]:
 
 def machine() -> Call[MachineView]:
     return Call("GET", "/v1/machine", MachineView)
+
+
+def members() -> Call[Members]:
+    """As whichever replica answers knows them."""
+    return Call("GET", "/v1/members", Members)
+
+
+def change_members(add: Sequence[Signed] = (), remove: Sequence[Signed] = ()) -> Call[Members]:
+    """Takes signed admissions and removals. The change goes on by itself until the answer waits for nothing."""
+    request = requests.ChangeMembers(add=list(add), remove=list(remove))
+    return Call("POST", "/v1/change-members", Members, _json(request), patience_s=0.75, attempt_s=5)
 
 
 def read(ref: requests.Ref) -> Call[views.Reading]:

@@ -58,8 +58,9 @@ class Failover(Generic[T]):
     """One call. Until `over`: send whatever is `due`, and `record` the attempts that end before `wake_at`."""
 
     def __init__(self, client: BaseClient, call: Call[T], now: float, timeout_s: float = 0) -> None:
-        servers = client.config.servers
-        first = servers.index(client.lags.choose(client.preferred, now) if call.point else client.preferred)
+        self._servers = servers = client.config.servers
+        preferred = client.preferred if client.preferred in servers else servers[0]
+        first = servers.index(client.lags.choose(preferred, servers, now) if call.point else preferred)
         self._client, self._call = client, call
         self.deadline = now + (timeout_s or client.timeout_s)
         self._idle = dict.fromkeys(servers[first:] + servers[:first], now)  # When each may be asked, in order.
@@ -77,6 +78,8 @@ class Failover(Generic[T]):
         self._error: RollcallError | None = None
 
     def due(self, now: float) -> tuple[str, Call[Any]] | None:
+        if (servers := self._client.config.servers) is not self._servers:  # An answer has told of new replicas.
+            self._servers, self._idle = servers, {s: now for s in servers if s not in self._pending} | self._idle
         server = next((server for server, at in self._askable().items() if at <= now), None)
         if server is None or now < self._next_at:
             return None

@@ -12,12 +12,12 @@ from rollcall.common.net import tcp, tls
 from rollcall.common.net.hub import Hub
 from rollcall.common.net.link import Link, frame
 from rollcall.common.net.listener import Policy
-from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.versions import AGENTS
 from rollcall.gateway.core.core import GatewayCore
 from rollcall.gateway.core.effects import Accept, Drop, Effect, Limit, Tell
 from rollcall.gateway.outlet import Outlet
 from rollcall.model.protocol.agent import SLOT_BYTES, Command, FromAgent, Ping, Pong, Reset, Revoking, ToAgent, Waiting
+from rollcall.model.signed import Signed
 
 MAX_UNSENT_BYTES = 256 << 20  # To all agents together. Beyond it, those with the most unread are dropped.
 CALM_AFTER_S = 0.05  # With no message but heartbeats, either way. Only then does it nap.
@@ -43,12 +43,12 @@ class Agents:
         self,
         address: str,
         context: ssl.SSLContext,
-        revocations: Revocations,
+        documents: Callable[[], list[Signed]],
         core: GatewayCore,
         enter: Callable[..., None],
     ) -> None:
         """`enter(step, *arguments)` makes each call into the state machine."""
-        self._revocations, self._core, self._enter = revocations, core, enter
+        self._documents, self._core, self._enter = documents, core, enter
         self._numbers = count(1)
         self._links: dict[int, _AgentLink] = {}
         self._backed_up: set[int] = set()
@@ -98,8 +98,8 @@ class Agents:
         if self._backed_up:
             self._shed_slow_readers()
 
-    def tell_revocations(self) -> None:
-        message = Revoking(self._revocations.documents)
+    def tell_documents(self) -> None:
+        message = Revoking(self._documents())
         for link in list(self._links.values()):
             link.send(message)
 
@@ -156,7 +156,7 @@ class Agents:
     def _on_open(self, opened: Link[FromAgent]) -> None:
         link, who = cast(_AgentLink, opened), tls.peer(opened.transport)
         self._links[link.peer], link.host = link, who.name
-        if documents := self._revocations.documents:
+        if documents := self._documents():
             self._outlet.add(link.peer, frame(Revoking(documents), AGENTS))
         self._enter(self._core.agent_connected, link.peer, *who, now())
 

@@ -8,11 +8,13 @@ import structlog
 
 from rollcall.common.config import GatewayConfig, split_address
 from rollcall.common.net import tls
+from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.gateway.agents import Agents, now
 from rollcall.gateway.core.core import TICK_S, GatewayCore
 from rollcall.gateway.stores import Events, Stores
 from rollcall.model.errors import BadInput
+from rollcall.model.signed import Signed
 
 LOG_EVERY_S = 1.0
 
@@ -27,7 +29,7 @@ class Gateway:
             split_address(address)
         self._config = config
         self._server_context = tls.context(config.credentials, server=True)
-        self._revocations = Revocations(config.credentials)
+        self._revocations, self._directory = Revocations(config.credentials), Directory(config.credentials)
         self._operator = tls.operator_public_key(config.credentials)
         events = Events(
             connected=lambda: self._input(self.core.store_connected, now()),
@@ -35,7 +37,7 @@ class Gateway:
             message=lambda message: self._input(self.core.from_store, message, now()),
             probed=lambda: self._input(self.core.probed, now()),
             knock_answered=lambda address: self._input(self.core.knock_answered, address),
-            revoked=lambda: self._agents.tell_revocations(),
+            told=self._learn,
         )
         self._stores = Stores(tls.context(config.credentials, server=False), self._revocations, events)
         self._turn_due = False
@@ -46,10 +48,10 @@ class Gateway:
     def start(self) -> None:
         """Returns once it listens."""
         self._loop = asyncio.get_running_loop()
-        self.core = GatewayCore(self._config.stores, self._operator, Random(), now())
+        self.core = GatewayCore(self._store_addresses(), self._operator, Random(), now())
         try:
             self._agents = Agents(
-                self._config.listen_agents, self._server_context, self._revocations, self.core, self._input
+                self._config.listen_agents, self._server_context, self._documents, self.core, self._input
             )
         except OSError as error:
             raise BadInput(f"cannot listen on {self._config.listen_agents}: {error}") from error
@@ -66,6 +68,19 @@ class Gateway:
         await self._stopped.wait()
         if self._failure:
             raise self._failure
+
+    def _store_addresses(self) -> list[str]:
+        return self._directory.follow(self._config.stores, "store")
+
+    def _documents(self) -> list[Signed]:
+        return self._revocations.documents + self._directory.documents
+
+    def _learn(self, documents: list[Signed]) -> None:
+        revoked, moved = self._revocations.learn(documents), self._directory.learn(documents)
+        if moved:
+            self._input(self.core.uplink.follow, self._store_addresses(), now())
+        if revoked or moved:
+            self._agents.tell_documents()
 
     def _input(self, step: Callable[..., None], *arguments: object) -> None:
         """Effects wait for the next turn of the loop, so that each socket is written once for all that has arrived."""

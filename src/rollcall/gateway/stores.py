@@ -16,6 +16,7 @@ from rollcall.common.net.versions import GATEWAYS
 from rollcall.gateway.core.effects import DialStore, Effect, Knock, ProbeStore, Submit
 from rollcall.model.protocol.agent import Revoking
 from rollcall.model.protocol.gateway import MAX_FRAME_BYTES, Renew, Renewed, ToGateway
+from rollcall.model.signed import Signed
 
 PROBE_TIMEOUT_S = 1.0
 MAX_UNSENT_BYTES = 2 * MAX_FRAME_BYTES
@@ -30,7 +31,7 @@ class Events:
     message: Callable[[ToGateway], None]
     probed: Callable[[], None]
     knock_answered: Callable[[str], None]
-    revoked: Callable[[], None]
+    told: Callable[[list[Signed]], None]
 
 
 class Stores:
@@ -129,9 +130,8 @@ class Stores:
 
     def _on_message(self, link: Link[ToGateway], message: ToGateway) -> None:
         if isinstance(message, Revoking):
-            if self._revocations.learn(message.documents):
-                self._events.revoked()
-                self._screen(link)
+            self._events.told(message.documents)
+            self._screen(link)
         elif link in self._links:
             self._attached = True
             self._events.message(message)

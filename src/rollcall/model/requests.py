@@ -192,3 +192,10 @@ class Goal(Request, frozen=True, kw_only=True):
     keep: KnownOrEmpty = ""
     hosts: list[Known] = []
     like: Like | None = None
+
+
+class ChangeMembers(Request, frozen=True, kw_only=True):
+    """With neither, it asks only how far the change under way has come."""
+
+    add: Annotated[list[Signed], Meta(max_length=15)] = []  # Each of an `Admission`,
+    remove: Annotated[list[Signed], Meta(max_length=15)] = []  # and of a `Removal`.

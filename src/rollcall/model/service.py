@@ -10,6 +10,7 @@ from math import inf
 from typing import Literal, Protocol
 
 from rollcall.model import requests, views
+from rollcall.model.replicas import Members
 
 Lane = Literal["status", "probe", "read", "survey", "export", "provision", "decide", "upload"]
 
@@ -56,6 +57,10 @@ class Service(Protocol):
         subnets.csv also has `proof`: why an unnamed address there is free, or empty if nothing shows that.
         """
 
+    async def members(self) -> Members:
+        """As this replica's log knows them, with no quorum. This and the next never reach the store."""
+
+    async def change_members(self, request: requests.ChangeMembers, who: str) -> Members: ...
     async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> views.Decided: ...
     async def backup_part(self, backup: str, number: int, block: bytes, *, serial: str) -> None:
         """`block` is one block of `rollcall.model.blocks`; parts count from 0 and may come in any order."""

@@ -57,6 +57,11 @@ class Line:
     def wake_at(self) -> float:
         return min(self.dial_at, self.silent_at, self.hello_at, self.leave_at)
 
+    def follow(self, addresses: list[str]) -> None:
+        """The cluster's members have changed. A connection that is up stays."""
+        self.addresses = self._random.sample(addresses, len(addresses))
+        self._home = self._home if self._home in addresses else ""
+
     def dial(self, now: float) -> Dial:
         self.is_dialling, self.dial_at, self._dialled_at = True, inf, now
         # When all restart, most dials are for its own gateway. Otherwise the first to be up would get every agent.

@@ -98,6 +98,14 @@ class Uplink:
         outnumbered = self._leaderless and 2 * len(self.reach.silent) > len(self._stores)
         return outnumbered and now >= self.reach.stalled_since + CUT_OFF_AFTER_S
 
+    def follow(self, stores: list[str], now: float) -> None:
+        """The cluster's members have changed."""
+        in_use, self._stores = self._stores[self._store], stores
+        self.reach = Reach(stores, self._effects)
+        self._store = stores.index(in_use) if in_use in stores else 0
+        if in_use not in stores:
+            self._dial(now, "its replica was removed")
+
     def on_connected(self, now: float) -> None:
         self.connected, self._leaderless = True, False
         self._effects.append(Submit(Attach(self.id, self.position.index)))

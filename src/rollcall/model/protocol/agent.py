@@ -242,7 +242,10 @@ class Command(Message, frozen=True):
 
 
 class Revoking(Message, frozen=True):
-    """Every signed `Revocation`: from a store to its gateways, and on to their agents. Neither core sees it."""
+    """Signed revocations, admissions and removals: from a replica to its gateways, and on to their agents.
+
+    Neither core sees it. A kind of document that the receiver does not know is passed over.
+    """
 
     documents: list[Signed]
 

@@ -8,6 +8,7 @@ from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.signed import Approval, Generation, Revocation, verify
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET
+from rollcall.replica.api.members import Membership
 from rollcall.replica.api.parts import Parts
 from rollcall.replica.api.proxy import Proxy, StoreLink
 
@@ -30,9 +31,10 @@ def check_form(what: requests.Act) -> None:
 
 
 class Checked(Proxy):
-    def __init__(self, link: StoreLink, parts: Parts, operator: Ed25519PublicKey) -> None:
+    def __init__(self, link: StoreLink, parts: Parts, membership: Membership, operator: Ed25519PublicKey) -> None:
         super().__init__(link)
         self._key, self.backup_part = operator, parts.save
+        self.members, self.change_members = membership.look, membership.change
 
     def _verify_order(self, order: requests.Rebuild | None) -> None:
         if order and order.generation:

@@ -4,6 +4,7 @@ import os
 import time
 
 from rollcall.common.config import ServerConfig
+from rollcall.common.net.directory import Directory
 from rollcall.model.views import MachineView
 
 
@@ -18,5 +19,5 @@ def look(config: ServerConfig, first_certificate: bytes) -> MachineView:
         disk_free_bytes=disk.f_bavail * disk.f_frsize,
         certificate_expires_at=expires_at,
         replica=config.replica,
-        replicas=len(config.peers),
+        replicas=Directory(config.credentials).count(len(config.peers)),
     )

@@ -9,6 +9,7 @@ from msgspec import Meta
 from rollcall.model import requests, views
 from rollcall.model.blocks import MAX_BLOCK_BYTES
 from rollcall.model.errors import Refused
+from rollcall.model.replicas import Members
 from rollcall.model.requests import Id, Request, Text
 from rollcall.model.service import Lane, Service
 from rollcall.model.signed import Signed
@@ -67,6 +68,7 @@ class Call:
     standing: Standing
     machine: Callable[[], MachineView]
     revocations: Callable[[], list[Signed]]
+    directory: Callable[[], list[Signed]]
     who: str
     serial: str
     query: Any
@@ -101,6 +103,10 @@ async def _revocations(call: Call) -> list[Signed]:
     return call.revocations()
 
 
+async def _directory(call: Call) -> list[Signed]:
+    return call.directory()
+
+
 async def _export(call: Call) -> object:
     return call.service.export()
 
@@ -124,6 +130,10 @@ ROUTES = (
           _machine, MachineView, "status"),
     Route("GET", "/v1/revocations", "The signed revocations that this replica knows of. Needs no quorum.",
           _revocations, list[Signed], "status"),
+    Route("GET", "/v1/directory", "The signed admissions and removals of replicas so far. Needs no quorum.",
+          _directory, list[Signed], "status"),
+    Route("GET", "/v1/members", "The replicas, as this one knows and hears them. Needs no quorum.",
+          lambda c: c.service.members(), Members, "status"),
     Route("GET", "/v1/read", "The state of one resource.",
           lambda c: c.relay.read(c.query), views.Reading, "read", query=requests.Ref),
     Route("GET", "/v1/explain", "Why a resource is in its state, with every claim on it.",
@@ -164,6 +174,9 @@ ROUTES = (
     Route("POST", "/v1/rebuild", "Order the rebuild. Repeating it changes nothing.",
           lambda c: c.service.rebuild(c.body, c.who, serial=c.serial), views.Decided, "decide", "operate",
           body=requests.Rebuild),
+    Route("POST", "/v1/change-members", "Add and remove replicas. Answers once that is saved. Safe to repeat.",
+          lambda c: c.service.change_members(c.body, c.who), Members, "decide", "operate",
+          body=requests.ChangeMembers),
     Route("PUT", "/v1/backup", "Save one part of the backup that the order names.",
           lambda c: c.service.backup_part(c.query.backup, c.query.part, c.body, serial=c.serial), None, "upload",
           "operate", query=PartQuery, body=bytes, max_bytes=MAX_BLOCK_BYTES),

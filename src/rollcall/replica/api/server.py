@@ -13,6 +13,7 @@ from aiohttp import web
 
 from rollcall.common.config import ServerConfig
 from rollcall.common.net import revocations, tls
+from rollcall.common.net.directory import Directory
 from rollcall.model.errors import Forbidden, Revoked, RollcallError, Unavailable
 from rollcall.model.protocol.api import CATCH_UP_S
 from rollcall.model.requests import Request
@@ -32,7 +33,7 @@ REFUSALS_LOGGED_PER_S = 20
 SHED_PER_S = 250
 LONGEST_SHED_S = {"read": 2.0, "write": 8.0}  # Within what a client allows for one attempt.
 STREAM_STALL_S = 60
-RELOAD_REVOCATIONS_S = 1
+RELOAD_DOCUMENTS_S = 0.2
 _ROLES = {route.path: route.role for route in ROUTES}
 _CALLER = web.RequestKey("caller", tls.Identity)
 log = structlog.get_logger()
@@ -44,8 +45,10 @@ class Api:
         self._machine = partial(machine.look, config, first)
         self.standing = Standing(link, board)
         self._revocations, self._reload_at = revocations.Revocations(config.credentials), 0.0
+        self._directory = Directory(config.credentials)
         relay = cast(Service, Proxy(link, undecoded=True))
-        self._call = partial(Call, service, relay, self.standing, self._machine, self._signed_revocations)
+        signed = self._signed_revocations, self._signed_changes
+        self._call = partial(Call, service, relay, self.standing, self._machine, *signed)
         self.monitoring = Monitoring(service, self.standing, board, self._machine)
         self._log_second, self._logged = 0, 0
         self._shed_at = dict.fromkeys(LONGEST_SHED_S, 0.0)
@@ -55,13 +58,27 @@ class Api:
         app.add_routes(web.route(route.method, route.path, partial(self._counted, route)) for route in ROUTES)
         app.add_routes([*self.monitoring.routes(), web.get("/openapi.json", _describe)])
         app.add_routes(pages.routes())  # `_admit` asks the role `read` of every path that is not in `ROUTES`.
+        app.on_response_prepare.append(self._point_to_the_directory)
         return app
 
-    def _signed_revocations(self) -> list[Signed]:
+    def _reload(self) -> None:
         if (now := time.monotonic()) >= self._reload_at:
-            self._reload_at = now + RELOAD_REVOCATIONS_S
+            self._reload_at = now + RELOAD_DOCUMENTS_S
             self._revocations.load()
+            self._directory.load()
+
+    def _signed_revocations(self) -> list[Signed]:
+        self._reload()
         return self._revocations.documents
+
+    def _signed_changes(self) -> list[Signed]:
+        self._reload()
+        return self._directory.documents
+
+    async def _point_to_the_directory(self, _: web.Request, response: web.StreamResponse) -> None:
+        """Also when the answer is a refusal: a replica that was removed can give no other."""
+        if self._signed_changes():
+            response.headers[Directory.digest_header] = self._directory.digest
 
     async def catch_up(self) -> None:
         """So that what a caller decided at another replica before it dialled counts as older than this connection."""

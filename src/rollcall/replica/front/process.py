@@ -13,10 +13,12 @@ import uvloop
 
 from rollcall.common.config import ServerConfig
 from rollcall.common.net import tls
+from rollcall.common.net.directory import Directory
 from rollcall.common.net.link import Link, frame
 from rollcall.common.net.listener import Listener
 from rollcall.common.net.versions import GATEWAYS
 from rollcall.model.protocol import gateway, log
+from rollcall.model.protocol.agent import Revoking
 from rollcall.replica.front.core import Front
 from rollcall.replica.log import revoked
 from rollcall.replica.log.admin import socket_address
@@ -26,12 +28,14 @@ logger = structlog.get_logger()
 
 MAX_UNSENT_BYTES = 256 << 20  # To one gateway.
 REDIAL_S = 0.02
+RELOAD_DIRECTORY_S = 0.1
 
 
 class _Gateway(Link[gateway.FromGateway]):
     number = 0
     peer = tls.Identity("", "")
     feed: "_Feed | None" = None
+    told: int | None = None  # How many of the directory's documents it has had, once it has had a renewal answered.
 
 
 class _Feed(asyncio.Protocol):
@@ -85,10 +89,21 @@ class _Driver:
         for link in (self._bulk, self._lane):
             await self._connect(link, "log.sock")
             link.send(log.Join())
+        self._tell_directory(Directory(self._config.credentials))
         serving = self._loop.create_task(self._serve(listener))
         either: list[asyncio.Future[Any]] = [serving, self._stopped]
         (ended, *_), _ = await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
         return str(ended.result())
+
+    def _tell_directory(self, directory: Directory) -> None:
+        """On the links for renewals, since a feed is passed on in pieces. It needs neither a store nor a quorum."""
+        self._loop.call_later(RELOAD_DIRECTORY_S, self._tell_directory, directory)
+        directory.load()
+        documents = directory.documents
+        for link in self._gateways.values() if documents else ():
+            if link.told not in (None, len(documents)) and not link.feed:
+                link.told = len(documents)
+                link.send(Revoking(documents))
 
     async def _connect(self, link: asyncio.Protocol, name: str) -> None:
         while True:
@@ -166,7 +181,9 @@ class _Driver:
         for proposal in _taken(front.to_log):
             self._bulk.send(proposal)
         for number, answer in _taken(front.to_gateways):
-            self._gateways[number].send(answer)
+            link = self._gateways[number]
+            link.send(answer)
+            link.told = link.told or 0
         for number, request in _taken(front.to_store):
             self._feed_of(self._gateways[number]).send(request)
 

@@ -1,13 +1,15 @@
 """What `rollcall init` writes, and the folders that `rollcall enroll` adds.
 
-SITE/authority/       the CA keys and the operator's key: keep it off the replicas
+SITE/authority/       the CA keys, the operator's key and the changes of members: keep it off the replicas
 SITE/replica-N/       server.toml, credentials/ and data/: move it to that replica's machine
 SITE/clients/ROLE/    client.toml and credentials/; for `operate` also operator.key
 """
 
+import itertools
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal
 
@@ -16,27 +18,13 @@ import msgspec
 from rollcall.common import config
 from rollcall.common.config import AgentConfig, ClientConfig, GatewayConfig, Peer, ServerConfig, split_address
 from rollcall.common.net import pki
+from rollcall.common.net.directory import Directory
 from rollcall.model.errors import BadInput
+from rollcall.model.replicas import BASE_PORT, join_address
+from rollcall.model.replicas import Addresses as Addresses
 
 CLIENT_ROLES = ("read", "provision", "operate")
-BASE_PORT = 7400
 LOOPBACK = "127.0.0.1"
-
-
-class Addresses(msgspec.Struct, frozen=True, kw_only=True):
-    """Where one replica is reached, each as HOST:PORT. An empty one is turned off."""
-
-    api: str
-    agents: str
-    log: str
-    store: str
-    enroll: str = ""
-    health: str = ""
-
-    @classmethod
-    def on(cls, host: str, port: int = BASE_PORT) -> "Addresses":
-        """Six ports in a row, in the order of the fields."""
-        return cls(**{name: join_address(host, port + n) for n, name in enumerate(cls.__struct_fields__)})
 
 
 class _Record(msgspec.Struct, frozen=True):
@@ -45,21 +33,16 @@ class _Record(msgspec.Struct, frozen=True):
     replicas: list[Addresses]
 
 
-def join_address(host: str, port: int | str) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
 def place(hosts: Sequence[str], port: int = BASE_PORT) -> list[Addresses]:
-    """Addresses for one replica on each host. Replicas that share a host get ports ten apart.
+    """Addresses for one replica on each host. Replicas that share a host get ports ten apart."""
+    own = [Addresses.on(host, port + 10 * hosts[:n].count(host)) for n, host in enumerate(hosts)]
+    return [_with_local_health(each, port + 10 * n) for n, each in enumerate(own)]
 
-    The health port asks for no certificate, so it stays on loopback, where hosts may turn out to be one machine.
-    """
-    placed = []
-    for n, host in enumerate(hosts):
-        own = Addresses.on(host, port + 10 * hosts[:n].count(host))
-        local = own if host.startswith("127.") else Addresses.on(LOOPBACK, port + 10 * n)
-        placed.append(msgspec.structs.replace(own, health=local.health))
-    return placed
+
+def _with_local_health(own: Addresses, port: int) -> Addresses:
+    """The health port asks for no certificate, so it stays on loopback, where hosts may turn out to be one machine."""
+    local = own if own.host.startswith("127.") else Addresses.on(LOOPBACK, port)
+    return msgspec.structs.replace(own, health=local.health)
 
 
 @dataclass(frozen=True)
@@ -69,7 +52,33 @@ class Site:
     directory: Path
     authority: pki.Authority
     cluster: str
-    replicas: list[Addresses]
+    replicas: list[Addresses]  # Those that `init` made.
+
+    @cached_property
+    def changes(self) -> Directory:
+        return Directory(self.directory / "authority", self.authority.operator_key.public_key())
+
+    @property
+    def everyone(self) -> dict[int, Addresses]:
+        """By number, with the replicas that were removed."""
+        return self.changes.removed | dict(enumerate(self.replicas)) | self.changes.admitted
+
+    @property
+    def members(self) -> dict[int, Addresses]:
+        return {number: each for number, each in sorted(self.everyone.items()) if number not in self.changes.removed}
+
+    def place(self, host: str, number: int, port: int | None, others: Iterable[Addresses]) -> Addresses:
+        """For a new replica. Without a port, it gets ten that no replica on its host has had."""
+        taken = {address for each in others for address in msgspec.structs.astuple(each)}
+        base = split_address(self.replicas[0].api)[1]
+        if port is None:
+            taken |= {each.api for each in self.everyone.values()}
+            port = next(free for free in itertools.count(base, 10) if join_address(host, free) not in taken)
+        own = _with_local_health(Addresses.on(host, port), base + 10 * number)
+        if clash := taken.intersection(msgspec.structs.astuple(own)):
+            next_step = "For a new machine at a replica's own address, use `rollcall enroll replica`."
+            raise BadInput(f"a replica has the address {min(clash)}", next_step=next_step)
+        return own
 
     @classmethod
     def load(cls, directory: Path) -> "Site":
@@ -88,9 +97,11 @@ class Site:
 
     def write_replica(self, folder: Path, replica: int, gateways: int = 2, bind: str = "") -> Path:
         """Config and credentials, but no log: started like this, the replica rejoins as a replacement."""
-        own = self.replicas[replica]
+        own = self.members[replica]
         credentials = folder / "credentials"
         self.authority.issue(credentials, "replica", str(replica), hosts={split_address(own.api)[0], "localhost"})
+        if replica >= len(self.replicas):  # Its own admission tells it that its number is no slip of the pen.
+            Directory(credentials).learn(self.changes.admission_of(replica))
         if own.enroll:
             self.authority.agents.save(credentials, "agents")
         listen: dict[str, Any] = {
@@ -106,7 +117,7 @@ class Site:
     ) -> Path:
         split_address(listen_agents)
         self.authority.issue(folder / "credentials", "gateway", name)
-        stores = list(stores) or [replica.store for replica in self.replicas]
+        stores = list(stores) or [replica.store for replica in self.members.values()]
         gateway = GatewayConfig(stores=stores, listen_agents=listen_agents, processes=processes)
         return _save(gateway, folder / "gateway.toml")
 
@@ -120,12 +131,12 @@ class Site:
     def agent_gateways(self, named: Sequence[str]) -> list[str]:
         for address in named:
             split_address(address)
-        return list(named) or [replica.agents for replica in self.replicas]
+        return list(named) or [replica.agents for replica in self.members.values() if replica.agents]
 
     def write_client(self, folder: Path, role: str, name: str, *, signs: bool = False) -> Path:
         """With `signs`, the client gets a copy of the operator's key."""
         self.authority.issue(folder / "credentials", role, name)
-        client = ClientConfig(servers=[replica.api for replica in self.replicas])
+        client = ClientConfig(servers=[replica.api for replica in self.members.values()])
         if signs:
             client.operator_key = Path("operator.key")
             pki.write_private(folder / client.operator_key, pki.key_pem(self.authority.operator_key))

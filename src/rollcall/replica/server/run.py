@@ -13,6 +13,7 @@ from rollcall.common import logs
 from rollcall.common.compiled import kernel_library
 from rollcall.common.config import Config, GatewayConfig, ServerConfig, split_address
 from rollcall.common.net import tls
+from rollcall.common.net.directory import Directory
 from rollcall.model.errors import BadInput, Refused
 from rollcall.replica.api.board import Board
 from rollcall.replica.server.supervisor import Child, lasting_objects, supervise
@@ -22,8 +23,10 @@ LOCK_WAIT_S = 3  # The processes of a server that was just killed need a moment 
 
 def run_server(config: ServerConfig) -> None:
     logs.setup("server")
-    if not 0 <= config.replica < len(config.peers):
-        raise BadInput(f"replica = {config.replica} is not a place among the {len(config.peers)} peers")
+    if not 0 <= config.replica < len(config.peers) and config.replica not in Directory(config.credentials).admitted:
+        raise BadInput(
+            f"replica = {config.replica} is not a place among the {len(config.peers)} peers, and was never added"
+        )
     if config.api_processes < 1:
         raise BadInput("a replica needs at least one API process")
     kernel_library()  # Or the store would fail at every restart.
