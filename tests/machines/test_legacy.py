@@ -105,6 +105,6 @@ def test_a_hold_stops_only_the_daemon_and_outlasts_the_agent(machine, tmp_path):
             agent().act("unhold", {})
             scan = agent().scan()
             assert scan.legacy == [name]
-            assert "held" not in one(scan.whole, "hosts")
+            assert "held" not in one(scan.whole, "hosts", unheld=name)
         finally:
             daemon.kill()

@@ -50,6 +50,15 @@ def test_watchers_are_exports_and_locks_are_not(ceph, hv1, hv2):
     assert [(each["volume"], each["size_gb"]) for each in find(whole, "volumes")] == [(name, "2") for name in "abc"]
 
 
+def test_cinders_snapshots_are_listed_with_their_sizes(ceph):
+    snapshot = "7602c6a3-1ecb-461b-95aa-27e7a0c63db8"
+    for name in (f"snapshot-{snapshot}", "volume-e.clone_snap"):
+        ceph.run("rbd", "snap", "create", f"volumes/volume-b@{name}")
+    with RemoteMachine(ceph, "storage", POOL) as machine:
+        assert one(machine.whole(), "volumes", volume="b")["snapshots"] == f"{snapshot},{1500 << 20}"
+    ceph.run("rbd", "snap", "purge", "volumes/volume-b")
+
+
 def test_the_collector_never_becomes_a_watcher(ceph):
     """Two collectors would see each other: one's own address reads as the storage node."""
 

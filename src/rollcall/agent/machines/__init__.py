@@ -6,7 +6,7 @@ import msgspec
 
 from rollcall.agent.machines import settings
 from rollcall.agent.machines.machine import Machine
-from rollcall.agent.machines.source import Source
+from rollcall.agent.machines.source import Nothing, Source
 from rollcall.common.config import AgentConfig
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import Actuator, Collector
@@ -47,6 +47,8 @@ def _open(host: str, source: settings.AnySource, state: Path) -> Source:
             from rollcall.agent.machines.network.witnesses import Cables
 
             return Cables(host, source)
+        case settings.Daemons():
+            return Nothing(host)
         case settings.Rbd():
             from rollcall.agent.machines.storage.ceph import Pool
 

@@ -12,9 +12,10 @@ import time
 from collections.abc import Collection
 
 from rollcall.agent.machines import daemon_names, processes, programs
+from rollcall.agent.machines.neutron_api import is_neutron_api
 from rollcall.agent.machines.processes import Process
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import ActionFailed
+from rollcall.model.machine import NEUTRON_API, NEUTRON_SERVERS, ActionFailed
 from rollcall.model.tables import KINDS
 
 # Looked for on every machine, whatever its agent's kind: a controller often runs cinder-volume beside neutron's agents.
@@ -27,6 +28,7 @@ _OPENSTACK = (
     "neutron-macvtap-agent",
     "neutron-dhcp-agent",
     "neutron-l3-agent",
+    *NEUTRON_SERVERS,
 )
 DAEMONS = dict.fromkeys(KINDS, _OPENSTACK)
 
@@ -71,7 +73,8 @@ class Legacy:
             _signal(process, signal.SIGCONT)
 
     def _name_of(self, process: Process) -> str:
-        return min(daemon_names.of_daemon(process) & self._names, default="")
+        name = min(daemon_names.of_daemon(process) & self._names, default="")
+        return name or (NEUTRON_API if NEUTRON_API in self._names and is_neutron_api(process) else "")
 
     def _find(self) -> tuple[list[Process], dict[str, Process]]:
         """The daemons. And by name, each service or shell script that runs with none of them in it."""

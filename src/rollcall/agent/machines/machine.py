@@ -10,7 +10,7 @@ from rollcall.agent.machines.hypervisor import qemu
 from rollcall.agent.machines.legacy import DAEMONS, Legacy
 from rollcall.agent.machines.source import Reading, Source, fields_of
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import ActionFailed, Blind, Change, Scan
+from rollcall.model.machine import REPORT_FORMAT, ActionFailed, Blind, Change, Scan
 from rollcall.model.signed import Action
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 
@@ -59,7 +59,7 @@ class Machine:
             active, held = self._legacy.survey()
             for source, reading in zip(self._sources, readings, strict=True):
                 source.add_unfinished(reading, active, held)
-            parts = _parts(readings) | {"hosts": [[self._own_row(readings, held)]]}
+            parts = _parts(readings) | {"hosts": [[self._own_row(readings, active, held)]]}
             whole, changes = self._deltas.tell(parts, self._changes)
         except Exception as error:
             self.start_over()
@@ -134,7 +134,7 @@ class Machine:
             return []
         return [guest.uuid for guest in qemu.running() if guest.destination()]
 
-    def _own_row(self, readings: list[Reading], held: list[str]) -> Row:
+    def _own_row(self, readings: list[Reading], active: list[str], held: list[str]) -> Row:
         described = self._described
         configured = {"rack": described.rack or None, "vcpus": described.vcpus, "ram_mb": described.ram_mb}
         fields = {name: value for reading in readings for name, value in reading.about_host.items()}
@@ -144,6 +144,7 @@ class Machine:
             fields[name] = " ".join(
                 sorted({*own, *(w for each in readings for w in each.about_host.get(name, "").split())})
             )
+        fields |= {"unheld": " ".join(active), "report_format": REPORT_FORMAT}
         able = {action for source in self._sources for action in source.actions}
         fields["cannot"] = " ".join(action for action in _PLANNED[described.kind] if action not in able)
         return make_row("hosts", fields | {"host": self._host, "kind": described.kind})

@@ -117,6 +117,10 @@ class Lldp(SourceTable, frozen=True, kw_only=True):
     pass
 
 
+class Daemons(SourceTable, frozen=True, kw_only=True):
+    """For a controller, which has nothing to report but its old management daemons."""
+
+
 class Storage(SourceTable, frozen=True, kw_only=True):
     prefix: str = "volume-"  # Of the names that are volumes. The rest of the name is the volume's id.
     clients: dict[str, str] = {}  # Address or initiator name -> agent name.
@@ -137,7 +141,7 @@ class Tgt(Storage, frozen=True, kw_only=True):
     iqn_prefix: str = "iqn.2010-10.org.openstack:"
 
 
-AnySource = Exec | Libvirt | Ovs | Dnsmasq | Ovn | Lldp | Rbd | Tgt
+AnySource = Exec | Libvirt | Ovs | Dnsmasq | Ovn | Lldp | Daemons | Rbd | Tgt
 
 
 class Machine(Table, frozen=True, kw_only=True):

@@ -69,6 +69,16 @@ class Source(ABC):
         raise ActionFailed(f"this source cannot {action}")
 
 
+class Nothing(Source):
+    """The machine looks for old daemons whatever its sources are."""
+
+    def __init__(self, host: str) -> None:
+        self._host = host
+
+    def read(self) -> Reading:
+        return Reading(self._host)
+
+
 def fields_of(rows: Tables, table: str) -> list[Fields]:
     return [row_fields(table, row) for row in rows.get(table, ())]
 

@@ -17,7 +17,8 @@ DOMAIN = {
     "cputune/shares": "",
     "os": "firmware",
     **dict.fromkeys(("os/type", "os/boot", "os/smbios", "os/nvram"), ANY),
-    "os/loader": "readonly type",
+    "os/loader": "readonly type format",
+    "os/firmware": ANY,  # What libvirt chose. Secure boot shows on the loader too.
     "features": "",
     **dict.fromkeys(("features/acpi", "features/apic", "features/pae", "features/vmcoreinfo"), ANY),
     "cpu": "mode match check migratable",
@@ -27,6 +28,8 @@ DOMAIN = {
     **{f"devices/{name}": ANY for name in ("disk", "interface", "emulator", "controller", "serial", "console")},
     **{f"devices/{name}": ANY for name in ("input", "graphics", "audio", "video", "memballoon", "rng")},
 }
+# nova gives every guest one I/O thread since 2026.1, and libvirt lists q35's built-in watchdog since 9.1.
+_BUILT_IN = {"iothreads": ("1", {}), "devices/watchdog": ("", {"model": "itco", "action": "reset"})}
 INTERFACE = {
     **dict.fromkeys(("mac", "source", "target", "model", "mtu", "alias", "address", "virtualport"), ANY),
     "driver": "name",
@@ -48,6 +51,8 @@ def beyond(known: Mapping[str, str], element: Element) -> str:
 def _unknown(known: Mapping[str, str], parent: Element, above: str) -> Iterator[str]:
     for child in parent:
         path = above + child.tag.rpartition("}")[2]
+        if _BUILT_IN.get(path) == ((child.text or "").strip(), child.attrib):
+            continue
         if path not in known:
             yield path
         elif known[path] != ANY:

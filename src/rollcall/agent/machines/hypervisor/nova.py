@@ -1,7 +1,9 @@
 """The files as nova-compute sees them, which may be from inside a container."""
 
 import configparser
+import contextlib
 import os
+import re
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -9,6 +11,7 @@ from string import Template
 
 from rollcall.agent.machines import daemon_names, processes
 from rollcall.agent.machines.hypervisor.disks import is_local_file
+from rollcall.model.ids import UUID
 
 DAEMON = "nova-compute"
 INSTANCES = Path("/var/lib/nova/instances")
@@ -20,12 +23,21 @@ _USUAL = [f"/etc/nova/{name}.conf{folder}" for folder in ("", ".d") for name in 
 class View:
     pid: str = "self"
     instances: Path | None = INSTANCES  # None if its configuration cannot be read.
+    homes: tuple[str, ...] = ()  # The folders in which it looks for its id.
 
     def path(self, path: Path | str) -> Path:
         return Path(f"/proc/{self.pid}/root{path}" if Path(path).is_absolute() else f"/proc/{self.pid}/cwd/{path}")
 
     def is_local(self, folder: Path) -> bool:
         return is_local_file(str(folder / "disk"), self.pid)
+
+    def compute_id(self) -> str:
+        """The id of its compute node, which it keeps in a file since 2023.1."""
+        for home in self.homes:
+            with contextlib.suppress(OSError, UnicodeError), self.path(f"{home}/compute_id").open() as file:
+                if re.fullmatch(UUID, found := file.read(100).strip()):
+                    return found
+        return ""
 
 
 def views() -> list[View]:
@@ -47,4 +59,5 @@ def view_of(process: processes.Process) -> View:
         instances = Template(values["instances_path"]).safe_substitute(values)
     except (configparser.Error, UnicodeError):
         return View(files.pid, None)
-    return View(files.pid, Path(instances) if instances.startswith("/") and "$" not in instances else None)
+    homes = (*map(os.path.dirname, named or _USUAL[:1]), values["state_path"])
+    return View(files.pid, Path(instances) if instances.startswith("/") and "$" not in instances else None, homes)

@@ -116,6 +116,7 @@ class Hypervisor(Source):
             return
         minutes = f"{REBOOT_WITHIN_S // 60 + 1} minutes"
         views = nova.views()
+        reading.about_host["compute_id"] = views[0].compute_id()
         if folder := next((folder for view in views for folder in self._folders.without_domain(view)), None):
             why = (
                 f"VM {folder.name} has a folder but no domain, as in a hard reboot. Let nova run until it has "

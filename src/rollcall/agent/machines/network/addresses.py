@@ -3,10 +3,11 @@
 import ipaddress
 import re
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from rollcall.agent.machines import settings
 from rollcall.agent.machines.source import Reading
+from rollcall.model import dhcp
 from rollcall.model.addresses import canonical_ip, pool_ends
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import main_cidr, subnet_id
@@ -44,6 +45,7 @@ class Range:
     cidr: str
     id: str = ""
     gateway: str = ""
+    options: dhcp.Options | None = field(default=None, compare=False)  # If its server's are read.
 
     def __contains__(self, ip: str) -> bool:
         return ipaddress.ip_address(ip) in ipaddress.ip_network(self.cidr, strict=False)
@@ -68,6 +70,7 @@ def add_subnets(
             "cidrs": " ".join(dict.fromkeys(each.cidr for each in own)),
             "neutron_subnets": " ".join(f"{each.id}={each.cidr}" for each in own if each.id),
             "gateways": " ".join(dict.fromkeys(each.gateway for each in own if each.gateway)),
+            "dhcp_options": dhcp.pack({each.id: each.options for each in own if each.id and each.options}),
             "mtu": mtu,
         }
         gateways = {each.gateway for each in own}

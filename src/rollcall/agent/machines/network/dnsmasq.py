@@ -21,9 +21,11 @@ from rollcall.agent.machines.network.addresses import (
     canonical_cidr,
     mentioned_in,
 )
+from rollcall.agent.machines.network.dhcp_options import options_by_tag
 from rollcall.agent.machines.processes import Process
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.common import disk
+from rollcall.model.dhcp import Options
 from rollcall.model.ids import UUID, subnet_id
 from rollcall.model.machine import ActionFailed
 from rollcall.model.signed import Action
@@ -90,7 +92,7 @@ class Dnsmasq(Source):
             kept.update(_kept_back([*command, *options.splitlines(), *_configured(reading, servers.get(folder))]))
             # A tenant may give a port's option any text.
             gateways = {tag: ip for tag, value in _ROUTER.findall(options) for ip in addresses_in([value])}
-            ranges.update(_ranges(command, gateways))
+            ranges.update(_ranges(command, gateways, options_by_tag(options)))
             mtu = next((word.rpartition(",")[2] for word in command if "=option:mtu," in word), mtu)
             served = (ip for ip in _own_addresses(servers.get(folder)) if any(ip in each for each in ranges))
             for ip, role in (dict.fromkeys(gateways.values(), "gateway") | dict.fromkeys(served, "dhcp")).items():
@@ -200,11 +202,16 @@ def _own_addresses(server: Process | None) -> set[str]:
     return set(addresses_in(four + six))
 
 
-def _ranges(command: list[str], gateways: dict[str, str]) -> Iterator[Range]:
+def _ranges(command: list[str], gateways: dict[str, str], options: dict[str, Options]) -> Iterator[Range]:
     for found in filter(None, map(_RANGE.match, command)):
         tag = found["tag"]
         uuid = tag.removeprefix("subnet-") if tag.startswith("subnet-") else ""  # Older tags are only numbers.
-        yield Range(canonical_cidr(f"{found['start']}/{found['mask']}"), uuid, gateways.get(tag, ""))
+        yield Range(
+            canonical_cidr(f"{found['start']}/{found['mask']}"),
+            uuid,
+            gateways.get(tag, ""),
+            options.get(tag, Options()),
+        )
 
 
 def _configured(reading: Reading, server: Process | None) -> Iterator[str]:

@@ -5,6 +5,7 @@ images take turns. See journal/reading-ceph.md.
 """
 
 import os
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
@@ -17,12 +18,14 @@ from rollcall.agent.machines import settings
 from rollcall.agent.machines.programs import run
 from rollcall.agent.machines.source import Reading, Source
 from rollcall.agent.machines.storage.clients import Clients, add_volume
+from rollcall.model.ids import UUID
 from rollcall.model.machine import ActionFailed, Blind
 from rollcall.model.signed import Action
-from rollcall.model.tables import Tables
+from rollcall.model.tables import Tables, spread
 
 _PROBE = Path(__file__).with_name("ceph_probe.py")
 _NOT_VOLUMES = (".deleted", ".base")  # What cinder keeps for the sake of clones and backups.
+_SNAPSHOT = re.compile(f"snapshot-({UUID})")
 # Ceph has no exports to make. A granted one is only remembered, until its client has had time to open the image.
 GRANT_S = 60
 REVISITS = 250  # Images that a scan opens again, those that have waited longest first.
@@ -35,6 +38,7 @@ _MAX_PARTS = min(8, os.cpu_count() or 1)
 class Image(msgspec.Struct):
     size: int
     watchers: list[str]
+    snapshots: dict[str, int] = {}  # Their sizes, by name.
 
 
 def watcher_address(watcher: str) -> str:
@@ -122,9 +126,11 @@ class Pool(Source):
         if (known := self._rows.get(volume)) and known[0] is image:
             return known
         reading, source = Reading(self._host), f"{self._described.pool}/{self._described.prefix}{volume}"
-        add_volume(
-            reading, volume, image.size, self._watchers(volume), backend="rbd", source=source, exports="open-only"
-        )
+        # Only cinder's, each as `ID,BYTES`.
+        named = ((_SNAPSHOT.fullmatch(name), size) for name, size in sorted(image.snapshots.items()))
+        about = spread("snapshots", " ".join(f"{found[1]},{size}" for found, size in named if found))
+        about |= {"backend": "rbd", "source": source, "exports": "open-only"}
+        add_volume(reading, volume, image.size, self._watchers(volume), **about)
         return image, reading.tables
 
     def _refresh(self, ids: dict[str, str], began: float) -> None:

@@ -21,7 +21,9 @@ def look(pool: rados.Ioctx, images: "list[str]") -> object:
         try:
             # Opened for writing, we would become a watcher ourselves. Locks are ignored: they outlive their owners.
             with rbd.Image(pool, image_id=image, read_only=True) as opened:
-                return {"size": opened.size(), "watchers": [watcher["addr"] for watcher in opened.watchers_list()]}
+                watchers = [watcher["addr"] for watcher in opened.watchers_list()]
+                snapshots = {snapshot["name"]: snapshot["size"] for snapshot in opened.list_snaps()}
+                return {"size": opened.size(), "watchers": watchers, "snapshots": snapshots}
         except rbd.ImageNotFound:
             return None
 
