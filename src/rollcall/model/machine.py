@@ -18,6 +18,7 @@ UNCOUNTED = "(uncounted)"
 # that the machine lacks it. 0.4.0 and earlier give none.
 REPORT_FORMAT = "2"
 # The processes of neutron's server. Under OVN they change every host's network, with no agent in between.
+SERVER_ROLE = "neutron-server"  # Among the `roles` of the backup's hosts that run them.
 NEUTRON_API = "neutron-api"
 NEUTRON_SERVERS = (
     *("neutron-server", NEUTRON_API, "neutron-rpc-server", "neutron-periodic-workers"),

@@ -11,6 +11,7 @@ from rollcall.model.views import HostView, Phase, ReplicaView, Status
 from rollcall.replica.decide.planner import is_covered, is_settled
 from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.cover.controllers import free_controllers
 from rollcall.replica.rules.cover.roll import NEVER, host_status, is_fenced
 from rollcall.replica.rules.grants import proofs, room
 from rollcall.replica.rules.verdicts import foreign, verdicts
@@ -26,7 +27,15 @@ def why_unsure(row: Row) -> str:
     return f"may have more {', '.join(unsure_of(row))} than are reported" + f": {why}" * bool(why)
 
 
+def _can_be_fenced(world: World) -> bool:
+    return bool(world.state.epoch.signed) and not free_controllers(world)
+
+
 def host_view(world: World, name: str) -> HostView:
+    return _host_view(world, name, _can_be_fenced(world))
+
+
+def _host_view(world: World, name: str, can_be_fenced: bool) -> HostView:
     known, sources = world.topology.hosts.get(name), world.topology.sources.get(name, [])
     if not known:
         return HostView(host=name, kind="", rack="", status="retired", fenced=False)
@@ -35,7 +44,7 @@ def host_view(world: World, name: str) -> HostView:
         kind=known.kind,
         rack=known.rack,
         status=host_status(sources),
-        fenced=bool(world.state.epoch.signed) and is_fenced(sources),
+        fenced=can_be_fenced and is_fenced(sources),
         attested=name in world.state.operator.attested,
     )
     if view.status == "silent" and world.state.operator.attested.get(name) is False:
@@ -82,11 +91,13 @@ def hosts_in_slices(world: World) -> Iterator[list[HostView]]:
     state, roll = world.state, world.cover.roll()
     special, fenced = (
         {*state.operator.attested, *world.reserved.hosts, *world.cover.disputed()},
-        bool(state.epoch.signed),
+        _can_be_fenced(world),
     )
     special.update(state.fleet.sources[source].host for source in room.sizeless(world))
     others = special.union(compress(roll.names, map(not_, roll.plain)), state.map.retired)
-    described = [host_view(world, name) for name in others if name in world.topology.hosts or name in state.map.retired]
+    described = [
+        _host_view(world, name, fenced) for name in others if name in world.topology.hosts or name in state.map.retired
+    ]
     columns = zip(roll.names[:], roll.racks[:], roll.each_status(), roll.plain[:], strict=True)
 
     def take() -> list[HostView]:
@@ -153,6 +164,11 @@ def _notices(world: World, counts: dict[str, int]) -> list[str]:
         notices.append(
             "Nothing proves the list of hosts whole. Check `rollcall hosts`, then run `rollcall roster confirm`."
         )
+    if state.epoch.signed and (controllers := free_controllers(world)):
+        notices.append(
+            f"No host is fenced, because neutron's server on {', '.join(controllers[:5])} could still change every "
+            "network through OVN. Start an agent there and run `rollcall plan hold`, or retire a host that is gone."
+        )
     if world.cover.progress().unfenced:
         unfenced = world.cover.everyone().unfenced
         notices.append(
@@ -177,7 +193,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
     """Unless `exact`, conflicts and moves are counted as far as their keys have been judged."""
     state, everyone = world.state, world.cover.progress()
     counts = dict(world.cover.statuses())
-    counts |= {"expected": len(world.topology.hosts), "fenced": counts.get("fenced", 0) if state.epoch.signed else 0}
+    counts |= {"expected": len(world.topology.hosts), "fenced": counts.get("fenced", 0) * _can_be_fenced(world)}
     roots, misfit = (world.troubles if exact else world.troubles_so_far).roots, foreign.once_reported(world)
     return Status(
         replica=replica,

@@ -22,6 +22,7 @@ from rollcall.common.disk import sync
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import main_cidr, subnet_id
+from rollcall.model.machine import SERVER_ROLE
 from rollcall.model.tables import COLUMNS, KINDS, RESERVED_CHARACTERS, Key, Row
 
 READ = (
@@ -41,7 +42,6 @@ L3_AGENT = "L3 agent"
 NETWORK_NODE_AGENTS = ("DHCP agent", L3_AGENT)
 OVS_AGENT = "Open vSwitch agent"
 SWITCH_AGENTS = (OVS_AGENT, "Linux bridge agent")
-SERVER_ROLE = "neutron-server"  # Under OVN it changes every host's network by itself, with no agent to hold there.
 ROLES = ("hypervisor", "storage", "switch", "ovn", SERVER_ROLE)  # A machine's kind is the first that it has.
 OVN_HOST = "ovn"  # neutron stores no agent of OVN's, so the one who reads its database needs a name from us.
 OUTSIDE_NOVA = "outside-nova"  # Stands for the user of an attachment that names no VM.
