@@ -37,6 +37,9 @@ The saved stores of all four releases did convert alike from a snapshot and from
 It goes in parts of 4 MiB. The first whole snapshot wins, so a change of leader in the middle is harmless. Followers replay too, in case
 they become leader. The cost is one more copy of the snapshot through the log, while the store is down anyway.
 
+Measured once, on a machine with a load of about 40: three replicas with 5.4 million rows, two with a snapshot of 146 MB and 1,200 later entries, and one
+with all 8,000 entries. They served 11.4 s after they were started, with a change of leader on the way, and no store's memory passed 1.1 GB.
+
 ## How we know that it is whole
 
 - **The frozen copy against the release.** 100 seeds of 0.4.0's simulator gave logs, each cut at a random entry. The frozen ledger replayed each from the
