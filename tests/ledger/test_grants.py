@@ -40,6 +40,12 @@ def sent(desk, host):
     return task.order
 
 
+def begin(desk, host):
+    """Its agent asks for leave to begin the create that it was sent."""
+    desk.report(host, intent=(order := sent(desk, host)).id)
+    return order
+
+
 def obey(desk, host, order):
     desk.report(host, order.rows, outcomes=[agent.Outcome(order.id, True)])
 
@@ -113,7 +119,7 @@ def test_a_create_that_broke_off_keeps_its_address_until_it_is_abandoned(tables)
 def test_a_vm_that_left_while_its_agent_was_down_is_not_made_again(disk):
     desk = cloud()
     request = desk.ask("web", host="a", ip=IP)
-    order = sent(desk, "a")
+    order = begin(desk, "a")
     begun = [agent.Outcome(order.id, False, f"{UNCERTAIN}it was begun")]
     restart(desk, "a", **{"outcomes": begun} if disk == "kept" else {"creates_from": desk.world.state.index})
     assert_in_doubt(desk, request)
@@ -134,9 +140,10 @@ def test_a_create_that_its_restarted_agent_never_began_is_sent_again():
 @pytest.mark.parametrize("went_there", [True, False])
 def test_a_restarted_agents_disk_may_be_old_so_its_create_waits_for_a_silent_hypervisor(went_there):
     desk = cloud("sw")
+    desk.report("a", rows(hosts=[host_row("a") | {"migrations": "overlap"}]), rows(hosts=[host_row("a")]))
     request = desk.ask("web", host="a", ip=IP)
     obey(desk, "sw", sent(desk, "sw"))
-    order = sent(desk, "a")
+    order = begin(desk, "a")
     desk.cut("b")
     restart(desk, "a")
     desk.run(5)
@@ -218,7 +225,7 @@ def test_a_create_that_had_leave_goes_on_if_its_restarted_agent_knows_that_it_ma
 def test_a_vm_that_was_defined_but_has_never_run_is_not_created():
     desk = cloud()
     request = desk.ask("web", host="a")
-    order = sent(desk, "a")
+    order = begin(desk, "a")
     stopped = [tuple("stopped" if cell == "running" else cell for cell in order.rows["vms"][0])]
     desk.report("a", order.rows | {"vms": stopped}, outcomes=[agent.Outcome(order.id, False, f"{UNCERTAIN}it broke")])
     assert_in_doubt(desk, request)
@@ -227,7 +234,7 @@ def test_a_vm_that_was_defined_but_has_never_run_is_not_created():
 def left_stopped_by_a_killed_agent():
     desk = cloud()
     request = desk.ask("web", host="a", ip=IP)
-    order = sent(desk, "a")
+    order = begin(desk, "a")
     stopped = [tuple("stopped" if cell == "running" else cell for cell in order.rows["vms"][0])]
     restart(desk, "a", order.rows | {"vms": stopped})
     desk.run(2)

@@ -106,8 +106,8 @@ class Report(Message, frozen=True):
     # A create that was sent to this session or a later one made no VM, unless its outcome is saved or in the baseline.
     creates_from: int = 0
     unfit: str = ""  # Why it cannot carry out commands, if it cannot.
-    # The id of a create that it will begin once this report is saved, or "". None: it begins creates without asking.
-    intent: str | None = None
+    # The id of a create that it will begin once this report is saved, if any.
+    intent: str = ""
     made_up: bool = False  # Its process has seen rows with ids that are made up. See `rollcall.model.made_up`.
 
 

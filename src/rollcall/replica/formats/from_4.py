@@ -49,6 +49,8 @@ def _migrate_state(state: dict[str, Any]) -> None:
     for job in state["jobs"].values():
         job["phase"] = _phase(job)
         del job["wary"], job["heedful"]
+    for source in state["sources"].values():
+        del source["tells_intents"]
     for itineraries in state["itineraries"].values():
         for stays, _ in itineraries.values():
             for stay in stays:

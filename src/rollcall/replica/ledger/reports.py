@@ -47,7 +47,6 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.unfit, source.legacy = standing
-    source.tells_intents = report.intent is not None
     if report.sequence == 1:
         source.baseline = state.fleet.round_wanted = state.index
         state.gaps.unvouched.discard(source.id)

@@ -215,7 +215,7 @@ def _issue(world: World, job: Job) -> None:
             remember(
                 world.state.requests.own_bindings, job.request.vm, {job.ip: world.state.index} | earlier, MAX_REFUSED
             )
-        asks = order.action == "create" and source.tells_intents
+        asks = order.action == "create"
         source.tasks.append(Task(order, source.session, vm=job.request.vm, intent="awaited" if asks else ""))
         world.changed(source)
     else:

@@ -114,7 +114,6 @@ class Source(msgspec.Struct):
     unfit: str = ""  # Why it takes no commands, although it would obey.
     place: str = ""  # Where `last_report` came from. Until there is one, where its agent is.
     usurped: int = 0  # When a process that may be elsewhere last replaced one that was silent on an open connection.
-    tells_intents: bool = False  # By its last report.
 
     @property
     def heard_version(self) -> int | None:

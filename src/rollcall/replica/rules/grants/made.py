@@ -206,7 +206,7 @@ def next_step(world: World, job: Job) -> Literal["", "confirm", "disown", "order
     ):  # The lost history may have refused it, or made a VM that is gone. So it never goes on.
         return "close" if job.rolled_back and _is_nowhere(world, job) else ""
     source = proofs.commandable(world, job.host, "hypervisor") if job.orders else None
-    can_order = isinstance(source, Source) and source.tells_intents and world.state.reports_count
+    can_order = isinstance(source, Source) and world.state.reports_count
     if can_order and job.phase is Phase.UNHEARD and _awaits_start(world, job):
         return "order-again"
     if not _never_began(world, job):
