@@ -6,9 +6,9 @@ from functools import partial
 
 from benchmarks.ledger import timed
 from rollcall.model import requests
-from rollcall.replica.queries import queue, status
+from rollcall.replica.queries import queue
 from rollcall.replica.queries.scopes import Scopes
-from tests.ledger.desk import Desk, host_row, rows
+from tests.ledger.desk import Desk, host_row, rows, scope_counts
 
 RACK_SIZE = 41  # And a switch.
 FLAPS = 1000
@@ -50,7 +50,7 @@ def main() -> None:
     desk = fleet(options.racks, options.subnets, options.dark, not options.no_cables)
     desk.restart()
     timed("first question after a restart", desk.world.cover.prepare)
-    timed("all scopes", partial(status.scope_counts, desk.world))
+    timed("all scopes", partial(scope_counts, desk.world))
     timed("the cloud's scope", partial(Scopes(desk.world).get, "cloud"))
     timed("queue", partial(queue.queue, desk.world))
     timed(f"{FLAPS:,} flaps", partial(flap, desk, options.racks - options.dark))

@@ -32,7 +32,7 @@ from rollcall.replica.rules.world import World
 from rollcall.replica.store import archive
 from tests.faults import hostile
 from tests.faults.strict import strict_columns
-from tests.ledger.desk import KEY, Desk, host_row, rows
+from tests.ledger.desk import KEY, Desk, host_row, rows, scope_counts
 
 STEPS = 80
 
@@ -183,7 +183,7 @@ def answers(world):
     for shown in (reading for listing in listings for reading in listing.readings):
         with contextlib.suppress(RollcallError):
             assert shown == readings.read(world, requests.Ref(kind=shown.kind, id=shown.id, within=shown.within))
-    overview = status.status(world, None, False, status.scope_counts(world)), status.hosts(world), queue.queue(world)
+    overview = status.status(world, None, False, scope_counts(world)), status.hosts(world), queue.queue(world)
     leftovers = plans.leftovers(world, requests.Goal(goal="leftovers"))
     msgspec.msgpack.encode([listings, overview, leftovers, diff.diff(world, "", 100), search.search(world, "a")])
     archive.write(world, io.BytesIO())

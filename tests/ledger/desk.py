@@ -18,6 +18,8 @@ from rollcall.replica.facts import entries
 from rollcall.replica.ledger import snapshot
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.queries import readings
+from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.queries.status import count_states
 from rollcall.replica.rules.world import World
 from tests.sim.truth import merged
 
@@ -46,6 +48,10 @@ def vm(name, host, power="running", ip="", subnet="s", volume=""):
 def new_id(name):
     """The id that `Desk.ask` gives the VM of this name. Any other kind is refused while a hypervisor is silent."""
     return str(uuid.UUID(bytes=hashlib.sha256(name.encode()).digest()[:16], version=4))
+
+
+def scope_counts(world):
+    return count_states(Scopes(world).states())
 
 
 class Desk:

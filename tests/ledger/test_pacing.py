@@ -10,7 +10,7 @@ from rollcall.replica.facts import entries
 from rollcall.replica.queries import status
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.store import scope_counter
-from tests.ledger.desk import Desk, host_row, new_id, rows
+from tests.ledger.desk import Desk, host_row, new_id, rows, scope_counts
 
 HOSTS = {"a": "r1", "b": "r1", "c": "r2", "d": "r3"}
 
@@ -48,7 +48,7 @@ def test_scopes_counted_in_steps_follow_the_ledger_and_let_others_run(monkeypatc
         return before, await counter.count(desk.world), len(turns)
 
     before, after, others_ran = asyncio.run(count_twice())
-    assert before != after == (status.scope_counts(desk.world), False) and others_ran
+    assert before != after == (scope_counts(desk.world), False) and others_ran
 
 
 def test_nobody_waits_for_many_scopes_to_be_counted(monkeypatch):
@@ -63,4 +63,4 @@ def test_nobody_waits_for_many_scopes_to_be_counted(monkeypatch):
         return answers
 
     first, *_, last = asyncio.run(poll())
-    assert first == (status.count_states(()), True) and last == (status.scope_counts(desk.world), False)
+    assert first == (status.count_states(()), True) and last == (scope_counts(desk.world), False)

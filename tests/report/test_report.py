@@ -13,7 +13,7 @@ from rollcall.replica.queries import diff, losses, queue, status
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.store import archive
 from tests.api.scripted import replicas
-from tests.ledger.desk import Desk, host_row, merged, rows
+from tests.ledger.desk import Desk, host_row, merged, rows, scope_counts
 
 __all__ = ["replicas"]
 
@@ -53,7 +53,7 @@ def serving(replicas, desk):
     for service in replicas.services:
         service.chunks = [exported.getvalue()]
     replicas.script(
-        status=status.status(world, replicas.services[0].replica(), False, status.scope_counts(world)),
+        status=status.status(world, replicas.services[0].replica(), False, scope_counts(world)),
         scopes=Scopes(world).all(),
         queue=queue.queue(world),
         diff=diff.diff(world, "", 0),

@@ -122,10 +122,6 @@ def hosts_are_quick(world: World) -> bool:
     return world.cover.roll().plain.count(None) + len(world.cover.disputed()) <= MOST_DESCRIBED
 
 
-def scope_counts(world: World) -> dict[str, int]:
-    return count_states(Scopes(world).states())
-
-
 def count_states(states: Iterable[str]) -> dict[str, int]:
     return {"blocked": 0, "open": 0, "complete": 0} | Counter(states)
 
