@@ -77,6 +77,8 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [holding-legacy-daemons](holding-legacy-daemons.md) | How are nova-compute and the neutron agents fenced? |
 | [systemd-units](systemd-units.md) | What did running the units show, and what may outlive an agent? |
 | [reading-ceph](reading-ceph.md) | How are a pool's images and watchers read? |
+| [unread-is-a-doubt](unread-is-a-doubt.md) | How does a source stay right on input that nobody listed? |
+| [unfiltered-ports](unfiltered-ports.md) | When does a roll call prove an address free? |
 | [reading-ovn](reading-ovn.md) | How are OVN and other large sources read without loading them? |
 | [ids-and-manifests](ids-and-manifests.md) | What does a space around an id mean, and when is a copy of an export whole? |
 | [partial-dumps](partial-dumps.md) | How is a dump that lacks rows told from a database that is merely untidy? |

@@ -1,6 +1,6 @@
 # An address set by hand inside a guest can be given out again
 
-**Found by** a developer (a model), who had listed it only as a limit of the sources. Open.
+**Found by** a developer (a model), who had listed it only as a limit of the sources. Since 0.5.0 such a subnet [needs the operator's word](../unfiltered-ports.md).
 
 **How it shows.** A guest on a port with no address filter gives itself an address. No definition, lease or backup names it, so it reads `absent`, and a new VM gets it.
 Behind port security the address carries no traffic, so nothing that works is harmed.
@@ -24,4 +24,4 @@ only guests which talk to the host itself, over IPv4.
 - QEMU's guest agent could tell, but is optional, and says what the tenant wants. It was not tried: the lab's guests have no operating system.
 - The IPv6 neighbour cache was left unread. A guest's temporary addresses would fill the 64 places that a port has, and crowd out the lasting ones.
 
-**Test.** tests/machines/test_address_set_by_hand.py. The quiet guest is expected to fail.
+**Test.** tests/machines/test_address_set_by_hand.py.

@@ -15,8 +15,8 @@ The same function does allow for a script that knows nothing of `shareable`.
 
 **Cost.** A true double attachment of a volume that has ceased to be multi-attach needs `plan detach`, unless a disk is described as exclusive.
 
-**Open.** If the backup lacks the volume, or has it as single-attach, the blank still counts: its row is that of a script that says `false`. The `exec` source could mark a blank
+**What that left open.** If the backup lacks the volume, or has it as single-attach, the blank still counts: its row is that of a script that says `false`. The `exec` source could mark a blank
 as `unseen`. That was weighed and not built, since the backup's flag would then decide provisions for every such script, and [that gives a volume to several VMs](multiattach-from-the-backup.md).
-A new attribute for a blank was not tried.
+Since 0.5.0 a blank is marked `unseen` all the same, since taking a disk from a running VM is the worse harm. Such a script is now treated as `rbd` and `tgt` are.
 
-**Tests.** The first in `tests/outsider/test_detach_on_a_blank.py`, which failed before. The last in `tests/ledger/test_detach_grounds.py` is expected to fail.
+**Tests.** The first in `tests/outsider/test_detach_on_a_blank.py`, which failed before. The last in `tests/ledger/test_detach_grounds.py` was expected to fail until then.

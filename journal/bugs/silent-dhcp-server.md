@@ -21,4 +21,5 @@ to be granted, which no right answer allows while net2 could have any. It now ex
 **Cost.** With dnsmasq as registrar, a rack that is dark from the start together with a listed switch blocks the subnets that reach it.
 
 An earlier tester had asked for the opposite: that the proof survive a second server whose agent reports. A second reader agreed that this could
-give an address twice, so that refusal stays.
+give an address twice, so that refusal stayed in 0.4.0. A later check (by a model) judged it needless: the registrar says that it lists no DHCP server's port, so such an address
+is no evidence against it, and the wait above covers the servers that have not answered. It no longer ends the proof. Any other unbound address does.

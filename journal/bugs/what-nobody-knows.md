@@ -12,4 +12,6 @@ so its answers are too. To be right in the first cloud it must therefore refuse 
 is dark, and never call a rack complete. The first undoes what `registrar` is for, and the operator declares that only where it holds. The
 second cannot be mended even by a roster, which may miss the host as well.
 
+A switch that is read by LLDP is sure to miss such a host once it is off, so since 0.5.0 [its list proves nothing whole](../unread-is-a-doubt.md#cables).
+
 **Test.** The first two tests of tests/ledger/test_beyond_evidence.py, expected to fail.

@@ -4,6 +4,8 @@ import shlex
 
 import pytest
 
+from rollcall.agent.machines.script import Script
+from rollcall.agent.machines.settings import Exec
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.replica.queries import plans
@@ -184,6 +186,7 @@ def test_no_detach_is_offered_if_disks_that_were_defined_by_hand_lack_the_mark()
     assert not [line for line in conflict(shared(DISK, DISK)).commands if "resolve" in line]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/detach-on-a-blank.md")
-def test_no_detach_is_offered_if_a_script_leaves_out_the_kind_of_a_volume_that_has_become_multiattach():
-    assert not [line for line in conflict(shared({}, {}, volume(""))).commands if "resolve" in line]
+def test_no_detach_is_offered_if_a_script_leaves_out_the_kind_of_a_volume_that_has_become_multiattach(tmp_path):
+    command = ["echo", '{"volumes": [{"volume": "d", "size_gb": 1}], "exports": []}']
+    served = {"volumes": Script("st", Exec(command=command, timeout_s=60), tmp_path).read().tables["volumes"]}
+    assert not [line for line in conflict(shared({}, {}, served)).commands if "resolve" in line]

@@ -32,6 +32,22 @@ def test_a_dark_hypervisor_or_a_registrar_that_lists_all_keeps_it(terms):
     assert with_dark_host(**terms).provision("new").proof == "registrar"
 
 
+@pytest.mark.parametrize(
+    ("omits", "owner", "proof"), [("service-ports", "dhcp", "registrar"), ("service-ports", "", ""), ("", "dhcp", "")]
+)
+def test_a_second_dhcp_servers_own_address_says_nothing_against_a_registrar_that_lists_none(omits, owner, proof):
+    desk = with_dark_host(omits)
+    port = {"port": "p", "host": "net2", "network": "n", "owner": owner}
+    desk.connect("net2")
+    own = rows(hosts=[host_row("net2") | {"kind": "switch"}], ports=[port])
+    desk.report("net2", own | rows(ips=[{"subnet": "s", "ip": "10.0.0.3", "port": "p", "host": "net2"}]))
+    desk.run(15)
+    desk.restart()
+    desk.roll_call()
+    assert desk.provision("own", ip="10.0.0.3").outcome == "refused"
+    assert desk.provision("new").proof == proof
+
+
 def test_a_second_dhcp_server_ends_the_proof_while_it_is_unsure_of_its_address():
     desk = with_dark_host()
     sure = host_row("net2") | {"kind": "switch", "omits": "service-ports"}

@@ -1,6 +1,7 @@
 """Whatever may be a disk or a card, and cannot be read or placed, is a doubt. See journal/unread-is-a-doubt.md."""
 
 import contextlib
+import json
 import os
 
 import pytest
@@ -10,9 +11,11 @@ from rollcall.agent.machines.hypervisor import disks, file_servers, overlays, pa
 from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings
+from rollcall.model.requests import AddSubnet
+from tests.ledger.desk import Desk, host_row, rows
 from tests.machines.samples import SUBNET, find, one, some_uuid
 from tests.machines.test_links import overlay_on, server
-from tests.machines.test_unseen import VOLUME, A, cloud, is_given
+from tests.machines.test_unseen import VOLUME, A, cloud, is_given, rbd
 
 __all__ = ["server"]
 HASH = "9c1185a5c5e9fc54612808977ee8f548"
@@ -50,6 +53,46 @@ def test_any_other_image_on_a_file_server_may_be_any_volume_unless_it_is_called_
     monkeypatch.setattr(disks, "mounts_of", lambda _: [("/", "xfs"), ("/vms", filesystem)])
     assert doubts(describe(guest(disk("/vms/a")), Naming("/vms/volumes/{volume}"))) == ("attachments", "attachments")
     assert doubts(describe(guest(disk("/vms/a")), Naming(plain=("/vms/*",)))) == ("", "")
+
+
+@pytest.mark.parametrize(
+    ("devices", "exports", "outcome"),
+    [
+        (disk("/dev/mapper/mpatha", kind="block"), {"exports": []}, "refused"),
+        (rbd("data-7"), {}, "refused"),
+        (rbd("data-7"), {"exports": []}, "created"),
+        ("", {}, "created"),
+    ],
+    ids=["storage cannot see it", "storage lists no clients", "storage would list it", "no such disk"],
+)
+def test_no_volume_is_given_while_a_disk_could_be_it(machine, devices, exports, outcome):
+    desk = with_script(machine, exports, describe(guest(devices)))
+    assert desk.provision("new", subnet=SUBNET, host="hv2", volume=VOLUME).outcome == outcome
+    assert desk.provision("diskless", subnet=SUBNET, host="hv2").outcome == "created"
+
+
+@pytest.mark.parametrize(("exports", "outcome"), [({}, "refused"), ({"exports": []}, "created")])
+def test_nor_beside_a_silent_hypervisor_if_its_script_has_no_table_of_exports(machine, exports, outcome):
+    desk = with_script(machine, exports, describe(guest("")))
+    desk.cut("hv1")
+    desk.run(15)
+    assert desk.provision("new", subnet=SUBNET, host="hv2", volume=VOLUME).outcome == outcome
+
+
+def with_script(machine, exports, reading):
+    printed = json.dumps({"volumes": [{"volume": VOLUME}]} | exports)
+    node = machine({"type": "exec", "command": ["echo", printed], "timeout_s": 60}, kind="storage", rack="r1")
+    desk = Desk(rows(hosts=[host_row("hv1"), host_row("hv2")]))
+    for host, tables in (
+        ("h1", node.scan().whole),
+        ("hv1", reading.tables | rows(hosts=[host_row("hv1") | reading.about_host])),
+    ):
+        desk.connect(host)
+        desk.report(host, tables)
+    desk.join("hv2")
+    desk.settle()
+    desk.decide(AddSubnet(subnet=SUBNET, network="n", cidr="10.1.0.0/24"))
+    return desk
 
 
 def test_a_volume_that_is_only_a_base_or_a_cdrom_is_held_by_its_name(server):

@@ -13,7 +13,7 @@ from rollcall.agent.machines.network.ovs import Plug, SwitchView
 from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.processes import Process
 from rollcall.model.errors import Refused
-from rollcall.model.requests import Goal, Ref
+from rollcall.model.requests import Goal, Ref, Seal
 from rollcall.replica.queries import plans
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import Desk, host_row, rows
@@ -227,6 +227,8 @@ def test_an_address_that_only_a_witness_would_show_is_not_free_without_one(aroun
     desk.join("sw1", rows(subnets=[subnet], ips=[{"subnet": SUBNET, "ip": UNLISTED, "host": "sw1", "witness": "true"}]))
     desk.settle()
     assert desk.provision("taken", subnet=SUBNET, ip=UNLISTED).problem.code == "ip-taken"
+    assert desk.provision("unsealed", subnet=SUBNET, ip="10.1.0.78").problem.code == "subnet-blocked"
+    desk.decide(Seal())
     assert is_given(desk, ip="10.1.0.78")
 
 

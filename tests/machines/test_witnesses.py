@@ -11,6 +11,8 @@ from rollcall.agent.machines.network.ovs import Plug, Switch, SwitchView
 from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.southbound import modified
 from rollcall.agent.machines.source import Reading
+from rollcall.model.requests import Roster
+from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import Desk, host_row, rows
 
 BACKUP = rows(
@@ -85,3 +87,22 @@ def test_a_monitors_difference_toggles_members_and_replaces_the_rest():
     difference = {"mac": ["b", "c"], "parent_port": [], "external_ids": {"gone": "1", "changed": "2", "new": "3"}}
     ids = {"changed": "2", "kept": "1", "new": "3"}
     assert modified(row, difference) == {"mac": ["a", "c"], "parent_port": [], "external_ids": ids}
+
+
+def test_lldp_proves_no_list_of_hosts_whole(machine, monkeypatch):
+    """It has forgotten hv2, which is off, and newer than the backup."""
+    monkeypatch.setattr(witnesses, "lldp_neighbours", lambda _: {"hv1"})
+    desk = Desk(
+        rows(hosts=[host_row("hv1"), host_row("h1") | {"kind": "switch"}]) | {"subnets": BACKUP["subnets"]},
+        roster=False,
+    )
+    desk.connect("h1")
+    desk.report("h1", machine({"type": "lldp"}, kind="switch", rack="r1").scan().whole)
+    desk.join("hv1")
+    desk.settle()
+    assert "complete" not in (desk.read("scope", "rack:r1"), desk.read("scope", "cloud"))
+    assert "roster confirm" in desk.provision("early", subnet="s").problem.next_step
+    assert any("LLDP" in line for item in queue(desk.world) for line in item.evidence)
+    desk.decide(Roster())
+    desk.settle()
+    assert (desk.read("scope", "cloud"), desk.provision("later", subnet="s").outcome) == ("complete", "created")

@@ -9,6 +9,7 @@ import tomli_w
 
 from tests.real.lab.nodes import lab_folder, wait_for
 from tests.real.lab.openstack import LOST_DATABASES
+from tests.real.machines.cluster import seal_if_asked
 
 ROLLCALL = Path(sys.executable).with_name("rollcall")
 
@@ -72,7 +73,11 @@ class Operator:
         return reading["state"], reading["reason"] or reading["host"]
 
     def wait_until_complete(self):
-        wait_for("the cloud to be complete", lambda: self.ask("status")["cloud"] == "complete")
+        def is_complete():
+            seal_if_asked(self)
+            return self.ask("status")["cloud"] == "complete"
+
+        wait_for("the cloud to be complete", is_complete)
 
     def hold(self, silent=()):
         plan = self.folder / "hold.json"

@@ -1,6 +1,7 @@
 """A three-replica store on the lab's controller, and real `rollcall agent` processes on its nodes."""
 
 import json
+import shlex
 import shutil
 import sys
 import tempfile
@@ -12,6 +13,13 @@ from tests.machines.samples import NETWORK, SUBNET
 from tests.real.lab.nodes import Node, wait_for
 
 ROLLCALL = (sys.executable, "-m", "rollcall")
+
+
+def seal_if_asked(site):
+    """As an operator does who knows that no guest on an unfiltered port has an address that nothing names."""
+    for item in site.ask("queue"):
+        if item["cause"] == "unfiltered":
+            site.run(*shlex.split(item["commands"][0])[1:])
 
 
 class Site:

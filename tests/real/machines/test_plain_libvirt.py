@@ -13,7 +13,7 @@ from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.lab.ceph import start_ceph
 from tests.real.lab.hypervisor import start_libvirt
 from tests.real.lab.nodes import wait_for
-from tests.real.machines.cluster import Site
+from tests.real.machines.cluster import Site, seal_if_asked
 from tests.real.machines.guests import boot, daemon, migrate, virsh, wait_until_ended
 from tests.real.machines.test_agent import hypervisor
 
@@ -38,6 +38,7 @@ def card(mac=MAC, network="front"):
 
 def provision(site, **terms):
     wish = {"request": uuid.uuid4().hex, "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 16, "subnet": SUBNET} | terms
+    seal_if_asked(site)
     with site.client() as client:
         return client.provision(Provision(**wish))
 

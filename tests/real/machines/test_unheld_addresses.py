@@ -36,6 +36,27 @@ def test_the_own_address_of_a_libvirt_network_is_not_given_out(hv1):
         assert provision(site, ip=ip).outcome == "refused"
 
 
+def test_what_ovn_keeps_back_is_not_given_out(hv1, ovn):
+    kept = "other_config:exclude_ips=10.1.0.2..10.1.0.10 10.1.0.20"
+    ovn.run("ovn-nbctl", "set", "Logical_Switch", f"neutron-{NETWORK}", kept)
+    ovn.run("ovn-nbctl", "set", "Logical_Switch_Port", "open", "options:virtual-ip=10.1.0.21")
+    ovn.run("ovn-nbctl", "lrp-add", "router", "lrp-in", "fa:16:3e:00:01:02", "10.1.0.1/24")
+    ovn.run("ovn-nbctl", *f"lsp-add neutron-{NETWORK} in -- lsp-set-options in router-port=lrp-in".split())
+    ovn.run("ovn-nbctl", "lr-route-add", "router", "172.16.0.0/12", "10.1.0.22")
+    registrar = {"kind": "switch", "sources": [{"type": "ovn", "registrar": True}]}
+    with Site({hv1: hypervisor(networks={"br-int": NETWORK}), ovn: registrar}) as site:
+        roll_call(site)
+        answers = [provision(site, ip=f"10.1.0.{last}") for last in (5, 20, 21, 22, 23)]
+        assert [each.problem and each.problem.code for each in answers] == ["ip-invalid"] * 4 + [None]
+
+
+@pytest.mark.usefixtures("front")
+def test_nor_is_a_libvirt_networks_reservation_for_a_card_that_no_guest_here_has(hv1):
+    with Site({hv1: hypervisor(networks={"front": NETWORK})}) as site:
+        roll_call(site)
+        assert [provision(site, ip=ip).outcome for ip in ("10.1.0.77", "10.1.0.78")] == ["refused", "created"]
+
+
 def test_nor_is_the_hosts_address_on_a_plain_bridge_and_the_cloud_is_still_complete(hv1):
     hv1.run("ip", "link", "add", "br7", "up", "type", "bridge")
     for address in ("10.1.0.2/24", "198.51.100.7/24", "2001:db8::7/64"):  # The backup has no subnet for the last two.

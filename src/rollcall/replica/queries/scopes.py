@@ -19,6 +19,7 @@ from rollcall.replica.rules.world import World
 UNSURE_GUEST = "a VM may have more ports or attachments than are reported"
 LOOKALIKE = "a VM or a port of the backup may be reported under another id"
 UNFOLLOWED = "the store is still looking for what vanished VMs have left behind: ask again"
+UNSEALED = "a guest may use an address that nothing names, and no operator has sealed its subnet"
 BRIEF_STEPS = 100  # Of the tracker, at a few milliseconds each.
 
 
@@ -39,6 +40,12 @@ def scope_of(world: World, place: Place) -> str:
     if isinstance(name, int):
         name = world.state.fleet.sources[name].host
     return f"{kind}:{world.topology.hosts[name].rack if kind == 'rack' else name}"
+
+
+def awaiting_seal(world: World) -> Iterator[Subnet]:
+    topology = world.topology
+    subnets = filter(None, map(topology.subnet, topology.subnet_names() if topology.unfiltered.by_owner else ()))
+    return (subnet for subnet in subnets if verdicts.awaits_seal(world, subnet))
 
 
 class Scopes:
@@ -199,6 +206,8 @@ class Scopes:
             doubt = UNSURE_GUEST
         if not doubt and subnet.name in self._world.lookalikes.subnets():
             doubt = LOOKALIKE
+        if not doubt and verdicts.awaits_seal(self._world, subnet):
+            doubt = UNSEALED
         # Its addresses may also be held under the id of a subnet that overlaps it.
         if not doubt and any(map(self._is_troubled, self._others(subnet, "troubled", self._is_troubled))):
             doubt = UNFOLLOWED if self.gave_up else "something in a subnet that overlaps it is in conflict or moving"
@@ -269,6 +278,8 @@ class Scopes:
                 doubt = "a subnet needs a `dnsmasq` or `ovn` agent to list its addresses"
             elif windows.unfenced:
                 doubt = "old management daemons could still act"
+            elif next(awaiting_seal(world), None):
+                doubt = UNSEALED
             elif not windows.answered(world.state.fleet.removed_index):
                 doubt = "a roll call is under way"
         return windows, doubt

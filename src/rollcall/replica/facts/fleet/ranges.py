@@ -8,7 +8,7 @@ from functools import lru_cache
 from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip, pool_ends
 from rollcall.model.errors import BadInput
 from rollcall.model.rows import SubnetRow
-from rollcall.model.tables import Row, unpack_attributes
+from rollcall.model.tables import Row, gathered, unpack_attributes
 
 Network = ipaddress.IPv4Network | ipaddress.IPv6Network
 _IPV6 = 1 << 128  # Added to an IPv6 address's number, so that spans of the two versions never meet.
@@ -79,6 +79,11 @@ def pool(word: str) -> range:
 def pools(row: SubnetRow) -> list[range] | None:
     """None if the row names no pool."""
     return united(map(pool, words)) if (words := _addresses(row, "allocation_pools")) else None
+
+
+def kept_back(row: SubnetRow) -> list[range]:
+    """What its DHCP server or registrar has another use for."""
+    return united(map(pool, gathered(unpack_attributes(row.attributes), "kept_back")))
 
 
 def gateways(row: SubnetRow) -> Iterator[str]:

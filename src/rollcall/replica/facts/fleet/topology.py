@@ -75,6 +75,8 @@ class Topology:
         self.unsure: dict[str, list[str]] = {}  # By host: the tables of which it may hold more than it reports.
         self.needs_witness: dict[str, str] = {}  # By host: a port that may have addresses which it cannot see.
         self.on_bases = Pairs()  # By id: the hosts where a VM rests on an image that may have it.
+        self.unfiltered = Pairs()  # By network, or `*`: the hosts where a guest may use an address that nothing names.
+        self.omitting = Pairs()  # By `cables` and `service-ports`: the hosts whose sources do not list them all.
         self.renumbered = Pairs()  # By `SUBNET,IP`: the MACs that a DHCP server has moved from there.
         self.no_longer_renumbered: set[str] = set()  # For `renumbered.recast`, which empties it.
         self.unsure_guests = Pairs()  # By host: the tables of which one of its VMs may have more.
@@ -242,9 +244,10 @@ class Topology:
             self._locate(self.record(name))
 
     def _count_lists(self, row: HostRow | None, change: int) -> None:
-        if row and "bases" in row.attributes:
-            for id in gathered(unpack_attributes(row.attributes), "bases"):
-                self.on_bases.count(id, row.host, change)
+        for name, pairs in (("bases", self.on_bases), ("unfiltered", self.unfiltered), ("omits", self.omitting)):
+            if row and name in row.attributes:
+                for word in gathered(unpack_attributes(row.attributes), name):
+                    pairs.count(word, row.host, change)
         if row and "renumbered" in row.attributes:
             for word in unpack_attributes(row.attributes).get("renumbered", "").split()[:MAX_RENUMBERED]:
                 address, _, mac = word.rpartition(",")

@@ -4,15 +4,37 @@ from collections.abc import Iterator
 
 from rollcall.model.views import QueueItem, ScopeView
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
+from rollcall.replica.queries.scopes import awaiting_seal
+from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.world import World
 
 _ORPHAN_ADVICE = [
     "Best is to have another agent serve them as their registrar: this item then clears by itself.",
     "`seal` has the store give out their addresses without binding them anywhere.",
 ]
+_UNFILTERED_ADVICE = [
+    "Such a guest may have an address that no machine shows: one set by hand, or given by the old controller.",
+    "`seal` is your word that none has, and that only this store gives out addresses.",
+    "First add any that you know of to the backup's ips.csv, and load that with `rebuild --replace-backup`.",
+]
+_MOST_NAMED = 20  # In a command.
+
+
+def _unfiltered_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
+    """Those that lack more than a seal come up once that is mended."""
+    proven = ((subnet.name, proofs.cover_proof(world, subnet)) for subnet in awaiting_seal(world))
+    if names := [name for name, proof in proven if isinstance(proof, str) or proof.call != ()]:
+        hosts = sorted({host for each in world.topology.unfiltered.by_owner.values() for host in each})
+        title = f"Subnets in which a guest has a port with no address filter: {len(names):,}"
+        evidence = [f"Nothing can be provisioned in {some(names)}.", f"Hosts with such ports: {some(hosts)}."]
+        seal = command("seal", *names) if len(names) <= _MOST_NAMED else command("seal", "--all")
+        item = make_item("unfiltered", "", title, evidence + _UNFILTERED_ADVICE, [seal])
+        held = ("cloud", *(f"subnet:{name}" for name in names))
+        yield blocking(item, [scopes[name] for name in held if name in scopes])
 
 
 def subnet_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
+    yield from _unfiltered_items(world, scopes) if world.state.reports_count else ()
     orphans: dict[str, list[str]] = {}
     for subnet in filter(None, map(world.topology.subnet, world.topology.subnet_names())):
         if subnet.registrar in world.state.map.retired and subnet.name not in world.state.operator.sealed:

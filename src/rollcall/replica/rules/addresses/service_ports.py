@@ -15,8 +15,7 @@ def may_be_unseen(world: World, registrar: str) -> bool:
 
 
 def _runs_dnsmasq(world: World, name: str) -> bool:
-    row = world.topology.hosts[name].row
-    return "omits" in row.attributes and unpack_attributes(row.attributes).get("omits") == "service-ports"
+    return name in world.topology.omitting["service-ports"]
 
 
 def _may_have_some(world: World, name: str) -> bool:

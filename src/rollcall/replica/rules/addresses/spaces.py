@@ -485,7 +485,8 @@ class Spaces:
         return [sorted(known.reported_subnets.get(name, ())), *([table[name]] for table in others if name in table)]
 
     def allocatable(self, subnet: Subnet) -> list[range]:
-        """Its range, within its allocation pools if any source states some. Most agents cannot see those."""
+        """Its range, within its allocation pools if any source states some. Most agents cannot see those.
+        What a registrar keeps back on its network is left out."""
         spans = [ranges.usable(subnet.row.cidr)]
         if ranges.version(subnet.row.cidr) == 6:
             spans = ranges.without(spans, [ranges.MAPPED])
@@ -494,6 +495,9 @@ class Spaces:
                 for pools in stated:
                     spans = ranges.common(spans, pools)
                 break
+        for name in (subnet.name, *(each.name for each in self.neighbours(subnet))):
+            for row in next(filter(None, self.descriptions(name)), ()):
+                spans = ranges.without(spans, ranges.kept_back(row)) if "kept_back" in row.attributes else spans
         return spans
 
     def gateways(self, name: str) -> frozenset[str]:

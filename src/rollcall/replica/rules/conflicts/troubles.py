@@ -5,7 +5,8 @@ a second attachment to those attachments. These are the rules. `judging` says wh
 """
 
 from collections import Counter
-from itertools import groupby
+from collections.abc import Iterable
+from itertools import chain, groupby
 from operator import itemgetter
 from typing import Literal, NamedTuple
 
@@ -266,13 +267,23 @@ class Troubles:
         reported = self._topology.registrars.get(subnet, ())
         held = any(row.role == "binding" or (row.role == "claim" and row.source.id in reported) for row in rows)
         self._claims.await_registrar(claims, waiting=not held and not reported)
-        if claims and reported and not held:
+        if claims and reported and not held and not self._are_omitted(claims, reported):
             self.unbound.setdefault(subnet, {}).update(dict.fromkeys(addresses, claims[0].source.id))
         elif unbound := self.unbound.get(subnet):
             for address in addresses:
                 unbound.pop(address, None)
             if not unbound:
                 del self.unbound[subnet]
+
+    def _are_omitted(self, claims: list[Claim[IpRow]], registrars: Iterable[int]) -> bool:
+        """Whether they are a DHCP server's own, which its registrar says that it never lists."""
+        omitting = self._topology.omitting["service-ports"]
+        if not all(self._topology.host_of[source].name in omitting for source in registrars):
+            return False
+        ports = [self._claims.current("ports", (claim.row.port,)) for claim in claims]
+        return all(ports) and all(
+            not port.row.vm and unpack_attributes(port.row.attributes).get("owner") == "dhcp" for port in chain(*ports)
+        )
 
     def _judge_volume(self, key: Key) -> None:
         if (volume := self._claims.names.own("volumes", key)) != key:  # It is only a backend's id for that one.

@@ -1,8 +1,8 @@
 """The first two rules of evidence: which racks are accounted for, and where a host may be.
 
 A switch *serves* its own rack, and the rack of each hypervisor that it leads to and that has reported. A rack's cables
-are *whole* if the switches that serve it answer, list cables, and lead to every hypervisor that reported from it.
-A rack is *accounted for* if its cables are whole or a roster is confirmed.
+are *whole* if the switches that serve it answer, list all their cables, and lead to every hypervisor that reported
+from it. A rack is *accounted for* if its cables are whole or a roster is confirmed.
 
 A silent host counts in its rack on record, in the rack that a roster gives it, and in those served by a switch that
 leads to it. With neither cable nor roster it is *unplaced*, and counts in every rack whose cables are not whole. If
@@ -295,10 +295,14 @@ class Cables:
         else:  # A second switch that serves no known hypervisor may have left.
             lost = [name for name in silent if name in self._missed[rack] and len(silent) == 1 < len(switches)]
         gaps = [switch for switch in silent if not off.get(switch)]
-        partial = self._uncabled[rack] or topology.map.retired_uncabled.get(rack)
+        partial = self._uncabled[rack] or topology.map.retired_uncabled.get(rack) or self._forgetful(rack)
         if not gaps and (silent or partial or self._lacks_list(rack)) and not self._is_off(rack, silent):
             gaps = [UNLISTED]
         return gaps, lost
+
+    def _forgetful(self, rack: str) -> str:
+        """A switch of the rack that lists only the hosts which are on."""
+        return min(filter(self._topology.omitting["cables"].__contains__, self.switches(rack)), default="")
 
     def _lacks_list(self, rack: str) -> bool:
         """An empty list, or none, is no evidence. Only a rack that is not meant for guests can do without."""
@@ -324,4 +328,6 @@ class Cables:
             return f"no cable leads to {min(uncabled)}" + f" and {len(uncabled) - 1:,} more" * (len(uncabled) > 1)
         if self._topology.map.retired_uncabled.get(rack):
             return "no cable led to a hypervisor that has since been retired"
+        if switch := self._forgetful(rack):
+            return f"{switch} reads its cables by LLDP, which shows no host that is off"
         return "its switches list no cables" if rack in self._blank else "a switch that serves it is attested as off"

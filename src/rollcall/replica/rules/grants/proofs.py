@@ -22,7 +22,7 @@ from rollcall.replica.rules.conflicts.troubles import is_multiattach
 from rollcall.replica.rules.grants import owners, room
 from rollcall.replica.rules.moves import former_holders
 from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdicts
-from rollcall.replica.rules.verdicts.unsure import hosts_resting_on
+from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_volume
 from rollcall.replica.rules.world import World
 
 _RANDOM_UUID = re.compile("[0-9a-f]{8}-?[0-9a-f]{4}-?4[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}", re.IGNORECASE)
@@ -184,7 +184,13 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
         return _sealed_proof(world, subnet)
     if verdicts.trusted_registrar(world, subnet):
         return "registrar"
-    return cover_proof(world, subnet, after)
+    proof = cover_proof(world, subnet, after)
+    if (isinstance(proof, str) or proof.call != ()) and (host := verdicts.awaits_seal(world, subnet)):
+        message = (
+            f"No address of subnet {name} is known to be free: a guest on {host} has a port with no address filter"
+        )
+        return Obstacle("subnet-blocked", message, f"See `rollcall queue`, and then run `{command('seal', name)}`.")
+    return proof
 
 
 def _has_not_vouched(world: World, host: str) -> bool:
@@ -286,7 +292,8 @@ def check_address(world: World, subnet: Subnet, ip: str, job: Job) -> Obstacle |
         return Obstacle("ip-taken", f"{ip} is a gateway", f"{another}.")
     if not ranges.holds(spans := world.spaces.allocatable(subnet), ip):
         pools = ", ".join(f"{ranges.spell(each.start)}-{ranges.spell(each.stop - 1)}" for each in spans[:10])
-        message = f"{ip} is outside the allocation pools of subnet {subnet.name} ({pools or 'none is in its range'})"
+        pools = pools or "none is in its range"
+        message = f"{ip} is kept back, or outside the allocation pools of subnet {subnet.name} ({pools})"
         return Obstacle("ip-invalid", message, f"{another}.")
     if ip in job.taken:
         return Obstacle("ip-taken", f"The registrar would not bind {ip}", f"{another}.")
@@ -377,6 +384,9 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
             message = f"The attachment of volume {volume} to VM {holder} is {attachment.state}: {attachment.because}"
             passing = attachment.reason == "unconfirmed" and not attachment.waiting_for
             return Obstacle("volume-taken", message, next_step, attachment.waiting_for, passing)
+    if hosts := may_have_volume(world, row):
+        message = f"{hosts[0]} cannot see which volumes its VMs have, and one could have {volume}"
+        return Obstacle("volume-unknown", message, "See `rollcall queue`.", passing=not world.state.epoch.has_settled)
     if verdicts.may_hide_clients(row) or "attachments" in world.topology.unsure.get(row.host, ()):
         message = f"{row.host} does not see every client, so a VM on a silent host could have volume {volume}"
         if silent := _silent_hypervisors(world, "attachments"):

@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 from urllib.parse import quote
 
-from rollcall.model.rows import ExportRow, IpRow
-from rollcall.model.tables import Key, Row, row_key
+from rollcall.model.rows import ExportRow, IpRow, VolumeRow
+from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.rules.world import World
@@ -44,6 +44,16 @@ def hosts_resting_on(world: World, volume: str) -> list[str]:
     topology = world.topology
     hosts = {host for name in world.claims.names.all(volume) for host in topology.on_bases[quote(name)]}
     return sorted(host for host in hosts if host in topology.hosts)
+
+
+def may_have_volume(world: World, volume: VolumeRow) -> list[str]:
+    """The hosts with a disk that could be this volume. If only a VM is in doubt, its disks are open on storage that
+    shows who has them, so that counts only against a node that lists no clients."""
+    topology = world.topology
+    hosts = {host for host, tables in topology.unsure.items() if "attachments" in tables}
+    if unpack_attributes(volume.attributes).get("exports") == "unlisted":
+        hosts |= {host for host, tables in topology.unsure_guests.by_owner.items() if "attachments" in tables}
+    return sorted(host for host in hosts if host in topology.hosts and topology.hosts[host].kind != "storage")
 
 
 def unseen_users(world: World, table: str, row: Row) -> list[str]:

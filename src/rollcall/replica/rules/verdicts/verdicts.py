@@ -11,7 +11,7 @@ from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.proofs import Proof
 from rollcall.replica.facts.rows import cards
 from rollcall.replica.facts.rows.claim import Claim, last_mention
-from rollcall.replica.rules.addresses import service_ports, unplaced, unseen
+from rollcall.replica.rules.addresses import service_ports, unfiltered, unplaced, unseen
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.conflicts.troubles import Trouble, is_shared
 from rollcall.replica.rules.cover import absences
@@ -187,8 +187,8 @@ def shows_open_clients_only(volume: VolumeRow) -> bool:
 
 
 def may_hide_clients(volume: VolumeRow) -> bool:
-    """Its exports do not show a client that has it closed, or are lost when its server restarts."""
-    return unpack_attributes(volume.attributes).get("exports") in ("open-only", "volatile")
+    """Its exports do not show a client that has it closed, are lost when its server restarts, or are not listed."""
+    return unpack_attributes(volume.attributes).get("exports") in ("open-only", "volatile", "unlisted")
 
 
 class _Parties(NamedTuple):
@@ -293,7 +293,16 @@ def _unclaimed_address(
         elif unseen.is_still_kept(world, backup):
             why = "the backup gives it to a port that is still there, and whose host cannot see its addresses"
         return Verdict("reserved", "", f"{because}, but {why}", shown, backup)
+    if subnet and not (registrar or rows or backup) and (host := unfiltered.host_of_one(world, subnet)):
+        because = f"no agent reports it, but a guest on {host} could use it unseen, and the subnet is not sealed"
+        return Verdict("unknown", "unconfirmed", because, shown, backup)
     return Verdict("absent", "", because, shown, backup)
+
+
+def awaits_seal(world: World, subnet: Subnet) -> str:
+    """A host whose guest may use any of the subnet's addresses, if no registrar vouches for them either."""
+    host = unfiltered.host_of_one(world, subnet)
+    return "" if not host or trusted_registrar(world, subnet) else host
 
 
 def some_hosts(hosts: Collection[str]) -> str:

@@ -1,0 +1,89 @@
+# What was not read is a doubt
+
+**The problem.** 0.4.0's sources [had a word for doubt](what-a-source-cannot-see.md), but used it only for cases on a list. Anything off the
+list was left out, and the store took that for absence. Scripts by an independent tester (a model), shaped after public reports of OpenNebula,
+LXD, CloudStack, oVirt and OVN, showed five such cases, none of which needs a fault. Three gave away an address or a volume.
+Reading the sources for the same shape gave about twenty more.
+
+**The options.** Add each case to the list, or turn the list round: name what is understood or harmless, and doubt the rest. The first is how
+0.4.0 came to have these. The second was chosen wherever the input has a closed vocabulary. It fails towards a closed subnet or volume,
+so each doubt needed a way out that does not touch the guest.
+
+| Input | Before | Now | Way out |
+| --- | --- | --- | --- |
+| File systems | 11 kinds were shared, the rest local | Those known to be local are | `plain_disks` |
+| A domain's devices | `disk`, `interface` and SCSI host devices were read | Any element that is not known may be a card or a disk. A PCI device goes by its class | `plain_disks`, `seal` |
+| A disk's source | One with no name was dropped, as with NBD, vhost-user and NVMe | It is a disk that cannot be placed | `plain_disks` |
+| QEMU's options | Regular expressions over the line, and defaults for the rest | Parsed, with `-readconfig` and `<qemu:commandline>`. An unknown option blanks the size and doubts both | The same |
+| A DHCP server's settings | The router option | Every address that they name is kept back | None is needed |
+| A daemon's name | The program, or Python's script | Any interpreter's script, Java's class, jar or folder, or the service | Name the program, or stop it |
+
+## Disks
+
+A running guest's nameless disk used to doubt only that VM, since storage shows who has a volume open. That holds for RBD's watchers and iSCSI's
+sessions. A file server cannot tell, nor can the array under a shared volume group. The grant also heeded a host's doubt only if the storage node
+said that it misses clients, which a script has no reason to know that it should say.
+
+1. `volumes.source` says which file a new VM would get for a volume. So a disk that is that very file is that volume. This settles the reported case with no doubt at all.
+2. Any other disk that cannot be placed, and that storage cannot see, makes its host unsure. No volume is granted while a hypervisor is.
+3. A script that prints no `exports` has not said that there are none. Its volumes need every hypervisor's answer.
+
+**Weighed and not built:** holding only the ids that a file's name suggests, as is done for templates. OpenNebula's ids are numbers and its names hashes, so that
+would have given the volume out. For a template the risk is smaller, because clones only read it.
+
+**Cost.** One such disk anywhere stops every provision with a volume, until its host has `volumes.source` or `plain_disks`. Provisions without a volume go on.
+That includes guests on local LVM, which kept the cloud from being `complete` before too, and had no way out.
+
+## Headers
+
+Each scan used to start a process and read every stopped guest's header again, within 2.5 s. A slow server then meant doubt for ever, so nova's own
+disks were exempt, and [a volume under one could be given out](bugs/novas-disk-on-a-file-server.md). Now each mount has a thread and a reader
+that outlast the scan. A scan asks again for every header, and waits as long as before. If the answer is late, the last one stands for up to 60 s. The reader
+opens the file, but reads it only if its inode, size or times have changed. So a slow server costs some scans of doubt after a start or a stop, and nothing is exempt.
+
+Keeping a header until its VM runs again would need no server at all. But `qemu-img rebase` works on exactly such disks.
+An answer that is 60 s old can miss one too, though only on a server that takes over 1.5 s for a file, or 2.5 s for all.
+
+qcow2 on a block device was never read. It is now, unless the definition lists the whole chain, as oVirt's does. An inactive device is a doubt.
+
+## Guests without libvirt
+
+The first plan was to doubt any guest with `-readconfig`. But Proxmox gives it to every q35 machine, for a file of PCI bridges. So the file is parsed, if it is
+local and no newer than the process. Even that is not the whole machine, since a monitor can add a card later. The kernel lists the taps that a process
+has open, so more taps than cards is a doubt, and so is an open block device that no option names.
+
+A card that cannot be read does not make its host count as silent, as an unwired trunk does. A passed-through card would then close every subnet for good, as
+[happened once](bugs/plain-guest-closes-subnets.md). Its VM's ports on record read `unknown`, and the host counts as having [an unfiltered port](unfiltered-ports.md) on any network.
+
+## Daemons
+
+A name that matches no process cannot be a doubt by itself: that is also what a stopped daemon looks like. What can be seen is a service or a shell script of that
+name with no process in it that any name matches. That leaves the host unfenced, and `hold` refuses. Signalling the whole control group was rejected, since it holds
+the daemon's dnsmasq servers and, in some clouds, its guests. Signalling only the main process would hold a wrapper and call the host fenced.
+The path through systemd is tested with a stand-in for the control group, as the lab has no systemd.
+
+nova's folders are now checked whenever nova is not running free, and not only under a hold. **What stays:** on shared storage, with nova dead before the agent
+started, no folder shows whose it is. A VM that nova left without a domain then reads as deleted. The doubt that a hold raises there ends only when nova has
+run for 11 minutes, so for a nova that is gone it would never end.
+
+## What a registrar keeps back
+
+The first idea needed no change to the store: report the rest of the range as `allocation_pools`. But an agent's pools outrank the backup's, so that would have
+widened them. `kept_back` only subtracts. A libvirt network's DHCP range is not kept back, since a new VM gets a host entry there. Its leases and reservations are
+held, now also those of cards that no guest here has.
+
+**Cost.** A few addresses in a subnet, such as its name server's.
+
+## Scripts
+
+A table that had rows and is left out makes the host blind. The agent notes such tables on its disk, since a broken script and a restart may well come together.
+**Cost.** A script that prints only the tables that have rows must change. The tests' own scripts did, and so has any that clears a machine with `{}`.
+
+## Cables
+
+LLDP forgets a host that is off, so that source says that it `omits` cables, and its rack needs a roster. **Cost:** one `roster confirm`. A script's cables, and
+the drill's, are still believed: a script promises to fail if it cannot see everything.
+
+## Tests
+
+tests/machines/test_unplaced.py, test_kept_back.py, test_legacy.py, test_exec.py, test_links.py and test_witnesses.py, and tests/real/machines/test_unheld_addresses.py.
