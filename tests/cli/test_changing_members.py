@@ -13,11 +13,13 @@ from rollcall.agent.driver import Agent
 from rollcall.client import Client
 from rollcall.client.aio import AsyncClient
 from rollcall.common import config
+from rollcall.common.net.directory import Directory
 from rollcall.model import requests
 from rollcall.model.errors import Forbidden
 from rollcall.model.replicas import Addresses
-from rollcall.model.signed import Admission, sign
+from rollcall.model.signed import Admission, Removal, sign
 from rollcall.replica.server import layout
+from tests.agent.fakes import row
 from tests.api.scripted import eventually
 from tests.cli import test_real_cluster
 from tests.cli.test_real_cluster import ROLLCALL
@@ -28,6 +30,9 @@ class Cluster(test_real_cluster.Cluster):
 
     def __init__(self, folder):
         super().__init__(folder)
+        for host, machine in self.machines.items():
+            roomy = row("hosts", host=host, kind="hypervisor", rack="r1", vcpus=100_000, ram_mb=65536)
+            machine.rows = {each for each in machine.rows if each[0] != "hosts"} | {("hosts", roomy)}
         self.host, port = config.split_address(self.site.replicas[0].api)
         gateway = f"{self.host}:{port + 9}"
         self.gateway = self.site.write_gateway(folder / "gateway", "g", gateway, processes=1)
@@ -74,6 +79,7 @@ class Cluster(test_real_cluster.Cluster):
         self.run("rebuild --backup backup --timeout 60")
         self.await_agents()
         self.run("roster confirm backup/hosts.csv")
+        self.run("subnet add large --network large --cidr 10.64.0.0/16 --rack r1")
 
     def await_agents(self):
         with self.client() as client:
@@ -105,7 +111,7 @@ class Load:
     async def _provision(self, client):
         while True:
             vm = str(uuid.uuid4())
-            wanted = requests.Provision(request=vm, vm=vm, vcpus=1, ram_mb=1, subnet="near")
+            wanted = requests.Provision(request=vm, vm=vm, vcpus=1, ram_mb=1, subnet="large")
             while (result := await client.provision(wanted)).outcome == "uncertain":
                 pass
             self.outcomes[vm] = result
@@ -231,3 +237,27 @@ def test_a_change_that_cannot_finish_is_shown_and_can_be_taken_back(cluster):
     assert "no longer needed: 3" in cluster.run("replicas remove 3")
     cluster.run("enroll replica 3 --out again", code=2)
     assert cluster.json(f"replicas add --host {cluster.host}")["replicas"] == [4]
+
+
+def test_a_newcomers_folder_can_be_made_again_after_the_signing_key_was_replaced(tmp_path):
+    site = layout.init(tmp_path / "site")
+    site.changes.learn([sign(Admission(3, Addresses.on("new"), "east"), site.authority.operator_key)])
+    layout.pki.replace_operator_key(tmp_path / "site/authority")
+    layout.Site.load(tmp_path / "site").write_replica(tmp_path / "again", 3)
+    assert Directory(tmp_path / "again/credentials").admitted == {3: Addresses.on("new")}
+
+
+def test_the_directory_needs_the_operators_signature_but_no_order(tmp_path):
+    site = layout.init(tmp_path / "site")
+    key, credentials = site.authority.operator_key, site.client_config().parent / "credentials"
+    first, second, third = (each.api for each in site.replicas)
+    said = [Admission(3, Addresses.on("d")), Removal(3, Addresses.on("d")), Removal(0, site.replicas[0])]
+    said += [Admission(4, site.replicas[0]), Removal(1, site.replicas[1]), Admission(5, Addresses.on("f"))]
+    assert not Directory(credentials).learn(
+        [sign(Removal(2, site.replicas[2]), layout.pki.Authority.create().operator_key)]
+    )
+    for document in reversed(said):
+        assert Directory(credentials).learn([sign(document, key)])
+    with Client.from_file(site.client_config()) as client:
+        assert client.config.servers == [first, third, "f:7400"]
+        assert client.only(second).config.servers == [second]

@@ -76,10 +76,12 @@ class Gateway:
         return self._revocations.documents + self._directory.documents
 
     def _learn(self, documents: list[Signed]) -> None:
-        revoked, moved = self._revocations.learn(documents), self._directory.learn(documents)
-        if moved:
+        known = len(self._documents())
+        self._directory.load()  # A replica's own gateways share its folder, which may hold some under a former key.
+        self._directory.learn(documents)
+        self._revocations.learn(documents)
+        if len(self._documents()) != known:
             self._input(self.core.uplink.follow, self._store_addresses(), now())
-        if revoked or moved:
             self._agents.tell_documents()
 
     def _input(self, step: Callable[..., None], *arguments: object) -> None:

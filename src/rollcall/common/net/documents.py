@@ -53,11 +53,11 @@ class Documents(ABC):
             if path.name not in self._by_name:
                 with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
                     document = msgspec.json.decode(path.read_bytes(), type=Signed)
-                    self._take(document, saved=path.name == _name(document))
+                    self._take(document, checked=path.name == _name(document))
 
-    def learn(self, documents: Iterable[Signed]) -> bool:
+    def learn(self, documents: Iterable[Signed], *, checked: bool = False) -> bool:
         """Returns whether any was new. If it cannot be saved, it still counts until this process ends."""
-        new = [document for document in documents if self._take(document)]
+        new = [document for document in documents if self._take(document, checked=checked)]
         for document in new:
             try:
                 self._save(document)
@@ -66,12 +66,12 @@ class Documents(ABC):
                 logging.getLogger(__name__).warning("cannot save in %s: %s", self._folder, error)
         return bool(new)
 
-    def _take(self, document: Signed, *, saved: bool = False) -> bool:
-        """One that is `saved` was checked before, perhaps with a signing key that has been replaced since."""
+    def _take(self, document: Signed, *, checked: bool) -> bool:
+        """One that was `checked` before counts even if the signing key has been replaced since."""
         for kind in self.kinds if (name := _name(document)) not in self._by_name else ():
             with contextlib.suppress(Forbidden):
                 said = contents(document, kind)
-                if not saved:
+                if not checked:
                     verify(document, kind, self._key or tls.operator_public_key(self._credentials))
                 self._by_name[name] = document
                 self._digest ^= int(name[:32], 16)

@@ -3,7 +3,7 @@
 A replica sends only on connections that it dialled: one for each `Lane`, to each peer. Both ends of each
 say something several times a second, so a link that swallows packets is noticed and redialled.
 
-Any replica of the cluster may dial in, since it may know of a change of members that this one has missed.
+A replica that is not known here gets a moment to tell of a change of members that this one has missed.
 """
 
 import asyncio
@@ -60,7 +60,7 @@ class Peers:
         self._client = tls.context(config.credentials, server=False)
         self._server = tls.context(config.credentials, server=True)
         self._dialled: dict[tuple[int, Lane], Wire] = {}
-        self._accepted: dict[Wire, None] = {}
+        self._accepted: dict[Wire, int] = {}  # With the pings for which its replica has been unknown.
         self._complaints: dict[str, None] = {}
         self._revoked_version, self._revoked = revoked.version(config.data), revoked.read(config.data)
 
@@ -111,6 +111,7 @@ class Peers:
         while True:
             await asyncio.sleep(_PING_SECONDS)
             self._drop_revoked()
+            self._drop_strangers()
             wires = [*self._dialled.values(), *self._accepted]
             silent = {wire.peer for wire in wires if wire.lane is Lane.CONTROL and wire.missed >= _MISSED_PINGS}
             for wire in wires:
@@ -126,6 +127,15 @@ class Peers:
             for wire in [*self._dialled.values(), *self._accepted]:
                 if wire.open and tls.peer(wire.transport).serial in self._revoked:
                     wire.close("its certificate is revoked")
+
+    def _drop_strangers(self) -> None:
+        for wire in [wire for wire in self._accepted if wire.open and wire.peer not in self._addresses]:
+            self._accepted[wire] += 1
+            if self._accepted[wire] > _MISSED_PINGS:
+                self._complain(
+                    f"refused {tls.peer(wire.transport).uri}, which is not known as a replica of this cluster"
+                )
+                wire.close()
 
     async def _keep_dialled(self, number: int, lane: Lane) -> None:
         failures = 0
@@ -184,7 +194,7 @@ class Peers:
             self._complain(f"refused {found.uri}, whose certificate {found.serial} is revoked")
             wire.close()
         elif found.role == "replica" and 0 <= wire.peer != self._config.replica:
-            self._accepted[wire] = None
+            self._accepted[wire] = 0
             self._changed.set()
         else:
             self._complain(f"refused {found.uri}, which is not another replica of this cluster")

@@ -173,7 +173,7 @@ class _Driver:
             logger.info("members", replicas=configuration.numbers, voters=voters, outgoing=outgoing)
             documents, credentials = list(configuration.announcements()), self._config.credentials
             self._spawn(
-                asyncio.to_thread(lambda: Directory(credentials).learn(documents))
+                asyncio.to_thread(lambda: Directory(credentials).learn(documents, checked=True))
             )  # For the API and the front.
 
     async def _keep_ticking(self) -> None:

@@ -101,7 +101,7 @@ class Site:
         credentials = folder / "credentials"
         self.authority.issue(credentials, "replica", str(replica), hosts={split_address(own.api)[0], "localhost"})
         if replica >= len(self.replicas):  # Its own admission tells it that its number is no slip of the pen.
-            Directory(credentials).learn(self.changes.admission_of(replica))
+            Directory(credentials).learn(self.changes.admission_of(replica), checked=True)
         if own.enroll:
             self.authority.agents.save(credentials, "agents")
         listen: dict[str, Any] = {

@@ -98,8 +98,8 @@ class Configuration(msgspec.Struct, frozen=True):
 
     def asked(self, admissions: Collection[Signed], removals: Collection[Signed]) -> "Configuration":
         """With the operator's wishes noted, and the same voters. A request that is repeated changes nothing."""
-        known = [each.admission for each in (*self.replicas, *self.former)]
-        admitted = {signed: contents(signed, Admission) for signed in admissions if signed not in known}
+        known = [each.admission.payload for each in (*self.replicas, *self.former) if each.admission]
+        admitted = {signed: contents(signed, Admission) for signed in admissions if signed.payload not in known}
         replicas = [*self.replicas, *(Replica(a.replica, a.addresses, a.zone, s) for s, a in admitted.items())]
         going = {contents(signed, Removal).replica: signed for signed in removals}
         if strangers := going.keys() - {each.number for each in (*replicas, *self.former)}:

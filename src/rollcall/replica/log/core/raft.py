@@ -176,7 +176,7 @@ class Raft:
                 self._resign()
 
     def _on_configure(self, told: Configure) -> None:
-        """A replica that has rejoined takes none from a rival history, since a quorum that runs goes on."""
+        """A quorum that runs goes on, so its replicas take none from a rival history."""
         member, configuration = self.member, told.configuration
         if configuration.version <= member.configuration.version:
             return
@@ -184,7 +184,7 @@ class Raft:
             self._enter_term(term, None)
         if self.leading:
             self.leading.changes.is_contested = True
-        elif not member.current or overrides.knows_of(told.overrides, member.lineage):
+        elif not (member.current and self._warm_possible()) or overrides.knows_of(told.overrides, member.lineage):
             self._configure(configuration)
 
     def _configure(self, configuration: Configuration) -> None:
