@@ -55,12 +55,14 @@ def listed(number, id=None, port=None, host="a", **more):
     )
 
 
-def load(desk, *backup, name="b", places=PLACES):
+def load(desk, *backup, name="b", places=PLACES, renamed=True):
     parts, signed = blocks.encode(merged(places, *backup)), sign(Generation(100, desk.world.state.store, 0), KEY)
     order = requests.Rebuild(generation=signed, backup=name, parts=len(parts), replace=True)
     desk.commit(entries.Begin(name, "operator", order))
     for number, part in enumerate(parts):
         desk.commit(entries.BackupPart(name, number, part))
+    while renamed and desk.world.state.operator.chores:
+        desk.commit(entries.Continue())
 
 
 def cloud(backup, backup_first=True, places=PLACES, **held):

@@ -4,16 +4,17 @@ from random import Random
 
 import pytest
 
-from rollcall.model import blocks
+from rollcall.model import blocks, requests
 from rollcall.model.made_up import all_as_reported
 from rollcall.model.protocol.agent import Passage
 from rollcall.model.tables import make_row
+from rollcall.replica.facts import entries
 from rollcall.replica.facts.rows import renaming
 from rollcall.replica.queries import diff
 from rollcall.replica.queries.queue import queue
 from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import host_row, rows
-from tests.ledger.plain import HOSTS, SUBNET, cloud, fields, guest, listed, load, mac, refusal, states, uuid
+from tests.ledger.plain import HOSTS, SUBNET, card, cloud, fields, guest, listed, load, mac, refusal, states, uuid
 from tests.machines.samples import some_uuid
 from tests.sim.truth import merged
 
@@ -22,6 +23,18 @@ either_first = pytest.mark.parametrize("backup_first", [True, False])
 
 def is_complete(desk):
     return Scopes(desk.world).get("cloud").state == "complete"
+
+
+def match(desk, **terms):
+    id = f"match-{desk.world.state.index}"
+    desk.commit(entries.Decide("operator", requests.Decision(id=id, what=requests.Match(**terms))))
+    while id not in desk.world.state.operator.decided:
+        desk.commit(entries.Continue())
+    return next(filter(None, desk.world.state.operator.decided[id]))
+
+
+def offered(desk):
+    return [command for item in queue(desk.world) if item.cause == "lookalikes" for command in item.commands]
 
 
 @either_first
@@ -99,10 +112,74 @@ LIKENESSES = {
 }
 
 
+@either_first
+@pytest.mark.parametrize("likeness", LIKENESSES)
+def test_a_likeness_holds_all_that_it_might_be_until_one_command_joins_them(backup_first, likeness):
+    backup, options = LIKENESSES[likeness]
+    vm = backup["vms"][0][0]
+    desk = cloud(backup, backup_first, a=guest(1, "a", **options))
+    desk.decide(requests.Release())
+    assert (states(desk, "port")["port-1"], states(desk, "ip")) == ("unknown", {"10.0.0.1": "unknown"})
+    assert (refusal(desk, ip="10.0.0.1"), is_complete(desk)) == ("ip-taken", False)
+    assert Scopes(desk.world).get(f"subnet:{SUBNET}").state == "open"
+    assert offered(desk) == ["rollcall match --all", "rollcall match --all --new"]
+    match(desk)
+    for _ in range(2):
+        assert (states(desk, "vm", project="acme"), states(desk, "port")) == ({vm: "live"}, {"port-1": "live"})
+        assert (states(desk, "ip"), is_complete(desk), queue(desk.world)) == ({"10.0.0.1": "reserved"}, True, [])
+        desk.restart()
+
+
 def test_a_vm_that_may_be_running_under_another_id_keeps_its_volume():
     backup = merged(listed(1, "101"), rows(attachments=[{"volume": "data", "vm": "101"}]))
     desk = cloud(backup, a=guest(1, "a"), st=rows(volumes=[{"volume": "data", "host": "st"}]))
     assert (states(desk, "attachment"), refusal(desk, volume="data")) == ({"101": "unknown"}, "volume-taken")
+
+
+def test_a_backup_with_nothing_to_go_by_might_be_any_guest():
+    desk = cloud(listed(1, "101", {"mac": ""}), a=merged(guest(1, "a"), guest(2, "a")))
+    assert (desk.read("vm", "101"), match(desk).count) == ("unknown unconfirmed", 0)
+    assert match(desk, reported=uuid(1), listed="102").code == "not-in-backup"
+    assert match(desk, reported="nobody", listed="101").code == "not-made-up"
+    match(desk, reported=uuid(1), listed="101")
+    assert match(desk, reported=uuid(2), listed="101").code == "already-reported"
+    assert states(desk, "vm") == {"101": "live", uuid(2): "live"}
+    match(desk, reported="101", new=True)  # The operator was wrong.
+    match(desk, new=True)
+    assert (states(desk, "vm"), is_complete(desk)) == ({"101": "absent", uuid(1): "live", uuid(2): "live"}, True)
+    match(desk, reported=uuid(2), listed="101")
+    assert offered(desk)[0] == "rollcall match --all"  # Its card is no longer taken for new.
+    match(desk, reported="101", new=True)
+    load(desk, listed(1, "101", {"mac": ""}), name="c")  # They were only newer than the one before.
+    desk.roll_call()
+    assert desk.read("vm", "101") == "unknown unconfirmed"
+
+
+def test_a_vm_whose_domain_the_backup_names_is_not_the_one_that_has_its_name_and_mac_now():
+    desk = cloud(listed(1, "101", name="i-1", uuid=uuid(9)), a=guest(1, "a"))
+    match(desk)
+    assert (states(desk, "vm"), fields(desk, "vm", uuid(1))["project"]) == ({"101": "absent", uuid(1): "live"}, "")
+
+
+def test_what_is_not_unique_is_not_joined():
+    twins = merged(listed(1, "101", uuid=uuid(1)), listed(2, "102", {"mac": mac(1)}, uuid=uuid(1)))
+    desk = cloud(twins, a=guest(1, "a"))
+    assert match(desk).count == 0
+    assert states(desk, "vm") == {"101": "unknown", "102": "unknown", uuid(1): "live"}
+    assert offered(desk)[0] == f"rollcall match {uuid(1)} 101"
+
+
+def test_two_cards_with_one_mac_are_told_apart_by_their_networks():
+    other = rows(ports=[{"port": "port-back", "vm": uuid(1), "network": "back", "mac": mac(1)}])
+    desk = cloud(merged(listed(1), other), a=guest(1, "a", card(1) + card(1).replace("br0", "br1")))
+    assert desk.read("port", "port-1") == desk.read("port", "port-back") == "unknown unconfirmed"
+    match(desk)
+    assert (fields(desk, "port", "port-1")["bridge"], fields(desk, "port", "port-back")["bridge"]) == ("br0", "br1")
+
+
+def test_no_guest_is_taken_for_a_vm_that_may_be_on_a_host_which_has_not_answered():
+    desk = cloud(listed(1, "101", host="dark"), a=guest(1, "a"))
+    assert (offered(desk), match(desk).count) == ([], 0)
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -144,3 +221,17 @@ def test_it_reads_as_if_the_machines_knew_the_backups_ids_whenever_that_comes(se
 def test_an_attribute_that_only_looks_like_the_stores_note_is_left_alone():
     row = make_row("vms", {"vm": "v", "reported_vm": "other"})
     assert all_as_reported({"vms": [row]}) == {"vms": [row]}
+
+
+def test_many_hosts_are_renamed_a_few_at_a_time_and_nothing_is_known_meanwhile():
+    numbers = range(1, 11)
+    backup = merged(*(listed(n, f"vm-{n}", host=f"h{n}", uuid=uuid(n)) for n in numbers))
+    desk = cloud({}, **{f"h{n}": guest(n, f"h{n}") for n in numbers})
+    desk.run(1)
+    load(desk, backup, name="c", renamed=False)
+    desk.report("h10", guest(1, "h10"), removed=guest(10, "h10"), why="deleted", made_up=True)
+    desk.restart()
+    assert (set(states(desk, "vm").values()), Scopes(desk.world).get("cloud").state) == ({"unknown"}, "blocked")
+    desk.run(1)
+    desk.roll_call()
+    assert states(desk, "vm") == {f"vm-{n}": "live" for n in numbers} | {"vm-1": "unknown", "vm-10": "absent"}

@@ -1,7 +1,11 @@
 """A volume goes only to its own project."""
 
+import msgspec
 import pytest
+from xxhash import xxh3_128_digest
 
+from rollcall.model import requests
+from rollcall.replica.facts.requests import terms
 from tests.ledger.desk import new_id, rows
 from tests.ledger.plain import cloud, fields, refusal
 
@@ -29,6 +33,13 @@ def test_another_projects_volume_is_refused_and_a_request_with_none_takes_the_vo
     assert fields(desk, "vm", new_id("two"))["project"] == "bolt"
 
 
+def test_a_request_may_name_the_volumes_owner_and_must_be_right():
+    desk = owned(*SOURCES["its node"])
+    assert refusal(desk, "one", volume="data", project="bolt", volume_project="cork") == "volume-of-other-project"
+    assert refusal(desk, "two", volume="data", project="acme", volume_project="bolt") == ""
+    assert fields(desk, "vm", new_id("two"))["project"] == "acme"
+
+
 def test_a_backup_that_gives_it_two_owners_gives_it_to_neither():
     desk = owned(rows(volumes=[VOLUME | {"project": name} for name in ("acme", "bolt")]), {})
     assert {refusal(desk, name, volume="data", project=name) for name in ("", "acme")} == {"volume-of-other-project"}
@@ -36,3 +47,9 @@ def test_a_backup_that_gives_it_two_owners_gives_it_to_neither():
 
 def test_a_volume_that_nobody_owns_goes_to_anyone():
     assert refusal(owned({}, {}), volume="data", project="acme") == ""
+
+
+def test_the_terms_of_a_request_that_an_earlier_release_could_send_have_the_same_digest():
+    request = requests.Provision(request="r", vm="v", vcpus=1, ram_mb=2, subnet="s", volume="data", project="acme")
+    released = xxh3_128_digest(msgspec.msgpack.encode(("v", 1, 2, "s", "", "", "data", "", "acme")))
+    assert terms.digest(request) == released != terms.digest(msgspec.structs.replace(request, volume_project="bolt"))

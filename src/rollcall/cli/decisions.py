@@ -284,6 +284,21 @@ def revoke(
         typer.echo(_UNSIGNED, err=True)
 
 
+def match(
+    reported: Annotated[str, typer.Argument(metavar="[ID]", help="The made-up id of a VM or a port.")] = "",
+    listed: Annotated[str, typer.Argument(metavar="[BACKUP_ID]", help="The backup's id for it.")] = "",
+    every: Annotated[bool, typer.Option("--all", help="Every pair in the queue that has no rival.")] = False,
+    new: Annotated[bool, typer.Option("--new", help="It is not in the backup; with --all, none is.")] = False,
+    why: WhyOption = "",
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Say which of the backup's VMs or ports is one that its machine knows only by a made-up id."""
+    if bool(reported) == every or (listed and (new or every)) or (reported and not (listed or new)):
+        raise BadInput("give an id with the backup's id or with --new, or give --all")
+    _decide(connect(config), requests.Match(reported=reported, listed=listed, new=new), why, json)
+
+
 def abandon(
     vm: Annotated[str, typer.Argument(help="The id of the VM or of a port with no VM, or a displaced host.")],
     why: WhyOption = "",

@@ -50,7 +50,19 @@ COMMANDS = {
     },
     "Decide": {
         name: f"decisions.{name}"
-        for name in ("attest", "readmit", "retire", "roster", "seal", "release", "subnet", "epoch", "revoke", "abandon")
+        for name in (
+            "attest",
+            "readmit",
+            "retire",
+            "roster",
+            "seal",
+            "release",
+            "subnet",
+            "epoch",
+            "revoke",
+            "abandon",
+            "match",
+        )
     },
     "Change what is live": {
         "resolve": "plans.resolve",

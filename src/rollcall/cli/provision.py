@@ -23,7 +23,8 @@ def provision(
     host: Annotated[str, typer.Option(help="Its hypervisor. Default: any with room and reach.")] = "",
     volume: Annotated[str, typer.Option(help="A volume to attach.")] = "",
     name: str = "",
-    project: str = "",
+    project: Annotated[str, typer.Option(help="Its owner. Default: its volume's.")] = "",
+    volume_project: Annotated[str, typer.Option(help="The volume's owner, to give it to another project.")] = "",
     request: Annotated[str, typer.Option(help="Its id. Repeating it makes no second VM, and tells the outcome.")] = "",
     config: ConfigOption = None,
     json: JsonOption = False,
@@ -43,6 +44,7 @@ def provision(
         volume=volume,
         name=name,
         project=project,
+        volume_project=volume_project,
     )
     again = f"To learn the outcome, run it again with {for_shell('--vm', wanted.vm, '--request', wanted.request)}"
     try:

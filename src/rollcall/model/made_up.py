@@ -21,12 +21,13 @@ ID_COLUMNS = {
     }.items()
 }
 _REPORTED = "reported_"
+_PUNCTUATION = str.maketrans("", "", "-:.{} ")
 MARKS = frozenset({MADE_UP, CARD, *(_REPORTED + column for columns in ID_COLUMNS.values() for column in columns)})
 
 
 def digits(text: str) -> str:
     """A MAC or a UUID, however it was spelled."""
-    return text.strip(" {}").lower().replace("-", "").replace(":", "").replace(".", "")
+    return text.lower().translate(_PUNCTUATION)
 
 
 def card_id(vm: str, mac: str) -> str:

@@ -53,7 +53,8 @@ class Provision(Request, frozen=True, kw_only=True):
     host: Text = ""
     volume: Text = ""
     name: Text = ""
-    project: Text = ""
+    project: Text = ""  # Empty: its volume's.
+    volume_project: Text = ""  # The volume's owner, to give it to another project.
 
 
 class Rebuild(Request, frozen=True, kw_only=True):
@@ -162,6 +163,14 @@ class Abandon(Act, frozen=True, kw_only=True):
     vm: Known
 
 
+class Match(Act, frozen=True, kw_only=True):
+    """Says which of the backup's VMs or ports is one whose id its source made up."""
+
+    reported: KnownOrEmpty = ""  # Empty: every pair in the queue that has no rival, or with `new` all in the queue.
+    listed: KnownOrEmpty = ""  # The backup's id for it.
+    new: bool = False  # It is none of the backup's.
+
+
 class RollCall(Act, frozen=True, kw_only=True):
     """Every agent rescans now. It is over when `Status.answered` reaches `Decided.index`."""
 
@@ -173,7 +182,21 @@ class Apply(Act, frozen=True, kw_only=True, omit_defaults=True):
 
 class Decision(Request, frozen=True, kw_only=True):
     id: Id  # Random, and the same on every retry.
-    what: Attest | Readmit | Retire | Roster | Seal | Release | AddSubnet | Epoch | Revoke | Abandon | RollCall | Apply
+    what: (
+        Attest
+        | Readmit
+        | Retire
+        | Roster
+        | Seal
+        | Release
+        | AddSubnet
+        | Epoch
+        | Revoke
+        | Abandon
+        | Match
+        | RollCall
+        | Apply
+    )
     why: Text = ""
     after: After = 0
 

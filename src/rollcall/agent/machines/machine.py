@@ -145,6 +145,7 @@ class Machine:
                 sorted({*own, *(w for each in readings for w in each.about_host.get(name, "").split())})
             )
         fields |= {"unheld": " ".join(active), "report_format": REPORT_FORMAT}
+        fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)
         able = {action for source in self._sources for action in source.actions}
         fields["cannot"] = " ".join(action for action in _PLANNED[described.kind] if action not in able)
         return make_row("hosts", fields | {"host": self._host, "kind": described.kind})

@@ -6,6 +6,7 @@ from rollcall.model import requests
 from rollcall.replica.columns.column import view
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.backup import parts
+from rollcall.replica.facts.operator import Chore
 from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.rows.chains import under
 from rollcall.replica.facts.rows.reported import CURRENT
@@ -16,8 +17,14 @@ from rollcall.replica.rules.world import World
 
 def _finish(world: World) -> None:
     world.backup.finish()
-    renaming.rejoin(world)
+    _rename(world)
     _hold_again(world)
+
+
+def _rename(world: World) -> None:
+    sources = (source.id for source in world.state.fleet.sources.values() if source.last_report)
+    if items := renaming.rejoin(world, sources):
+        world.state.operator.chores.append(Chore("rename", items))
 
 
 def change_backup(world: World, order: requests.Rebuild) -> None:
@@ -31,7 +38,7 @@ def change_backup(world: World, order: requests.Rebuild) -> None:
         for matches in state.backup.matches.values():  # What was not in that backup may be in this one.
             for id in [id for id, listed in matches.items() if not listed]:
                 del matches[id]
-        renaming.rejoin(world)
+        _rename(world)
         world.backup.foresee(order.rows)
         world.claims.columns.foresee({table: rows * 9 // 8 for table, rows in order.rows.items()})  # Some come twice.
     state.backup.id, state.backup.index = order.backup, state.index

@@ -40,7 +40,7 @@ _OFF_NEXT_STEP = (
 def is_settled(world: World) -> bool:
     state = world.state
     unplaced = any(not newcomer.quiet for newcomers in world.newcomers.values() for newcomer in newcomers)
-    ready = state.epoch.ordered and not (state.backup.missing or state.gaps.rolled_back or state.granting or unplaced)
+    ready = state.epoch.ordered and state.backup.is_in and not (state.gaps.rolled_back or state.granting or unplaced)
     return ready and (is_covered(world) or regulars.only_they_lag(world))
 
 

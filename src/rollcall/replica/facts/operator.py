@@ -21,7 +21,18 @@ class Release(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Chore(msgspec.Struct):
     """See `chores`."""
 
-    kind: Literal["grant", "seal", "release", "retire", "check-roster", "roster", "observed-roster"]
+    kind: Literal[
+        "grant",
+        "seal",
+        "release",
+        "retire",
+        "check-roster",
+        "roster",
+        "observed-roster",
+        "rename",
+        "match",
+        "match-all",
+    ]
     items: list[str]  # Subnets, hosts, the ids of sources, or pieces of a roster.
     next: int = 0
     done: list[str] = []  # Those on which it took effect.

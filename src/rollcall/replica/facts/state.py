@@ -51,4 +51,4 @@ class State(Struct):
     @property
     def reports_count(self) -> bool:
         """Whether reports count towards cover: agents are being fenced, and the backup has said whom to expect."""
-        return self.epoch.signed is not None and not self.backup.missing and not self.gaps.rolled_back
+        return self.epoch.signed is not None and self.backup.is_in and not self.gaps.rolled_back

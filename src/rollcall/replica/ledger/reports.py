@@ -22,7 +22,7 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     if report.sequence != source.sequence + 1 or report.base != source.digest:
         sessions.drop(world, connection, "its report does not build on what the store holds")
         return
-    report = renaming.to_save(world, report)
+    report = renaming.to_save(world, source, report)
     when = state.epoch.generation, state.term, state.index, state.at
     origin = Provenance(source.id, source.session, report.sequence, *when, source.round, not source.last_report)
     firsts = world.claims.columns.seen[:] if world.claims.notes.dropped_to else None

@@ -152,7 +152,7 @@ class Surveys:
     async def export(self) -> AsyncIterator[bytes]:
         async with self._children:
             world = await self._world()
-            if not world.state.epoch.ordered or world.state.backup.missing:
+            if not (world.state.epoch.ordered and world.state.backup.is_in):
                 message = "There is nothing whole to export until a rebuild is ordered and its backup is in."
                 raise Refused(message, code="not-rebuilt", next_step="Run `rollcall rebuild`.")
             if evidence := foreign.once_reported(world):  # Mixed with the reports, it would pass for this cloud's.

@@ -9,10 +9,11 @@ from collections.abc import Callable
 from functools import partial
 
 from rollcall.replica.decide import history, proving
-from rollcall.replica.decide.operator import decisions, hosts, release, roster, subnets
+from rollcall.replica.decide.operator import decisions, hosts, match, release, roster, subnets
 from rollcall.replica.decide.operator.common import Result
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.operator import Chore
+from rollcall.replica.facts.rows import renaming
 from rollcall.replica.rules.moves import tracker
 from rollcall.replica.rules.world import World
 
@@ -27,6 +28,9 @@ KINDS: dict[str, tuple[int, _Work, _End | None]] = {
     "check-roster": (1, roster.check_some, roster.checked),
     "roster": (1, roster.take_some, roster.confirmed),
     "observed-roster": (1, roster.observe_some, roster.confirmed),
+    "rename": (4, renaming.rename_some, None),
+    "match": (4, renaming.rename_some, match.matched),
+    "match-all": (4, renaming.rename_some, match.matched_all),
 }
 
 

@@ -10,6 +10,7 @@ from rollcall.replica.decide.operator.abandon import abandon
 from rollcall.replica.decide.operator.approvals import apply_plan
 from rollcall.replica.decide.operator.common import Result
 from rollcall.replica.decide.operator.hosts import attest, readmit, retire
+from rollcall.replica.decide.operator.match import match
 from rollcall.replica.decide.operator.order import revoke, set_epoch
 from rollcall.replica.decide.operator.release import release_addresses
 from rollcall.replica.decide.operator.roster import confirm_roster
@@ -86,6 +87,8 @@ def act(world: World, decision: requests.Decision) -> Result | Chore:
             return revoke(world, what)
         case requests.Abandon():
             return abandon(world, what.vm)
+        case requests.Match():
+            return match(world, what)
         case requests.Apply():
             return apply_plan(world, what)
         case _:

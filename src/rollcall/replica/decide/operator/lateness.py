@@ -69,6 +69,8 @@ def _subjects(world: World, decision: requests.Decision) -> tuple[list[str], lis
         subjects, rivals = [_ROSTER], [*rivals, _RETIREMENT]
     if isinstance(what, requests.Retire):
         rivals.append(_ROSTER)
+    if isinstance(what, requests.Match):
+        subjects = ["match"]
     if isinstance(what, requests.Epoch):
         subjects = [EPOCH]
     return subjects, rivals

@@ -125,7 +125,7 @@ class Placement:
 
     def _note_backlog(self, world: World, now: float) -> None:
         roll = world.cover.roll()
-        backlog = len(world.state.backup.missing) + roll.owing + roll.count(FRESH)
+        backlog = len(world.state.backup.missing) + len(world.state.backup.unrenamed) + roll.owing + roll.count(FRESH)
         if backlog < self._backlog or now > self._planned_at + STALL_S:
             self._busy_at = now
         self._backlog, self._planned_at = backlog, now

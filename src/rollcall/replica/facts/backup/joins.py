@@ -9,7 +9,7 @@ import ipaddress
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 from rollcall.model.ids import subnet_id
 from rollcall.model.made_up import CARD, ID_COLUMNS, attribute, card_id, digits, made_up_columns, renamed
@@ -21,6 +21,7 @@ _UUID_COLUMNS = re.compile(r"(vm|domain|libvirt)?[ _-]?uuid|reported_vm", re.IGN
 _PATH_COLUMNS = re.compile(r"path|source", re.IGNORECASE)
 _HEX = re.compile("[0-9a-f]{32}")
 _ALL = slice(None)
+_RECENT = 4096  # Ids. A report names each several times.
 
 
 def domain_uuids(vm: Row) -> list[str]:
@@ -51,6 +52,7 @@ class Joins:
     def __init__(self, backup: Columns, matches: Matches) -> None:
         self.backup, self._matches = backup, matches
         self._ids: dict[str, set[str]] = {}
+        self.vm, self.port = lru_cache(_RECENT)(self._vm), lru_cache(_RECENT)(self._port)
 
     def has(self, column: str, id: str) -> bool:
         """Whether the backup has a VM, port, volume or subnet with this id."""
@@ -63,10 +65,10 @@ class Joins:
         id = self._matches.get(column, {}).get(key)
         return id is not None and (not id or self.has(column, id))
 
-    def vm(self, id: str) -> str:
+    def _vm(self, id: str) -> str:
         return self._joined("vm", id, id) or self._by_uuid.get(digits(id)) or id
 
-    def port(self, id: str, card: str = "") -> str:
+    def _port(self, id: str, card: str = "") -> str:
         vm, _, mac = (card := card or id).rpartition("-")
         return self._joined("port", id, card) or self._by_card.get(f"{self.vm(vm)}-{mac}") or id
 

@@ -11,4 +11,10 @@ class BackupState(msgspec.Struct):
     missing: set[int] = set()  # The parts still to come.
     index: int = 0  # Of the entry that named it.
     meets_made_up_ids: bool = False  # Whether any agent has reported one. See `joins`.
+    unrenamed: set[int] = set()  # Sources whose rows may still go by the joins before. See `renaming`.
     matches: dict[str, dict[str, str]] = {}  # The operator's, by column and made-up id. "": it is not in the backup.
+
+    @property
+    def is_in(self) -> bool:
+        """It is whole, and the agents' rows go by its ids."""
+        return not (self.missing or self.unrenamed)

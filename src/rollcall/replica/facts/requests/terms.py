@@ -12,10 +12,18 @@ from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.requests.state import Created
 from rollcall.replica.facts.state import State
 
+_BY_POSITION = 9
+
 
 def digest(request: Provision | Decision) -> bytes:
-    terms = request.what if isinstance(request, Decision) else msgspec.structs.astuple(request)[1:]
+    terms = request.what if isinstance(request, Decision) else _terms(request)
     return xxh3_128_digest(msgspec.msgpack.encode(terms, order="deterministic"))
+
+
+def _terms(request: Provision) -> list[object]:
+    """Stored digests must stay right, so a field that 0.4.0 lacked counts by its name, and only if it is given."""
+    fields = list(msgspec.structs.asdict(request).items())[1:]
+    return [value for _, value in fields[:_BY_POSITION]] + [field for field in fields[_BY_POSITION:] if field[1]]
 
 
 def is_reused(state: State, request: Provision | Decision) -> bool:

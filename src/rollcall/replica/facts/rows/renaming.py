@@ -1,11 +1,14 @@
 """Keeps agents' rows under the backup's ids, where their own are made up. No rule then needs to know of two ids.
 
 A report is renamed before it is saved. When the joins change, with the backup or by the operator's word, the rows that
-are there already are taken out and put back, each with its own provenance and ending.
+are there already are taken out and put back, each with its own provenance and ending. That is done a few sources at a
+time, and until the last is done nothing reads as known.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Iterable, Sequence
+from itertools import chain
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,6 +25,8 @@ from rollcall.replica.facts.moves.state import Itinerary
 from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.reported import FORGOTTEN
 from rollcall.replica.facts.rows.state import Ending
+
+K = TypeVar("K")
 
 
 def rows_renamed(facts: Facts, report: Report) -> Report:
@@ -43,8 +48,10 @@ def rows_renamed(facts: Facts, report: Report) -> Report:
     return result
 
 
-def to_save(facts: Facts, report: Report) -> Report:
-    """With its passages renamed as well."""
+def to_save(facts: Facts, source: Source, report: Report) -> Report:
+    """With its passages renamed as well. The rows that it builds on must have been."""
+    if source.id in facts.state.backup.unrenamed:
+        rename_some(facts, [str(source.id)])
     if not report.made_up:
         return report
     facts.state.backup.meets_made_up_ids, result = True, rows_renamed(facts, report)
@@ -64,62 +71,82 @@ def to_save(facts: Facts, report: Report) -> Report:
     return replace(result, passages=passages)
 
 
-def rejoin(facts: Facts, sources: Collection[int] | None = None) -> None:
-    """Call when the backup or the operator's matches have changed. `sources` are those concerned, if not all are."""
+def rejoin(facts: Facts, sources: Iterable[int]) -> list[str]:
+    """Call when the backup or the operator's matches have changed. Returns the items of a chore for `rename_some`."""
+    backup = facts.state.backup
+    facts.joins = Joins(facts.backup.columns, backup.matches)
+    due = sorted(set(sources) - backup.unrenamed) if backup.meets_made_up_ids else []
+    backup.unrenamed.update(due)
+    return list(map(str, due))
+
+
+def rename_some(facts: Facts, items: list[str]) -> list[str]:
+    """These sources' rows. Other rows of the same things go with them, since their order counts."""
     state, claims = facts.state, facts.claims
-    facts.joins = joins = Joins(facts.backup.columns, state.backup.matches)
-    if not state.backup.meets_made_up_ids:
-        return
+    if not (due := sorted(state.backup.unrenamed.intersection(map(int, items)))):
+        return []
     lots: dict[tuple[int, Ending | None], Tables] = defaultdict(lambda: defaultdict(list))
     vms: dict[str, str] = {}
     for table in ID_COLUMNS:
-        numbers, endings, stale = marked(claims, table, sources=sources), claims.notes.endings[table], []
-        reports = view(claims.report[table])[numbers].tolist()
+        own = np.concatenate([claims.numbers_of(table, state.fleet.sources[source], ended=True) for source in due])
+        keys = view(claims.columns.keys[table])[marked(claims, table, own)]
+        numbers = marked(claims, table, np.unique(claims.columns.index[table].find_all(keys)))
+        reports, endings, stale = view(claims.report[table])[numbers].tolist(), claims.notes.endings[table], []
         for number, report, row in zip(numbers.tolist(), reports, claims.columns.rows(table, numbers), strict=True):
-            if (new := joins.row(table, as_reported(table, row))) != row:
+            if (new := facts.joins.row(table, as_reported(table, row))) != row:
                 lots[report, endings.get(number)][table].append(new)
                 stale.append(number)
                 if table == "vms":
                     vms[row[0]] = new[0]
         claims.withdraw(table, np.array(stale, np.int64))
-    for report, ending in sorted(lots, key=lambda lot: (lot[0], lot[1].log_index if lot[1] else 0)):
-        claims.add(blocks.encode(lots[report, ending]), origin := claims.notes.reports[report], ending)
-        claims.recast_guests(state.fleet.sources[origin.source])
-    if any(ending for _, ending in lots):
+    _put_back(facts, lots)
+    state.backup.unrenamed.difference_update(due)
+    if not state.backup.unrenamed:
         claims.sort_endings()
-    rowless = (vm for vm in state.moves.itineraries["vms"] if vm not in vms and not claims.find("vms", (vm,)))
-    vms |= {vm: joins.vm(vm) for vm in rowless if joins.vm(vm) != vm}
+        rowless = (vm for vm in state.moves.itineraries["vms"] if vm not in vms and not claims.find("vms", (vm,)))
+        vms |= {vm: facts.joins.vm(vm) for vm in rowless if facts.joins.vm(vm) != vm}
     _rename_vms(facts, vms)
-    state.fleet.changed_index = state.index if lots else state.fleet.changed_index
+    return []
 
 
-def marked(claims: Claims, table: str, first: int = 0, sources: Collection[int] | None = None) -> Numbers:
-    """The rows, from `first` on, that say that an id of theirs is made up."""
-    wanted = view(claims.status[table])[first:] != FORGOTTEN
-    if sources is not None:
-        wanted &= np.isin(view(claims.source[table])[first:], list(sources))
-    rows = first + np.flatnonzero(wanted)
+def marked(claims: Claims, table: str, rows: Numbers) -> Numbers:
+    """Those that say that an id of theirs is made up, and are not forgotten."""
+    rows = rows[view(claims.status[table])[rows] != FORGOTTEN]
     texts, places = claims.columns.values(table, len(COLUMNS[table]), rows)
-    return rows[np.array([MADE_UP in text for text in texts], np.bool_)[places]]
+    return np.asarray(rows[np.array([MADE_UP in text for text in texts], np.bool_)[places]])
+
+
+def _put_back(facts: Facts, lots: dict[tuple[int, Ending | None], Tables]) -> None:
+    """In the order in which they were told. Each lot is of one report, and has one ending or none."""
+    claims, origins = facts.claims, {report: facts.claims.notes.reports[report] for report, _ in lots}
+
+    def told(lot: tuple[int, Ending | None]) -> tuple[int, int, int]:
+        return origins[lot[0]].log_index, lot[0], lot[1].log_index if lot[1] else 0
+
+    for report, ending in sorted(lots, key=told):
+        claims.add(blocks.encode(lots[report, ending]), origins[report], ending)
+        claims.recast_guests(facts.state.fleet.sources[origins[report].source])
+        facts.state.fleet.changed_index = facts.state.index
 
 
 def _rename_vms(facts: Facts, ids: dict[str, str]) -> None:
     """In all that is stored by a VM's id, besides rows."""
     state, itineraries = facts.state, facts.state.moves.itineraries["vms"]
-    for vm, itinerary in [(vm, itineraries.pop(vm)) for vm in list(itineraries) if vm in ids]:
+    for vm, itinerary in [(vm, itineraries.pop(vm)) for vm in ids if vm in itineraries]:
         other = itineraries.get(ids[vm], Itinerary())
         itineraries[ids[vm]] = Itinerary(other.stays + itinerary.stays, other.marks + itinerary.marks)
         for name in (vm, ids[vm]):
             facts.claims.touch("vms", (name,))
+    travellers: dict[Any, Any] = {("vms", old): ("vms", new) for old, new in ids.items()}
+    _rekey(state.operator.abandoned, ids)
+    _rekey(state.moves.bygone, travellers)
+    for record in chain.from_iterable(state.map.displaced.values()):
+        _rekey(record.travellers, travellers)
+        _rekey(record.stopped, travellers)
 
-    def traveller(old: tuple[str, str]) -> tuple[str, str]:
-        return ("vms", ids[old[1]]) if old[0] == "vms" and old[1] in ids else old
 
-    state.operator.abandoned = {ids.get(vm, vm): index for vm, index in state.operator.abandoned.items()}
-    state.moves.bygone = dict.fromkeys(map(traveller, state.moves.bygone))
-    for record in (record for records in state.map.displaced.values() for record in records):
-        record.travellers = {(kind, ids.get(name, name)): power for (kind, name), power in record.travellers.items()}
-        record.stopped = {(kind, ids.get(name, name)): power for (kind, name), power in record.stopped.items()}
+def _rekey(values: dict[K, Any], keys: dict[K, K]) -> None:
+    values |= {new: values.pop(old) for old, new in keys.items() if old in values}
 
 
 def as_agent_has_them(facts: Facts, source: Source) -> list[bytes]:

@@ -128,13 +128,14 @@ class Reported:
     def provenance(self, table: str, claim: Claim) -> Provenance:
         return self.notes.reports[self.report[table][claim.number]]
 
-    def numbers_of(self, table: str, source: Source) -> Numbers:
-        """The source's current rows. Reports' numbers ascend with rows', so it looks only at the source's own."""
+    def numbers_of(self, table: str, source: Source, *, ended: bool = False) -> Numbers:
+        """The source's current rows, or its `ended` ones too. Reports' numbers ascend with rows', so it looks only at
+        the source's own."""
         reports, own = view(self.report[table]), self.notes.reports.of_source(source.id)
         firsts = reports.searchsorted(own)
         counts = reports.searchsorted(own, "right") - firsts
         numbers = np.arange(counts.sum()) + (firsts - counts.cumsum() + counts).repeat(counts)
-        return np.asarray(numbers[view(self.status[table])[numbers] == CURRENT])
+        return np.asarray(numbers[view(self.status[table])[numbers] <= (ENDED if ended else CURRENT)])
 
     def addresses_in(self, subnets: Iterable[str], first: int = 0, roles: Iterable[int] = range(4)) -> Numbers:
         """The rows of ips in these subnets that have one of these roles, from row `first` on, in no order."""

@@ -4,6 +4,7 @@ from rollcall.model.requests import QueueQuery
 from rollcall.model.views import QueueItem, QueuePage
 from rollcall.replica.queries.queue.hosts import host_items, store_items
 from rollcall.replica.queries.queue.items import Line
+from rollcall.replica.queries.queue.lookalikes import lookalike_items
 from rollcall.replica.queries.queue.provisions import provision_items
 from rollcall.replica.queries.queue.subnets import subnet_items
 from rollcall.replica.queries.queue.traces import trace_items
@@ -27,7 +28,7 @@ def _lines(world: World, *, grouped: bool, like: str = "", id: str = "") -> list
         items = [*store_items(world, scopes), *host_items(world, scopes), *subnet_items(world, scopes)]
         items += provision_items(world)
         if world.state.reports_count:
-            items += [*trace_items(world, scopes), *leftover_items(world)]
+            items += [*trace_items(world, scopes), *lookalike_items(world, scopes), *leftover_items(world)]
         lines += map(Line.of, items)
     return sorted((line for line in lines if id in ("", line.id)), key=lambda line: line[:2])
 

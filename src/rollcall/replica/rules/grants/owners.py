@@ -21,9 +21,11 @@ def of_volume(facts: Facts, volume: str) -> list[str]:
 
 
 def may_have(request: Provision, owners: list[str]) -> bool:
+    if request.volume_project:
+        return not owners or request.volume_project in owners
     return not owners or owners == [request.project or owners[0]]
 
 
 def project_for(request: Provision, owners: list[str]) -> str:
     """The new VM's."""
-    return request.project or next(iter(owners), "")
+    return request.project or request.volume_project or next(iter(owners), "")

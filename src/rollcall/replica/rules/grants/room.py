@@ -14,6 +14,7 @@ from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.rows.reported import FORGOTTEN
 
 SIZES = ("vcpus", "ram_mb")
 
@@ -27,6 +28,7 @@ class _Sizeless:
         if first < (length := claims.length("vms")):
             cells = (claims.columns.hashes("vms", COLUMNS["vms"].index(size), slice(first, None)) for size in SIZES)
             rows = first + np.flatnonzero(np.any([each == np.uint64(BLANK) for each in cells], axis=0))
+            rows = rows[view(claims.status["vms"])[rows] != FORGOTTEN]
             for source, row in zip(view(claims.source["vms"])[rows].tolist(), rows.tolist(), strict=True):
                 self.by_source[source].append(row)
             self._seen = length

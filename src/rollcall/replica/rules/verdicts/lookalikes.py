@@ -15,20 +15,22 @@ import numpy as np
 
 from rollcall.model.ids import UUID
 from rollcall.model.made_up import CARD, ID_COLUMNS, attribute, digits, made_up_columns
-from rollcall.model.rows import PortRow, VmRow
-from rollcall.model.tables import Key, Row
+from rollcall.model.rows import TYPED, PortRow, VmRow
+from rollcall.model.tables import COLUMNS, Key, Row
 from rollcall.replica.columns.column import Hashes, view
-from rollcall.replica.columns.hashing import hash_keys, hash_texts
+from rollcall.replica.columns.hashing import hash_keys, hash_text
 from rollcall.replica.columns.index import Index
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.joins import Joins, domain_uuids, is_uuid
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows import renaming
-from rollcall.replica.facts.rows.chains import under
+from rollcall.replica.facts.rows.chains import under, within
 from rollcall.replica.facts.rows.reported import FORGOTTEN
 
 TABLES = {"vms": "vm", "ports": "port"}
 _MAY_LIVE_ON = ("", "migrated")  # How a row ends if its VM or card need not be gone.
-_ALL = slice(None)
+_ALL, _UUID = slice(None), re.compile(UUID)
 
 
 class Pair(NamedTuple):
@@ -50,27 +52,42 @@ class _Sign(NamedTuple):
 class _Traits:
     """The backup's VMs and ports, by what a machine might know them by."""
 
-    def __init__(self, joins: Joins) -> None:
-        self._backup = joins.backup
-        found = [((kind, text), row[0]) for row in self._backup.rows("vms", _ALL) for kind, text in _of_listed_vm(row)]
-        found += [(("MAC", digits(mac)), port) for port, _, _, _, mac, _ in self._backup.rows("ports", _ALL) if mac]
-        self._index, self._ids = Index.of(hash_keys([trait for trait, _ in found])), [id for _, id in found]
+    def __init__(self, backup: Columns) -> None:
+        self._backup, vms = backup, list(map(TYPED["vms"], backup.rows("vms", _ALL)))
+        ids, (macs, places) = [vm.vm for vm in vms], backup.values("ports", COLUMNS["ports"].index("mac"))
+        domains = [(attribute(vm, "domain"), vm.vm) for vm in vms if "domain" in vm.attributes]
+        mentions = [(uuid, vm.vm) for vm in vms for uuid in _UUID.findall(vm.attributes.lower())]
+        names = [*ids, *(vm.name for vm in vms), *(name for name, _ in domains)]
+        self._found = {
+            "name": (Index.of(_hashed(names)), [*ids, *ids, *(id for _, id in domains)]),
+            "UUID": (Index.of(_hashed(_each_in_digits(ids))), ids),
+            "mention": (Index.of(_hashed([uuid for uuid, _ in mentions])), [id for _, id in mentions]),
+        }
+        self._by_mac = Index.of(_hashed(_each_in_digits(macs))[places])
 
-    def having(self, kind: str, text: str) -> set[str]:
-        return {self._ids[at] for at in self._index.find(hash_texts((kind, text)))} if text else set()
+    def vms_with(self, kind: str, text: str) -> set[str]:
+        index, ids = self._found[kind]
+        return {ids[at] for at in index.find(hash_text(text))} if text else set()
+
+    def ports_with(self, mac: str) -> list[PortRow]:
+        rows = self._by_mac.find(hash_text(digits(mac))) if mac else []
+        return list(map(TYPED["ports"], self._backup.rows("ports", rows)))
 
     @cached_property
-    def faceless(self) -> dict[str, None]:
+    def faceless(self) -> set[str]:
         """VMs with neither a UUID nor a MAC. Any guest that is joined to nothing may be one of them."""
-        with_mac = {vm for _, _, vm, _, mac, _ in self._backup.rows("ports", _ALL) if mac}
-        rows = (row for row in self._backup.rows("vms", _ALL) if row[0] not in with_mac)
-        return dict.fromkeys(sorted(row[0] for row in rows if not (is_uuid(row[0]) or domain_uuids(row))))
+        backup = self._backup
+        with_mac = view(backup.parent["ports"])[~blanks.are_empty(backup, "ports", "mac", _ALL)]
+        rows = backup.rows("vms", np.flatnonzero(~within(view(backup.keys["vms"]), with_mac)))
+        return {row[0] for row in rows if not (is_uuid(row[0]) or domain_uuids(row))}
 
 
-def _of_listed_vm(row: Row) -> set[Key]:
-    names = {("name", text) for text in (row[0], VmRow._make(row).name, attribute(row, "domain")) if text}
-    mentioned = {("mention", digits(text)) for text in re.findall(UUID, row[-1].lower())}
-    return names | mentioned | ({("UUID", digits(row[0]))} if is_uuid(row[0]) else set())
+def _hashed(texts: list[str]) -> Hashes:
+    return hash_keys(list(zip(texts)))
+
+
+def _each_in_digits(texts: list[str]) -> list[str]:
+    return digits("\0".join(texts)).split("\0") if texts else []
 
 
 class Lookalikes:
@@ -94,9 +111,14 @@ class Lookalikes:
             self._traits = self._traits if joins.backup is self._joins.backup else None
             self._joins = joins
             self._start()
-        for table in TABLES if self._state.backup.meets_made_up_ids and joins.backup.layout else ():
+        backup = self._state.backup
+        for table in TABLES if backup.meets_made_up_ids and backup.is_in and joins.backup.layout else ():
             if (first := self._seen[table]) < (length := self._claims.length(table)):
-                self._seen[table], numbers = length, renaming.marked(self._claims, table, first)
+                unlisted = joins.backup.index[table].newest(view(self._claims.columns.keys[table])[first:]) < 0
+                self._seen[table], numbers = (
+                    length,
+                    renaming.marked(self._claims, table, first + np.flatnonzero(unlisted)),
+                )
                 for number, row in zip(numbers.tolist(), self._claims.columns.rows(table, numbers), strict=True):
                     if self._is_unjoined(table, row, TABLES[table]):
                         (self._take_vm if table == "vms" else self._take_port)(number, row)
@@ -109,15 +131,15 @@ class Lookalikes:
         return not self._joins.is_matched(column, (column == "port" and attribute(row, CARD)) or id)
 
     def _known(self) -> _Traits:
-        self._traits = self._traits or _Traits(self._joins)
+        self._traits = self._traits or _Traits(self._joins.backup)
         return self._traits
 
     def _take_vm(self, number: int, row: Row) -> None:
         self._unjoined_vms[vm := row[0]] = None
-        traits = [("name", attribute(row, "domain") or VmRow._make(row).name), ("mention", digits(vm))]
+        traits = [("name", attribute(row, "domain") or VmRow._make(row).name), ("mention", vm.lower())]
         traits += [("UUID", digits(uuid)) for uuid in (vm, *attribute(row, "other_uuids").split())]
         for kind, text in traits:
-            for listed in self._known().having(kind, text):
+            for listed in self._known().vms_with(kind, text):
                 self._note_vm(listed, _Sign(vm, "name" if kind == "name" else "UUID", "vms", number))
 
     def _note_vm(self, listed: str, sign: _Sign) -> None:
@@ -128,13 +150,12 @@ class Lookalikes:
 
     def _take_port(self, number: int, row: Row) -> None:
         card, signs = PortRow._make(row), self._signs["ports"]
-        for id in self._known().having("MAC", digits(card.mac)):
-            for listed in self._backup.find("ports", (id,)):
-                signs[id].append(_Sign(card.port, "MAC", "ports", number))
-                if card.network and card.network == listed.network:
-                    signs[id].append(_Sign(card.port, "network", "ports", number))
-                if listed.vm and self._is_unjoined("ports", row, "vm"):
-                    self._note_vm(listed.vm, _Sign(card.vm, "MAC", "ports", number))
+        for listed in self._known().ports_with(card.mac):
+            signs[listed.port].append(_Sign(card.port, "MAC", "ports", number))
+            if card.network and card.network == listed.network:
+                signs[listed.port].append(_Sign(card.port, "network", "ports", number))
+            if listed.vm and self._is_unjoined("ports", row, "vm"):
+                self._note_vm(listed.vm, _Sign(card.vm, "MAC", "ports", number))
         for listed in self._backup.children("ports", card.vm) if card.vm else ():  # libvirt may have made up its MAC.
             if not (card.network and listed.network) or card.network == listed.network:
                 signs[listed.port].append(_Sign(card.port, "VM", "ports", number))
@@ -174,8 +195,8 @@ class Lookalikes:
 
     def pairs(self) -> Iterator[Pair]:
         """A port's are left out while its VM's are open."""
-        faceless = self._known().faceless if next(self.unjoined_vms(), "") else {}
-        for vm in self._signs["vms"].keys() | faceless.keys():
+        faceless = self._known().faceless if next(self.unjoined_vms(), "") else set()
+        for vm in self._signs["vms"].keys() | faceless:
             yield from self._pairs_of("vms", vm)
         for port in list(self._signs["ports"]):
             for pair in self._pairs_of("ports", port):
@@ -191,8 +212,8 @@ class Lookalikes:
         return self._all_doubted()[1]
 
     def _all_doubted(self) -> tuple[dict[str, Hashes], set[str]]:
-        basis = self._state.fleet.changed_index, self._claims.notes.sweeps, self._state.operator.written_off
-        listed = self._backup
+        state, listed = self._state, self._backup
+        basis = state.fleet.changed_index, self._claims.notes.sweeps, state.operator.written_off, state.backup.is_in
         if not self._doubted or self._doubted[0] != basis:
             ids: dict[str, set[Key]] = {table: set() for table in TABLES}
             for pair in self.pairs():

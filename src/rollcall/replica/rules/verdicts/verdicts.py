@@ -58,6 +58,8 @@ def judge(world: World, table: str, key: Key) -> Verdict:
     rows, backup = world.claims.find(table, key), world.backup.find(table, key)
     claims = [claim for claim in rows if not claim.ending and claim.role == "claim"]
     shown = _shown(world, table, rows, claims, backup)
+    if world.state.backup.unrenamed:  # Another row of it may still go by another id.
+        return Verdict("unknown", "unconfirmed", "reports are being put under the backup's ids", shown, backup)
     silent = tuple(claim.source.host for claim in claims if not claim.source.reachable)
     if any(len(world.topology.sources[claim.source.host]) > 1 for claim in claims):
         return Verdict("unknown", "conflict", "two machines report under its host's identity", shown, backup)
