@@ -1,5 +1,7 @@
 """The console and the report in Chromium, over a real ledger's answers."""
 
+import re
+
 import msgspec
 import pytest
 from playwright.sync_api import expect
@@ -84,6 +86,15 @@ def test_a_vm_in_conflict_shows_both_sides_what_it_has_and_its_queue_item(page):
     expect(section(page, "Fields")).to_have_count(0)
     expect(section(page, "Volumes, ports and addresses").get_by_role("link")).to_have_text(["disk", "nic", "10.0.0.5"])
     expect(section(page, "To decide")).to_contain_text(f"rollcall resolve vm {WEB} --keep a")
+
+
+def test_neither_the_changes_nor_the_report_take_one_side_of_a_conflict(page, client, tmp_path):
+    page.goto("#/changes?project=shop")
+    now = page.locator("tr", has_text="web-1").locator("td").last
+    expect(now).to_contain_text("Not known. Last heard, and not disputed:")
+    assert "vcpus" in now.inner_text() and not {"host", "power"} & set(re.findall(r"\w+", now.inner_text()))
+    report.write(client, tmp_path / "report.html")
+    assert f"<td>{WEB}</td><td>(disputed)</td>" in (tmp_path / "report.html").read_text()
 
 
 def test_an_address_in_conflict_leads_to_both_vms_and_its_queue_item(page):

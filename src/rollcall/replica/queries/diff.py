@@ -156,15 +156,16 @@ class _Found(NamedTuple):
 
 def _find(world: World, table: str, grounds: Grounds, project: str) -> _Found:
     survey = census.survey(world, table, grounds)
+    # Even what is newer than the backup has been lost, and so has an address that its registrar still binds.
+    is_lost = losses.held_by(world, survey.rest, losses.retired(world))
+    lost, survey.rest = survey.rest.only(is_lost), survey.rest.only(~is_lost)
     if table == "ips":
         holders.Shared(world, survey).add_missing()
-    found, projects = _suspects(world, survey), _Projects(world)
+    found, projects = census.joined([lost, _suspects(world, survey)]), _Projects(world)
     owners = projects.of(table, found.claim, found.backup)
     found.backup = _counterparts(world, found)
     changes = _changes(world, table, found.claim, found.backup, found.label)
-    # Even what is newer than the backup has been lost.
-    gone = np.flatnonzero((changes == CHANGES.index("gone")) | ((found.label == census.ABSENT) & (found.claim >= 0)))
-    changes[gone[losses.held_by(world, found.only(gone), losses.retired(world))]] = CHANGES.index("lost")
+    changes[: len(lost.label)] = CHANGES.index("lost")
     wanted = changes >= 0
     if project:
         wanted &= owners == projects.numbers.get(project, -1)
@@ -202,10 +203,20 @@ def diff(world: World, project: str, limit: int, offset: int = 0) -> Diff:
         page = range(offset, min(offset + limit - len(result.differences), len(changes)))
         for at, hidden in zip(page, withheld.among(world, entries.only(np.array(page, np.int64))), strict=True):
             row, old = _rows(world, table, int(entries.claim[at]), int(entries.backup[at]))
-            result.differences.append(_difference(table, projects[owners[at]], CHANGES[changes[at]], row, old, hidden))
+            difference = _difference(table, projects[owners[at]], CHANGES[changes[at]], row, old, hidden)
+            if row and difference.change == "unknown":
+                difference.after = _undisputed(world, table, row, difference.after)
+            result.differences.append(difference)
         offset = max(offset - len(changes), 0)
     result.projects = {name: by_project[name] for name in sorted(by_project)}
     return result
+
+
+def _undisputed(world: World, table: str, row: Row, fields: dict[str, str]) -> dict[str, str]:
+    """One side of a conflict must not pass for the facts."""
+    claims = world.claims.current(table, world.claims.names.own(table, row_key(table, row)))
+    sides = [row_fields(table, claim.row) for claim in claims if claim.role == "claim"]
+    return {name: value for name, value in fields.items() if all(side.get(name) == value for side in sides)}
 
 
 def _difference(table: str, project: str, change: Change, row: Row | None, old: Row | None, hidden: bool) -> Difference:

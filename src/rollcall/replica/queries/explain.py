@@ -49,7 +49,7 @@ def _evidence(world: World, table: str, key: Key) -> list[ClaimView]:
 
 def _field_sources(table: str, row: Row | None, backup: Row | None, source: str) -> dict[str, str]:
     fields, filled = readings.filled(table, row, backup) if row else ({}, [])
-    return {name: "backup" if name in filled else source for name in fields}
+    return {name: "backup" if name in filled or row is backup else source for name in fields}
 
 
 def hint(world: World, table: str, key: Key, verdict: verdicts.Verdict) -> str:

@@ -18,6 +18,8 @@ from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
 from rollcall.replica.rules.world import World
 
 MAX_LISTED = 10_000
+_NOT_LIVE = tuple(label for label in range(len(census.LABELS)) if label != census.LIVE)
+_GONE = (census.ABSENT, census.RESERVED, census.ONCE_PROVEN)  # What is unknown may yet turn up on another host.
 
 
 class Written(NamedTuple):
@@ -26,27 +28,30 @@ class Written(NamedTuple):
     hosts: list[str]
     sources: list[int]
     unheard: set[str]  # The hosts that never reported, so that the backup is all that is known of them.
+    labels: tuple[int, ...]  # Those that what they held may have.
 
 
-def _written(world: World, hosts: Collection[str], sources: list[int]) -> Written:
+def _written(world: World, hosts: Collection[str], sources: list[int], labels: tuple[int, ...]) -> Written:
     heard = {source.host for source in world.state.fleet.sources.values() if source.last_report} if hosts else set()
-    return Written(sorted(hosts), sources, set(hosts) - heard)
+    return Written(sorted(hosts), sources, set(hosts) - heard, labels)
 
 
 def retired(world: World) -> Written:
     state = world.state
-    return _written(world, state.map.retired, [source.id for source in state.fleet.sources.values() if source.retired])
+    return _written(
+        world, state.map.retired, [source.id for source in state.fleet.sources.values() if source.retired], _GONE
+    )
 
 
 def to_be_retired(world: World, hosts: list[str]) -> Written:
     sources = (source for host in hosts for source in world.topology.sources.get(host, ()))
-    return _written(world, hosts, [source.id for source in sources if is_silent(source)])
+    return _written(world, hosts, [source.id for source in sources if is_silent(source)], _NOT_LIVE)
 
 
 def _not_live(world: World, table: str, written: Written) -> census.Census:
     if not (written.hosts or written.sources):
         return census.Census(table, np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.uint8))
-    found = census.take(world, table, *(label for label in range(len(census.LABELS)) if label != census.LIVE))
+    found = census.take(world, table, *written.labels)
     return found.only(held_by(world, found, written))
 
 
@@ -57,12 +62,12 @@ def held_by(world: World, found: census.Census, written: Written) -> Flags:
         return held
     if table == "ips":
         held[among(found.hashes(world, 2), set(_not_live(world, "ports", written).hashes(world, 0).tolist()))] = True
-        return held
+        return held & np.isin(found.label, written.labels)
     held[among(found.hashes(world, HOST_COLUMN[table]), set(map(hash_text, written.unheard)))] = True
     at = np.flatnonzero(found.claim >= 0)
     at = at[np.isin(view(claims.source[table])[found.claim[at]], written.sources)]
     held[at] = [not row.ending or row.ending.why == "retired" for row in claims.at(table, found.claim[at].tolist())]
-    return held
+    return held & np.isin(found.label, written.labels)
 
 
 def losses(world: World, written: Written, racks: Collection[str] = ()) -> Losses:

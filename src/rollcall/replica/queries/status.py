@@ -38,7 +38,9 @@ def host_view(world: World, name: str) -> HostView:
 def _host_view(world: World, name: str, can_be_fenced: bool) -> HostView:
     known, sources = world.topology.hosts.get(name), world.topology.sources.get(name, [])
     if not known:
-        return HostView(host=name, kind="", rack="", status="retired", fenced=False)
+        rows = [*(claim.row for claim in world.claims.find("hosts", (name,))[::-1]), *world.state.map.listed(name)]
+        kind, rack = next((row.kind for row in rows if row.kind), ""), next((row.rack for row in rows if row.rack), "")
+        return HostView(host=name, kind=kind, rack=rack, status="retired", fenced=False)
     view = HostView(
         host=name,
         kind=known.kind,

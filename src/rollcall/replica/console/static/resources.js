@@ -77,7 +77,9 @@ function projectTable(projects) {
 function differenceTable(differences) {
   const rows = differences.map((d) => {
     const [before, after] = [d.before, d.after].map((fields) => pairs(without(fields, d.id, d.project)));
-    return [d.kind, explainLink(d.kind, d.id, d.within), badge(d.change), before, after];
+    const unknown = ["Not known.", Object.keys(d.after).length > 0 && [" Last heard, and not disputed: ", after]];
+    const now = d.change === "unknown" ? unknown : after;
+    return [d.kind, explainLink(d.kind, d.id, d.within), badge(d.change), before, now];
   });
   return table(["Kind", "Id", "Change", "In the backup", "Now"], rows);
 }

@@ -4,7 +4,7 @@ from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Approval, contents
 from rollcall.model.views import Progress
-from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
+from rollcall.replica.decide.operator.common import Result, need_rebuild
 from rollcall.replica.decide.plans import runs
 from rollcall.replica.facts.plans import Run
 from rollcall.replica.rules.world import World
@@ -29,5 +29,5 @@ def apply_plan(world: World, what: requests.Apply) -> Result:
     progress = Progress(plan=plan, state="running", done=0, steps=len(steps))
     run = state.plans.runs[plan] = Run(progress, what.approvals, what.side_by_side, began=state.index)
     runs.advance(world, run)
-    actions = [f"{step.action} {step.resource} on {step.host}" for step in steps]
-    return f"Applied plan {plan[:16]}: {name_some(actions)}", len(steps)
+    actions = [f"({step.step + 1}) {step.action} {step.resource} on {step.host}" for step in steps]
+    return f"Applied plan {plan[:16]}: {', '.join(actions)}", len(steps)

@@ -5,10 +5,11 @@ from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
-Result = tuple[str, int]  # A summary, and how many things it concerned.
+Result = tuple[str, int]  # A summary for the audit log, which names all that it concerned, and how many things that is.
 
 
 def name_some(names: list[str]) -> str:
+    """For a refusal."""
     return ", ".join(names[:50]) + (f" and {len(names) - 50} more" if len(names) > 50 else "")
 
 

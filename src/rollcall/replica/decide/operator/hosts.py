@@ -76,7 +76,7 @@ def attest(world: World, what: requests.Attest) -> Result:
         _excuse(world, host)
         world.topology.touch(host)
     _write_off(world)
-    return f"Attested as off and isolated: {name_some(hosts)}", len(hosts)
+    return f"Attested as off and isolated: {', '.join(hosts)}", len(hosts)
 
 
 def readmit(world: World, what: requests.Readmit) -> Result:
@@ -87,7 +87,7 @@ def readmit(world: World, what: requests.Readmit) -> Result:
         if world.state.operator.attested.pop(host):  # It has not been heard from.
             _excuse(world, host)
         world.topology.touch(host)
-    return f"Readmitted {name_some(hosts)}", len(hosts)
+    return f"Readmitted {', '.join(hosts)}", len(hosts)
 
 
 def _is_retirable(world: World, host: str) -> bool:
@@ -159,7 +159,7 @@ def retired(world: World, chore: Chore) -> Result:
     for rack in racks:
         world.state.map.retired_uncabled.pop(rack, None)
     world.topology.retire_racks(racks, world.state.index)
-    return f"Retired {name_some([*chore.done, *(f'rack {rack}' for rack in racks)])}", len(chore.done)
+    return f"Retired {', '.join([*chore.done, *(f'rack {rack}' for rack in racks)])}", len(chore.done)
 
 
 def _retire_source(world: World, source: Source) -> None:

@@ -5,7 +5,8 @@ from rollcall.model.errors import Refused
 from rollcall.model.signed import Generation, Signed, canonical_serial, contents
 from rollcall.replica.decide import gaps, loading
 from rollcall.replica.decide.operator import lateness
-from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
+from rollcall.replica.decide.operator.common import Result, need_rebuild
+from rollcall.replica.facts.backup import parts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
@@ -62,6 +63,7 @@ def check(world: World, order: requests.Rebuild) -> None:
 def begin(world: World, order: requests.Rebuild) -> Result:
     check(world, order)
     state, first_order, other_backup = world.state, not world.state.epoch.ordered, _changes_backup(world, order)
+    is_sequel = parts.continues(state, order)
     lateness.note(state, [lateness.ORDER])
     if signed := _new_generation(world, order):
         _advance(world, signed)
@@ -75,8 +77,16 @@ def begin(world: World, order: requests.Rebuild) -> Result:
         loading.change_backup(world, order)
     if order.trust:
         state.backup.trusted = state.backup.id
+    if is_sequel:
+        return f"Finished reading the backup, which is {state.backup.id[:16]}", 0
     what = f"rebuild in generation {state.epoch.generation}" if state.epoch.signed else "observation"
-    return f"Ordered the {what}, with " + (f"backup {state.backup.id[:16]}" if state.backup.id else "no backup"), 0
+    return f"Ordered the {what}, with {_describe_backup(state.backup.id)}", 0
+
+
+def _describe_backup(id: str) -> str:
+    if requests.is_being_read(id):
+        return "a backup that was still being read"
+    return f"backup {id[:16]}" if id else "no backup"
 
 
 def _ask_the_blind(world: World) -> None:
@@ -133,4 +143,4 @@ def revoke(world: World, what: requests.Revoke) -> Result:
     for gateway in world.state.fleet.gateways.values():
         for connection in [c for c in gateway.connections.values() if c.serial in serials]:
             sessions.drop(world, connection, "its certificate is revoked", barred=True)
-    return f"Revoked {name_some(sorted(serials))}", len(serials)
+    return f"Revoked {', '.join(sorted(serials))}", len(serials)

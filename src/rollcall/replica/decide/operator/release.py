@@ -8,7 +8,7 @@ from rollcall.model.addresses import canonical_ip
 from rollcall.model.commands import command
 from rollcall.model.errors import Refused
 from rollcall.model.tables import ANY_SUBNET
-from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
+from rollcall.replica.decide.operator.common import Result, need_rebuild
 from rollcall.replica.facts.operator import Chore, Release
 from rollcall.replica.facts.proofs import NO_PROOF
 from rollcall.replica.rules.addresses import unplaced, unseen
@@ -53,7 +53,7 @@ def release_addresses(world: World, what: requests.Release) -> Result | Chore:
                 raise Refused(message, code="still-held", next_step="See `rollcall queue`.")
         state.operator.released |= dict.fromkeys(keys, state.index)
         state.operator.spared.get(what.subnet, set()).difference_update(ip for _, ip in keys)
-        return f"Released {name_some([ip for _, ip in keys])} in subnet {what.subnet}", len(keys)
+        return f"Released {', '.join([ip for _, ip in keys])} in subnet {what.subnet}", len(keys)
     if not what.subnet:
         undescribed = sorted(filterfalse(world.topology.subnet, world.spaces.named()))
         return Chore("release", [*world.topology.subnet_names(), *undescribed])
@@ -93,4 +93,4 @@ def release_some(world: World, names: list[str]) -> list[str]:
 
 def released(world: World, chore: Chore) -> Result:
     names = chore.done
-    return f"Released the unbound reserved addresses of {len(names)} subnets: {name_some(names)}", len(names)
+    return f"Released the unbound reserved addresses of {len(names)} subnets: {', '.join(names)}", len(names)

@@ -5,7 +5,7 @@ from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.rows import SubnetRow
 from rollcall.model.tables import make_row
-from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
+from rollcall.replica.decide.operator.common import Result, need_rebuild
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.operator import Chore
@@ -46,7 +46,7 @@ def sealed(world: World, chore: Chore) -> Result:
 
 
 def _summary(names: list[str]) -> Result:
-    return f"Sealed {len(names)} subnets: {name_some(names)}", len(names)
+    return f"Sealed {len(names)} subnets: {', '.join(names)}", len(names)
 
 
 def _check_within(row: SubnetRow) -> None:

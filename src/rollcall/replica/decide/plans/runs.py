@@ -15,7 +15,7 @@ from rollcall.model.machine import UNCERTAIN
 from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.signed import Approval, contents
 from rollcall.model.tables import Key, row_key
-from rollcall.model.views import Problem
+from rollcall.model.views import AuditRecord, Problem
 from rollcall.replica.decide.plans import last_calls
 from rollcall.replica.facts import clock
 from rollcall.replica.facts.fleet import sessions
@@ -239,8 +239,19 @@ def _end(world: World, run: Run) -> None:
         lists = {"Steps carried out": done, "Steps that may have been carried out": unsure}
         evidence = [f"{label}: {_ranges(places)}." for label, places in lists.items() if places]
         progress.problem = replace(problem, evidence=evidence)
+        _audit_failure(world, run, problem, unsure)
     progress.state = "failed" if problem else "done"
     run.approvals, run.waiting, run.carried_out, run.unheard = [], {}, [], []
+
+
+def _audit_failure(world: World, run: Run, problem: Problem, unsure: set[int]) -> None:
+    """The plan's own record lists every step, so this one must say which were not carried out."""
+    what = f"Plan {run.progress.plan[:16]} stopped. Steps carried out: {_ranges(_done(run)) or 'none'}"
+    what += f". Steps that may have been: {_ranges(unsure)}" if unsure else ""
+    state = world.state
+    world.audit(
+        AuditRecord(index=state.index, at=state.at, kind="decision", who="store", what=what, why=problem.message)
+    )
 
 
 def _ranges(places: set[int]) -> str:
