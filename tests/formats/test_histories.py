@@ -33,6 +33,13 @@ def stored(data):
     return world.state, claims.notes.horizon, claims.notes.dropped, rows, listed, world.backup.parts
 
 
+def as_the_release_showed(answers, world):
+    """It showed no kind or rack for a retired host."""
+    for host in answers["hosts"]:
+        host[1:3] = ["", ""] if host[0] in world.state.map.retired else host[1:3]
+    return answers
+
+
 def test_between_them_they_give_every_field_a_value():
     worlds = [frozen.read(io.BytesIO(history.snapshots[max(history.snapshots)])) for history in HISTORIES]
     assert fields.used([(world.state, world.claims.notes) for world in worlds]) >= fields.declared(State, Notes)
@@ -57,4 +64,5 @@ def test_the_answers_after_the_upgrade_are_those_of_the_release(history, tmp_pat
         for entry in history.entries[start:]:
             conversion.takes_entry(log.Entry(*entry))
         assert conversion.takes_entry(history.cold)
-        assert histories.answers(finish(conversion), history) == history.answers
+        world = finish(conversion)
+        assert as_the_release_showed(histories.answers(world, history), world) == history.answers
