@@ -1,8 +1,8 @@
 # The OpenStack lab
 
-Each test file builds its own cloud and plays the same scene in it. Sharing one would save about three minutes a file, but
-the control wrecks its cloud, and a reset that missed something would hide a failure. Labs run side by side where the
-machine has room.
+Each test file builds its own cloud. Sharing one would save about a minute a file, but the control wrecks its cloud, and a
+reset that missed something would hide a failure. Labs run side by side where the machine has room, and copy their freshly
+migrated databases from the first: [quick-ci](quick-ci.md).
 
 Every hypervisor has its own process namespace, because the agent checks libvirt against the QEMU processes and looks for
 nova-compute. The truth that the tests compare with comes from `ps`, Open vSwitch and OpenStack before the disaster, never

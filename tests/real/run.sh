@@ -18,7 +18,7 @@ trap 'rm -r "$scratch"' EXIT
 
 run_in_lab() {
     local output status=0
-    # A cloud takes six cores while it starts and under two afterwards, so they start some seconds apart.
+    # A cloud takes several cores while it starts and under two afterwards, so they start some seconds apart.
     if [[ $1 = */cloud/* ]]; then flock "$scratch/starting" sleep 4; fi
     echo "Starting $1"
     if [ -n "${ROLLCALL_LAB_LOGS:-}" ]; then ROLLCALL_LAB_LOGS+=/$(basename "$1" .py); fi

@@ -1,0 +1,51 @@
+# How does CI fit into 20 minutes?
+
+CI took 47 minutes on 32 cores. It ran lint, the suite on 8 workers and the labs in turn, and stopped at the first stage that
+failed. No check could be dropped, and no fault test loosened.
+
+## Where the time goes
+
+All was measured on a machine that other work kept at a load of 30 to 160, so wall times are too long and the plan rests on CPU
+seconds. Those were sampled over the process tree, because tests kill processes whose time then reaches no parent.
+
+| Stage | Work | Cores | Memory | Given | Expected |
+| --- | --- | --- | --- | --- | --- |
+| Suite, 6,200 tests | About 14,000 s of workers' time, two thirds in `tests/outsider` | 0.9 a worker | 0.8 GiB a worker | 16 workers | 15 min |
+| 70 labs | 7,275 s of labs' time, and at least 10,500 s of CPU | 1.5 a lab | 4.1 GiB a cloud | 10 at once | 12 min |
+| Installing | 70 s, and 3 minutes more on a new machine | | | First, alone | |
+
+So the stages side by side keep about 29 cores busy, with 55 GiB. **The expected times are computed from parts, not timed as a whole.**
+About 23,000 s of CPU is 12 minutes on 32 cores, so more workers would gain little and would make deadlines fail.
+The suite's scratch folders reached 3.3 GiB with 13 workers. The labs live in memory, but for 240 MB that they share.
+
+## What was changed
+
+| Change | Gain by itself |
+| --- | --- |
+| Stages side by side, 16 workers and 10 labs | Most of the gain. Below 16 cores they still run in turn |
+| `OPENBLAS_NUM_THREADS=1` in the tests | Importing numpy took 1.53 s of CPU, spinning on 32 threads, and now 0.13 s. The command line already set it, but six workers start for each dump that a test reads in its own process |
+| Bytecode is cached even if `PYTHONDONTWRITEBYTECODE` is set | Not measured alone. It was set on this machine, so each process compiled all that it imported of the editable source |
+| OpenStack's databases are migrated once and copied | About 35 s of CPU in each of 25 clouds, a tenth of a cloud's cost |
+
+The copy is of MariaDB's files after a clean shutdown, so a lab has exactly what the migrations made. Its key is the release's
+packages and the controller's settings, so another release or driver gets its own. It lasts for one run and cannot go stale.
+
+The labs' environment is a copy of the suite's, plus libvirt's binding. The suite used to run before the binding was installed,
+and so showed that Rollcall works without it. Installing everything first would have dropped that check silently.
+
+## What was not
+
+- **The guess that building a cloud is the cost was wrong.** It takes 50 s, not three minutes. Of the labs' CPU, QEMU takes 14%, and the rest
+  is spread over OpenStack's daemons, their 1,148 privsep helpers and Rollcall. Most clouds restart every daemon as part of their story.
+- **One cloud for several files.** A reset that missed something would hide a failure: [the-openstack-lab](the-openstack-lab.md).
+- **Rarer garbage collection in OpenStack's imports.** They take 2 to 3 s a daemon, and it saved between nothing and 13%.
+- **Rarer periodic tasks.** They are what acts on a wrong database, so they are the test.
+- **Debian's Python.** It ran a small loop in 0.60 s against 0.99 s, being built with profiles. But CI would differ from `make test`.
+- **`nice` for the labs.** It shields the suite's shorter deadlines. But on a shared machine the labs would get a tenth of the
+  suite's share, and they have leases too. Both passed at equal weight under the loads above.
+- **A table of durations, to start the longest first.** By name, the clouds (69 to 455 s) come before the machines (6 to 158 s),
+  and the longest is in the first wave. The suite's longest test takes two minutes. A table would need upkeep to gain about one.
+- **Installing the labs' packages while the suite runs.** It saves three minutes on a new machine, but tests would see programs appear.
+
+The first timing of the suite had 38 failures. The checkout had been rebased under it, and the wire's version changed in mid-run.
+Measure in a clone.
