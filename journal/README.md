@@ -87,6 +87,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [harmless-repair](harmless-repair.md) | How can the repair do no harm even when Rollcall is wrong? |
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
+| [quick-ci](quick-ci.md) | How does CI fit into 20 minutes? |
 | [simulation](simulation.md) | What did a simulator of the whole system find? |
 | [faults-and-overload](faults-and-overload.md) | Do real processes keep the promises under bad input and too much load? |
 | [checking-a-drill](checking-a-drill.md) | How are the promises judged from outside the store? **Partly replaced** by [harm-and-evidence](harm-and-evidence.md) |

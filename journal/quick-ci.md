@@ -47,5 +47,5 @@ and so showed that Rollcall works without it. Installing everything first would 
   and the longest is in the first wave. The suite's longest test takes two minutes. A table would need upkeep to gain about one.
 - **Installing the labs' packages while the suite runs.** It saves three minutes on a new machine, but tests would see programs appear.
 
-The first timing of the suite had 38 failures. The checkout had been rebased under it, and the wire's version changed in mid-run.
+The first timing of the suite had 40 failures. The checkout had been rebased under it, and the wire's version changed in mid-run.
 Measure in a clone.
