@@ -70,6 +70,6 @@ def test_the_name_of_a_drive_on_a_command_line_is_no_second_volume(hv1, tgt):
     try:
         with with_tgt(hv1, tgt) as site:
             wait_for("its attachment", lambda: volume in site.run("list", "attachment"))
-            assert site.run("list", "attachment").count(volume) == 1
+            assert [line.split()[2] for line in site.run("list", "attachment").splitlines()[1:]] == [volume]
     finally:
         hv1.stop("stray")
