@@ -26,3 +26,4 @@ The runbook ended with that command already; now it comes before provisioning. L
 After the seal, the risk is as before.
 
 **Tests.** tests/machines/test_address_set_by_hand.py. The labs' tests that provision beside a plain or stopped guest now first run the `seal` that the queue offers.
+So must the tester's script `ovs_guest_address_is_released`, whose set-up provisions beside an unfiltered guest. A copy with `seal --all` after its rebuild passes, and so does its control.

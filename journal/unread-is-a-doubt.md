@@ -44,6 +44,11 @@ opens the file, but reads it only if its inode, size or times have changed. So a
 Keeping a header until its VM runs again would need no server at all. But `qemu-img rebase` works on exactly such disks.
 An answer that is 60 s old can miss one too, though only on a server that takes over 1.5 s for a file, or 2.5 s for all.
 
+The first version named the unread disk's file in its doubt. A file called `volume-UUID` then gave the doubt an id, and so ended it. The lab's test of a slow exit caught that.
+
+A stopped guest's file whose folder is empty or missing may be on a server that is not mounted, and is a doubt too. Any missing file would have been simpler, but
+then each forgotten definition would close every volume.
+
 qcow2 on a block device was never read. It is now, unless the definition lists the whole chain, as oVirt's does. An inactive device is a doubt.
 
 ## Guests without libvirt
@@ -51,6 +56,9 @@ qcow2 on a block device was never read. It is now, unless the definition lists t
 The first plan was to doubt any guest with `-readconfig`. But Proxmox gives it to every q35 machine, for a file of PCI bridges. So the file is parsed, if it is
 local and no newer than the process. Even that is not the whole machine, since a monitor can add a card later. The kernel lists the taps that a process
 has open, so more taps than cards is a doubt, and so is an open block device that no option names.
+
+Guests of other programs, such as Firecracker, are known only by a list of names, and reported with nothing but their existence. Looking for KVM's files in every
+process would need no list. It was not built, as the lab has no KVM to test it with. Containers are not seen at all.
 
 A card that cannot be read does not make its host count as silent, as an unwired trunk does. A passed-through card would then close every subnet for good, as
 [happened once](bugs/plain-guest-closes-subnets.md). Its VM's ports on record read `unknown`, and the host counts as having [an unfiltered port](unfiltered-ports.md) on any network.

@@ -233,9 +233,10 @@ def test_what_a_guest_has_open_is_held_unless_it_is_known(server):
     assert not unmatched(found, is_novas=False)
 
 
-def test_a_header_that_cannot_be_read_raises_a_doubt(server):
-    (server / "top").mkdir()
-    assert unmatched(under(server / "top"), is_novas=False)
+@pytest.mark.parametrize("name", ["top", f"volume-{IMAGE}"])
+def test_a_header_that_cannot_be_read_raises_a_doubt(server, name):
+    (server / name).mkdir()
+    assert unmatched(under(server / name), is_novas=False)
 
 
 def test_a_hung_file_server_raises_a_doubt_until_it_answers_and_is_asked_only_once(server, tmp_path):

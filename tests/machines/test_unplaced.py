@@ -128,6 +128,16 @@ def test_a_stopped_guests_overlay_on_a_device_is_read_or_in_doubt(monkeypatch, t
     )
 
 
+@pytest.mark.parametrize(("folder", "doubt"), [("images", ""), ("mount", "attachments"), ("mount/one", "attachments")])
+def test_a_stopped_guests_missing_disk_may_be_on_a_server_that_is_not_mounted(tmp_path, folder, doubt):
+    (tmp_path / "mount").mkdir()
+    (tmp_path / "images").mkdir()
+    (tmp_path / "images/another").touch()
+    domain = guest(disk(tmp_path / folder / "gone"), "stopped")
+    domain.further_disks += overlays.unmounted(domain.disks)
+    assert doubts(describe(domain)) == (doubt, doubt)
+
+
 def pci(slot):
     return (
         f"<hostdev type='pci'><source><address domain='0' bus='0x3b' slot='{slot}' function='0x1'/></source></hostdev>"
@@ -250,6 +260,14 @@ def test_a_card_that_a_monitor_has_added_shows_by_its_tap(monkeypatch):
 )
 def test_qemus_default_size_holds_only_if_nothing_gives_another(line, size):
     assert one(stray(*line.split()).tables, "vms", vcpus=size[0], ram_mb=size[1])
+
+
+def test_a_guest_of_another_program_is_reported_with_nothing_known_but_the_volumes_that_it_names(monkeypatch):
+    other = processes.Process(os.getpid(), ["/usr/bin/cloud-hypervisor", "--disk", f"path=/mnt/volume-{VOLUME}"])
+    monkeypatch.setattr(processes, "find", lambda wanted: list(filter(wanted, [other])))
+    (reading,) = [describe(qemu.as_domain(each, "hv1")) for each in qemu.running()]
+    assert one(reading.tables, "vms", vcpus="", ram_mb="") and doubts(reading) == ("attachments cards", "attachments")
+    assert one(reading.tables, "attachments", volume=VOLUME)
 
 
 def test_a_guest_with_no_uuid_option_goes_by_its_firmwares():

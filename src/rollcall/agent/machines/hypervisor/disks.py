@@ -78,6 +78,8 @@ class Disk:
     @property
     def stored_as(self) -> str:
         """The id in its image's name. A volume that cinder has migrated keeps its own id, but gets another image."""
+        if self.protocol == UNREAD:  # Its source may name the volume above it.
+            return ""
         if self.protocol == "rbd" and (named := re.search("/volume-([^/@]+)(@[^/]*)?$", self.source)):
             return named[1]
         return next(iter(volumes_in(self.source)), "")

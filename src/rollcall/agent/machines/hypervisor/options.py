@@ -55,12 +55,20 @@ def hardware(arguments: Iterable[str], read_file: Callable[[str], str | None] = 
             _add_device(found, keys)
         elif not (name in ("netdev", "nic", "net") or _HARMLESS.fullmatch(name) or _only_tunes(name, keys)):
             unknown = f"whatever QEMU's option -{name} {keys.get('', '')}".rstrip() + " adds"
-    named = {id for _, keys in options for value in keys.values() for id in volumes_in(value)}
+    found.fields = _size(options, is_whole=not unknown)
+    return _completed(found, (value for _, keys in options for value in keys.values()), unknown)
+
+
+def of_another_program(name: str, arguments: Iterable[str]) -> Hardware:
+    return _completed(Hardware(), arguments, f"whatever {name} gives its guest")
+
+
+def _completed(found: Hardware, texts: Iterable[str], unknown: str) -> Hardware:
+    named = {id for text in texts for id in volumes_in(text)}
     found.disks += [Disk(volume=id) for id in sorted(named - {disk.volume for disk in found.disks})]
     if unknown:
         found.disks.append(Disk(protocol=UNREAD, source=unknown))
         found.unread_cards = unknown
-    found.fields = _size(options, is_whole=not unknown)
     return found
 
 

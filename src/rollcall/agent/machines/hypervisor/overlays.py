@@ -82,6 +82,20 @@ def _chain(top: Disk, servers: FileServers) -> Iterator[Disk]:
         yield disk
 
 
+def unmounted(disks: Iterable[Disk]) -> Iterator[Disk]:
+    """A file whose folder is empty or missing may be on a file server that is not mounted now."""
+    for top in disks:
+        mount, path = _on_server(top.path) if top.path.startswith("/") else ("/", "")
+        if not mount and not (top.volume and top.format not in _LAYERED) and _is_bare(os.path.dirname(path)):
+            yield _behind(top, "backing-store", UNREAD, f"{top.source} (whose folder is empty, as if not mounted)")
+
+
+def _is_bare(folder: str) -> bool:
+    with contextlib.suppress(FileNotFoundError), os.scandir(folder) as entries:
+        return next(entries, None) is None
+    return True
+
+
 def _device_start(servers: FileServers, path: str, size: int) -> bytes:
     """A device may hang as a server does. One that is missing may only be inactive while its VM is stopped."""
     if not (start := servers.start_of(_DEVICES, path, size)):

@@ -14,6 +14,7 @@ from rollcall.agent.machines.hypervisor.disks import Disk, behind_links, is_loca
 from rollcall.agent.machines.hypervisor.domain import Domain
 
 _PROGRAM = re.compile(r"qemu-system-.*|qemu-kvm|qemu|kvm")
+_OTHER_PROGRAM = re.compile("firecracker|cloud-hypervisor|crosvm|lkvm|VBoxHeadless|VirtualBoxVM|vmware-vmx")
 _MIGRATION_PORTS = range(49152, 49216)  # libvirt's default.
 _START_S = 1.1  # The kernel gives the time of its own start in whole seconds, and a process's counts from that.
 
@@ -68,7 +69,8 @@ class Guest:
 
 
 def running() -> list[Guest]:
-    guests = [Guest(each.pid, each.arguments) for each in processes.find(lambda p: _PROGRAM.fullmatch(p.program))]
+    found = processes.find(lambda each: _PROGRAM.fullmatch(each.program) or _OTHER_PROGRAM.fullmatch(each.program))
+    guests = [Guest(each.pid, each.arguments) for each in found]
     # libvirt starts QEMU with no machine to ask what it can do.
     return [guest for guest in guests if guest.option("machine").partition(",")[0] != "none"]
 
@@ -76,7 +78,10 @@ def running() -> list[Guest]:
 def as_domain(guest: Guest, host: str) -> Domain:
     """A guest that someone started without libvirt. A monitor can add devices that its options lack, so those are
     checked against what the process has open."""
-    found = options.hardware(guest.arguments[1:], guest.file_as_at_start)
+    if _OTHER_PROGRAM.fullmatch(program := os.path.basename(guest.arguments[0])):
+        found = options.of_another_program(program, guest.arguments[1:])
+    else:
+        found = options.hardware(guest.arguments[1:], guest.file_as_at_start)
     name = guest.option("name").partition(",")[0].removeprefix("guest=")
     fields = {"name": name, "manager": "none", "launcher": "other"} | found.fields
     domain = Domain(guest.uuid or f"qemu-{host}-{guest.pid}", "running", fields)

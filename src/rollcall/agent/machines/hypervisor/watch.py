@@ -277,6 +277,7 @@ def _read(
     domain.further_disks += list(overlays.other_names(domain.disks + domain.further_disks + (domain.dormant or [])))
     if domain.manager != "nova":
         domain.leases = leases.of(handle, domain)
+        domain.further_disks += () if is_leftover else overlays.unmounted(unopened)
     return domain
 
 
