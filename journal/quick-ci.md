@@ -10,13 +10,13 @@ seconds. Those were sampled over the process tree, because tests kill processes 
 
 | Stage | Work | Cores | Memory | Given | Expected |
 | --- | --- | --- | --- | --- | --- |
-| Suite, 6,200 tests | About 14,000 s of workers' time, two thirds in `tests/outsider` | 0.9 a worker | 0.8 GiB a worker | 16 workers | 15 min |
+| Suite, 6,200 tests | About 16,000 s of workers' time, two thirds in `tests/outsider` | 0.9 a worker | 0.8 GiB a worker | 16 workers | 17 min, less on an idle machine |
 | 70 labs | 7,275 s of labs' time, and at least 10,500 s of CPU | 1.5 a lab | 4.1 GiB a cloud | 10 at once | 12 min |
 | Installing | 70 s, and 3 minutes more on a new machine | | | First, alone | |
 
 So the stages side by side keep about 29 cores busy, with 55 GiB. **The expected times are computed from parts, not timed as a whole.**
 About 23,000 s of CPU is 12 minutes on 32 cores, so more workers would gain little and would make deadlines fail.
-The suite's scratch folders reached 3.3 GiB with 13 workers. The labs live in memory, but for 240 MB that they share.
+The suite's scratch folders reached at least 3.3 GiB with 13 workers. The labs live in memory, but for 240 MB that they share.
 
 ## What was changed
 
@@ -44,7 +44,7 @@ and so showed that Rollcall works without it. Installing everything first would 
 - **`nice` for the labs.** It shields the suite's shorter deadlines. But on a shared machine the labs would get a tenth of the
   suite's share, and they have leases too. Both passed at equal weight under the loads above.
 - **A table of durations, to start the longest first.** By name, the clouds (69 to 455 s) come before the machines (6 to 158 s),
-  and the longest is in the first wave. The suite's longest test takes two minutes. A table would need upkeep to gain about one.
+  and the longest is in the first wave. The suite's longest test takes three minutes. A table would need upkeep to gain about one.
 - **Installing the labs' packages while the suite runs.** It saves three minutes on a new machine, but tests would see programs appear.
 
 The first timing of the suite had 40 failures. The checkout had been rebased under it, and the wire's version changed in mid-run.
