@@ -127,7 +127,7 @@ class Store:
         self.gateways = {}  # Id: [probed, sequence]
         self.expired = set()
         self.connections = {}
-        self.rows, self.digests = {}, {}
+        self.rows, self.digests, self.heard = {}, {}, {}
         self.items, self.batches, self.fetches = [], [], 0
         self.round = 0
         self._counts = Counter()  # Of each gateway's items.
@@ -229,7 +229,7 @@ class Store:
             assert not added & rows, "it sent rows that were saved"
             assert removed <= rows
             self.rows[host], self.digests[host] = rows - removed | added, report.digest
-            connection.saved = report.sequence
+            connection.saved, self.heard[host, connection.hello.boot] = report.sequence, report.version
             told = {outcome.command for outcome in report.outcomes}
             connection.orders = [order for order in connection.orders if order.id not in told]
         self._changed.append(connection)
@@ -247,6 +247,7 @@ class Store:
                 each.orders,
                 each.ended,
                 each.barred,
+                heard=self.heard.get((each.hello.host, each.hello.boot)),
             )
             for each in connections
             if each.gateway == gateway

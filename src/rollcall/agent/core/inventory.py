@@ -125,17 +125,14 @@ class Inventory:
         added, removed = self._net(version)
         return Difference(blocks.encode(added), blocks.encode(removed), self._departures(version, removed))
 
-    def resume(self, version: int) -> Difference:
-        """For a store whose digest is that of this version. A history from before this process may lack arrivals, so
-        the digest does not show that the store has heard of the migrations away that came before it."""
-        inherited = (at - 1 for at in self._departed_at if at > self.oldest and self._is_inherited(at))
+    def resume(self, version: int, heard: int) -> Difference:
+        """For a store whose digest is that of this version, and that has heard of every step before `heard`. The
+        journal may lack arrivals, so the digest does not show that the store has heard of a migration away."""
+        start = max(heard, self.oldest)
+        unheard = (at for at, step in enumerate(self._since(start), start) if step.told.why == "migrated")
         added, removed = self._net(version)
-        departures = self._departures(min(version, next(inherited, version)), removed)
+        departures = self._departures(min(version, next(unheard, version)), removed)
         return Difference(blocks.encode(added), blocks.encode(removed), departures)
-
-    def _is_inherited(self, version: int) -> bool:
-        step = self._steps[version - self.oldest - 1]
-        return step.first_told == 0 and step.told.why == "migrated"
 
     def against(self, held: Tables) -> Difference:
         added, removed = self.rows.compare(held)

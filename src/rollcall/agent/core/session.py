@@ -53,6 +53,7 @@ class Session:
         self.intent = ""  # For the next report.
         self.creates_from = welcome.session
         self._base = welcome.digest
+        self._heard = self.version if welcome.heard is None else welcome.heard
         self._in_doubt = in_doubt
         self._held: Tables | None = None
         self._recalled = False
@@ -154,7 +155,7 @@ class Session:
         version = inventory.locate(self._base, self.version)
         if version not in (None, self.version) and self._base != self._in_doubt:
             version = inventory.locate(self._base, 0)  # The store may have been rolled back to the same rows.
-        return None if version is None else inventory.resume(version)
+        return None if version is None else inventory.resume(version, self._heard)
 
     def _report(
         self, difference: Difference, passages: list[Passage], round: int, inventory: Inventory, audit: Audit
