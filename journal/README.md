@@ -89,6 +89,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | **Testing and measuring** | |
 | [quick-ci](quick-ci.md) | How does CI fit into 20 minutes? |
 | [simulation](simulation.md) | What did a simulator of the whole system find? |
+| [oracle](oracle.md) | How does the simulator judge restores and requests without trusting the rules? |
 | [faults-and-overload](faults-and-overload.md) | Do real processes keep the promises under bad input and too much load? |
 | [checking-a-drill](checking-a-drill.md) | How are the promises judged from outside the store? **Partly replaced** by [harm-and-evidence](harm-and-evidence.md) |
 | [harm-and-evidence](harm-and-evidence.md) | Why did the checker pass runs that ended in harm? |

@@ -5,6 +5,8 @@
 Each state machine had its own tests, against a scripted neighbour. Nothing ran them together under faults, and the
 promises are about the whole: an `absent` rests on the log, a gateway, several agents and the ledger at once.
 
+[oracle.md](oracle.md) has the later design, in which the checks excuse no known issue.
+
 ## Design
 
 `tests/sim/` runs the production log (with its storage code), store, gateway and agent in one process, on one seed.

@@ -29,6 +29,7 @@ class Agent(Process):
         self.place = Place(kernel=self.name, folder="credentials", hardware=self.name)
         self.disk, self.copies = OLD_MEMORY, [OLD_MEMORY]
         self.disk_full, self.disk_s, self.scan_s, self.act_s = False, 0.004, 0.004, 0.02
+        self.polls_from = 0.0  # A change that raises no event is not noticed before this time.
         self.probe = ""  # Or: fails, hangs, empty.
         self.actuator = ""  # Or: fails, or unsure (it raises, before or after doing the work).
         self.core, self.ends, self.zombies = None, {}, {}
@@ -104,7 +105,7 @@ class Agent(Process):
             self._poll()
 
     def _poll(self):
-        if self.probe or self._lost or self._told < len(self.box.journal):
+        if self.probe or self._lost or (self.clock.now >= self.polls_from and self._told < len(self.box.journal)):
             self.core.machine_changed(self.now)
 
     def _machine_changed(self):

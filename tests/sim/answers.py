@@ -1,12 +1,14 @@
 """What the store says, against the ground truth. Every state that it passes through is one that a reader could see."""
 
 from itertools import chain
+from math import inf
 
-from tests.sim.grounds import Grounds
 from tests.sim.owed import Violation
 from tests.sim.reader import Reader, Witness, row_of
 from tests.sim.reserved import GONE, Reserved
 from tests.sim.truth import KEY_WIDTH
+
+FRESH_S = 10.0
 
 
 def _verdicts(readings):
@@ -24,8 +26,7 @@ def _current_by_host(rows):
 class Answers:
     def __init__(self, sim, owed):
         self.sim, self.truth, self.owed = sim, sim.truth, owed
-        self.reserved, self.grounds = Reserved(sim), Grounds(sim)
-        self.issued_at = {}  # By the id of an order.
+        self.reserved = Reserved(sim)
         self.history_lost(0)
 
     def history_lost(self, index):
@@ -33,7 +34,6 @@ class Answers:
         self._hidden_until = index  # No reader sees what a restored store passes through before its first entry.
         self._said, self._versions, self._shown_since, self._proven_absent = {}, {}, {}, {}
         self._held, self._generation = {}, 0
-        self.grounds.history_lost()
 
     @property
     def index(self):
@@ -51,10 +51,8 @@ class Answers:
 
     def follow(self, committed):
         changed = self._witness.follow(committed)
-        for order in self._witness.orders():
-            self.issued_at.setdefault(order, self.sim.clock.now)
         self.sim.excuses.follow()
-        if changed and self.index >= self._hidden_until:
+        if changed and self.index > self._hidden_until:
             self._audit(self.reader())
 
     def compare(self, world, always=False):
@@ -85,8 +83,7 @@ class Answers:
         rows = {name: reader.rows(name) for name in self.truth.known}
         self._held = _current_by_host(chain(*rows.values()))
         self._check_hosts(reader, hosts, self._held)
-        self.owed.review_rows(rows)
-        self.grounds.note(reader, hosts, rows, self._held)
+        sim.known.review(reader, status, hosts, rows, self._held, readings)
         self._check_explanation(reader, list(rows)[sim.counts["audits"] % len(rows)])
         scopes = reader.scopes(sim.scopes if sim.thorough else [sim.random.choice(sim.scopes)])
         self._said[reader.index] = _verdicts(readings), scopes
@@ -99,12 +96,28 @@ class Answers:
         for scope, state in scopes.items():
             if state == "complete":
                 self._check_complete(scope, readings)
+        gone = [name for name, reading in readings.items() if name[0] == "vms" and reading.state == "absent"]
+        if (gone or scopes.get("cloud") == "complete") and (unheard := self.owed.unheard_in_this_era()):
+            raise Violation("absence", f"{gone or 'a complete cloud'} is a guess: {unheard} may have anything")
 
-    def read(self, name, reading):
+    def read(self, name, reading, asked_at):
         """A client's, of a replica that may be behind the newest state."""
         self.sim.counts["reads"] += 1
         if reading.index == self.index:
             self._check_reading(name, reading)
+        if name[0] == "vms" and not (self.owed.is_outside(name) or reading.host in self.owed.excused_hosts):
+            self._check_age(name, reading, asked_at)
+
+    def _check_age(self, name, reading, asked_at):
+        life, row = self.truth.lives.get(name), row_of("vms", reading.fields)
+        if reading.state == "live":
+            ended_at = max((stay.ended_at for stay in self.truth.known[name] if stay.row == row), default=-inf)
+            if (age := asked_at - ended_at) > FRESH_S:
+                self.sim.breach(
+                    "stale", f"{name} reads live as {row}, which ended {age:.1f} s ago", thing=name, age=age
+                )
+        elif reading.state == "absent" and life and (age := asked_at - life.born) > FRESH_S:
+            self.sim.breach("absence", f"{name} reads absent, but has existed for {age:.1f} s", thing=name)
 
     def _note_shown(self, name, reading):
         life = self.truth.lives.get(name)
@@ -115,9 +128,10 @@ class Answers:
             held = any(held[:-1] == row for _, held in life.holders)
             life.seen = held and self.owed.scanned_at.get(host, -1) > life.born and reading.state == "live"
         elif name[0] == "ips":
-            life.seen = row[2] == life.first[2] and self.truth.boxes[host] not in self.truth.registrars(*name[1])
+            life.seen = row[2] == life.first[2] and self.truth.boxes[host] not in self.truth.registrars(*row[:2])
         else:
             life.seen = True
+        life.shown |= life.seen
         life.seen_at = self.sim.clock.now if life.seen else life.seen_at
         if name[0] == "ips" and life.seen:
             self.reserved.shown(name[1], reading)
@@ -125,16 +139,15 @@ class Answers:
     def _check_reading(self, name, reading):
         if reading.state == "live" and not reading.source.startswith("agent:"):
             raise Violation("regression", f"{name} is live on the word of {reading.source}")
-        if reading.state in GONE and (self.owed.is_owed(name) or self.owed.is_expected(name, self._held)):
+        if reading.state in GONE and self.owed.is_owed(name):
             where = [box.host for box, _ in self.truth.lives[name].holders] or "its way"
-            raise Violation(
-                "absence", f"{name} reads {reading.state}, but has never stopped existing, and is on {where}"
-            )
+            detail = f"{name} reads {reading.state}, but has never stopped existing, and is on {where}"
+            self.sim.breach("absence", detail, thing=name)
         if reading.state in GONE:
             self.owed.shown_gone(name)
         if reading.state == "absent" and name[0] == "vms":
             self._proven_absent.setdefault(name, self._generation)
-            self.grounds.read_absent(name[1][0])
+            self.sim.known.grounds.read_absent(name[1][0])
 
     def _check_order(self, name, reading):
         """A row is older than another if it had ended before the other began."""
@@ -146,7 +159,8 @@ class Answers:
             if possible := [stay for stay in stays if stay.last > since]:
                 self._shown_since[name] = max(since, possible[0].first)
             else:
-                raise Violation("backwards", f"{name} reads {reading.state} {reading.reason} as {row}, which is older")
+                detail = f"{name} reads {reading.state} {reading.reason} as {row}, which is older"
+                self.sim.breach("backwards", detail, thing=name)
 
     def _check_complete(self, scope, readings):
         kind, _, which = scope.partition(":")
@@ -163,7 +177,7 @@ class Answers:
             twice = kind == "cloud" and name[0] == "vms" and len(settled) > 1
             if inside and (reading.state != "live" or twice):
                 how = f"{reading.state} {reading.reason}, on {[box.host for box in settled]} since the order"
-                raise Violation("complete", f"{scope} is complete, but {name} reads {how}")
+                self.sim.breach("complete", f"{scope} is complete, but {name} reads {how}", thing=name)
 
     def _check_explanation(self, reader, name):
         explained, shown = reader.explain(name), set()
@@ -187,13 +201,14 @@ class Answers:
             last, number = self._versions.get(host, (None, 0))
             if last == (held, after):
                 continue
-            scans, since = self.truth.boxes[host].scans, self.sim.promises.committed_at.get(after, 0)
+            scans, since = self.truth.boxes[host].scans, self.sim.promises.history.committed_at.get(after, 0)
             if not (matches := [n for n in range(number, len(scans)) if scans[n][1] == held]):
                 raise Violation("regression", f"{host}'s rows are of no scan since the last: {held ^ scans[-1][1]}")
             if not (fresh := [n for n in matches if scans[n][0] >= since]):
                 raise Violation("freshness", f"{host}'s rows are from before the grant or call at {after}")
             self._versions[host] = (held, after), fresh[0]
             self.owed.scanned_at[host] = scans[fresh[0]][0]
+            self.sim.plane.saved(host, scans[fresh[0]][0])
 
     # The heavy queries.
 
@@ -215,7 +230,7 @@ class Answers:
         traceable = {row[1] for row in self.sim.backup.get("attachments", ()) if reader.is_exported(row[0])}
         for name, generation in self._proven_absent.items() if reader.index == self.index else ():
             stands = not (self.owed.excused_hosts or rolled_back) and (
-                generation == self._generation or not self.sim.promises.era
+                generation == self._generation or not self.sim.promises.history.parent
             )
             stands = stands and not self.truth.known[name] and name[1][0] not in traceable
             if stands and changes.get(name[1][0]) not in ("gone", "lost"):
@@ -227,7 +242,7 @@ class Answers:
         clients = {row[2] for row in step.rows.get("exports", ())}
         users = truth.attached(step.resource) if clients else [("ports", (row[2],)) for row in step.rows["ips"]]
         for name in users if reader.index == self.index else ():
-            if not (life := truth.lives.get(name)) or owed.is_outside(name) or life.lapsed:
+            if not (life := truth.lives.get(name)) or owed.is_outside(name):
                 continue
             # A step that calls a binding a trace says that its VM may be on its way, and so may just have come.
             warned = not clients and "it is a trace of VM" in step.summary and self._may_be_astray(life)
@@ -238,13 +253,13 @@ class Answers:
                 due = off or since <= max(owed.ordered_at, owed.scanned_at.get(box.host, 0))
                 wrong |= due and (box.host in clients or not clients)
             if wrong:
-                raise Violation("leftover", f"`plan leftovers` would {step.action} what {name} uses")
+                self.sim.breach("leftover", f"`plan leftovers` would {step.action} what {name} uses", thing=name)
 
     def _may_be_astray(self, life):
         """Its VM left with no cause that the store will hear, and the store has yet to hear where it went."""
         vm, scanned_at = life.first[2], self.owed.scanned_at
         landings = self.sim.plane.causeless.get(vm, ())
-        return self.grounds.may_be_lost(vm) or any(scanned_at.get(host, -1) <= at for host, at in landings)
+        return self.sim.known.grounds.may_be_lost(vm) or any(scanned_at.get(host, -1) <= at for host, at in landings)
 
     def ordering(self, backup):
         self.owed.ordered_at = min(self.owed.ordered_at, self.sim.clock.now)

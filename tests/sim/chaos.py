@@ -1,6 +1,5 @@
 """One seed: a cloud, a workload and a schedule of faults are drawn from it, and then everything must recover."""
 
-import heapq
 from contextlib import ExitStack
 from random import Random
 from unittest.mock import patch
@@ -16,8 +15,11 @@ from rollcall.replica.rules.conflicts import judging
 from tests.log.fakes import FakeFolder
 from tests.sim import estates
 from tests.sim.agents import OLD_MEMORY, Zombie
+from tests.sim.owed import Violation
 from tests.sim.profiles import PROFILES
+from tests.sim.restores import Episodes, copy_of_store, roll_back
 from tests.sim.simulation import Simulation
+from tests.sim.stalls import Stalls
 from tests.sim.truth import vm_rows
 
 
@@ -25,16 +27,16 @@ class Chaos:
     """Stays within the fault model: a minority of the replicas' disks is bad at once, at most one silently so."""
 
     def __init__(self, seed, profile, without=()):
-        self.profile, shape = profile, Random(f"shape {seed}")
+        self.seed, self.profile, shape = seed, profile, Random(f"shape {seed}")
         self.kinds = [kind for kind, share in profile.kinds.items() if shape.random() < share and kind not in without]
         estate, backup, self.hard = estates.drawn(shape, shape.choice(profile.hypervisors), profile.vms, self.kinds)
         sim = self.sim = Simulation(estate, backup, seed, shape.choice(profile.replicas), shape.choice([2, 2, 3]))
         self.random, self.clock, self.network = sim.random, sim.clock, sim.network
-        sim.thorough, sim.comparing = profile.thorough, 0.2 if profile.thorough else 0.03
+        sim.thorough, sim.comparing = profile.thorough, 0.2 if profile.thorough and profile.story == "faults" else 0.03
         sim.snapshot_every = shape.choice([60, 200, 600])
         sim.prompt, sim.batch_s = shape.choice([0, 0.5, 1]), shape.choice([0.005, 0.03])
         sim.plane.pace_s = shape.choice([0.02, profile.outage_s / 3])
-        sim.plane.gap_s = profile.outage_s if profile.losses else 0
+        sim.plane.gap_s = profile.gap_s
         self.limits = [
             (history, "KEPT_ROWS", shape.choice([2, 10, 100_000])),
             (history, "_STEP", 2),
@@ -57,7 +59,9 @@ class Chaos:
         sim, kinds = self.sim, self.kinds
         sim.counts.update(f"with {kind}" for kind in kinds)
         sim.plane.with_ids = shape.choice([0.5, 1, 1]) * ("ids" in kinds)
-        sim.plane.ways += [kind for kind in kinds if kind in ("vanishing", "round-trip")] * 2
+        sim.plane.ways += [kind for kind in kinds if kind in ("vanishing", "round-trip", "aborted")] * 2
+        if "libvirt" in kinds:
+            sim.plane.ways = [way for way in sim.plane.ways if way in ("live", "aborted", "unexplained")]
         doings = {"copies": ["copy", "uncopy"], "remade": ["remake"], "unbinding": ["unbind"]}
         doings |= {"twins": ["twin"] * 3, "stopped": ["switch"] * 3, "doubled": ["uncopy"] * 3}
         sim.plane.doings += [doing for kind in kinds for doing in doings.get(kind, ())]
@@ -71,19 +75,25 @@ class Chaos:
         with ExitStack() as stack:
             for limit in self.limits:
                 stack.enter_context(patch.object(*limit))
-            self._run()
+            story = {"restores": Episodes, "stalls": Stalls}.get(self.profile.story)
+            (story(self) if story else self).play()
+            try:
+                self._recover()
+            except Violation as violation:
+                if not self.sim.known.is_beyond_repair(violation):
+                    raise
         return self.sim
 
-    def _run(self):
+    def play(self):
         sim, profile, random = self.sim, self.profile, self.random
         if self.hard and random.random() < 0.7:
-            self._cut_off([self.hard], profile.seconds * random.uniform(0.5, 1) + 0.4)
+            self.cut_off([self.hard], profile.seconds * random.uniform(0.5, 1) + 0.4)
         if "mute-witness" in self.kinds:
             silence = [random.choice(["st1", "st1", "sw1"])], profile.seconds * random.uniform(0.5, 1)
             if random.random() < 0.5:
-                self._cut_off(*silence)
+                self.cut_off(*silence)
             else:
-                self._sometime(lambda: self._cut_off(*silence))
+                self._sometime(lambda: self.cut_off(*silence))
         sim.start()
         if profile.thorough and random.random() < 0.2:
             sim.operator.observe()
@@ -102,21 +112,27 @@ class Chaos:
         if "writing-off" in self.kinds:
             self.clock.after(random.choice([0, self._outage()]), self._write_off)
         for count, action in (
-            (profile.faults, self._fault),
+            (profile.faults, self.fault),
             (profile.requests, sim.clients.contend),
             (profile.requests, sim.clients.read),
             (profile.changes, sim.plane.stir),
             (profile.decisions, self._decide),
-            (profile.losses, self._doom),
+            (profile.losses, self.doom),
             (profile.decisions * profile.thorough, lambda: sim.clients.look(sim.promises.answers.browse)),
         ):
             for _ in range(count):
                 self._sometime(action)
         self.clock.run(profile.seconds)
-        self.calm = True
+
+    def _recover(self):
+        sim, self.calm = self.sim, True
         sim.recover()
-        if profile.thorough and random.random() < 0.3:
+        if sim.promises.history.parent:
+            sim.clients.repeat_all()
+            sim.recover()
+        if self.profile.story == "faults" and self.profile.thorough and self.random.random() < 0.3:
             self._lose_one_host()
+        sim.needless.recovered()
         sim.counts["entries"] += len(sim.promises.log)
 
     def _lose_one_host(self):
@@ -148,7 +164,7 @@ class Chaos:
     def _sometime(self, action):
         self.clock.after(self.random.uniform(0, self.profile.seconds), action)
 
-    def _fault(self):
+    def fault(self):
         fault = self.random.choice(self.faults)
         self.sim.counts[fault.__name__] += 1
         fault()
@@ -202,7 +218,7 @@ class Chaos:
         clean = [lambda: sim.operator.plan(requests.Goal(goal="leftovers")), sim.operator.release]
         self.clock.after(self.profile.seconds / 8, tidy, [lambda: sim.attest(host), *clean, *clean])
 
-    def _doom(self):
+    def doom(self):
         """A host falls silent while VMs still come and go. It is destroyed once no move needs it."""
         sim = self.sim
         host = self.random.choice([host for host, box in sim.truth.boxes.items() if box.kind == "hypervisor"])
@@ -254,9 +270,9 @@ class Chaos:
     def fault_cut_agents(self):
         agent = self._agent()
         rack = [each.name for each in self.sim.agents.values() if each.box.rack == agent.box.rack]
-        self._cut_off(self.random.choice([rack, [agent.name], [agent.name]]), self._outage())
+        self.cut_off(self.random.choice([rack, [agent.name], [agent.name]]), self._outage())
 
-    def _cut_off(self, hosts, seconds):
+    def cut_off(self, hosts, seconds):
         pairs = {p for host in hosts for g in self.sim.gateways for p in ((host, g.name), (g.name, host))}
         self.network.cut |= pairs
         self.clock.after(seconds, lambda: self.calm or self.network.cut.difference_update(pairs))
@@ -331,8 +347,7 @@ class Chaos:
         for replica in sim.replicas:
             replica.copies.append(replica.folder.copy())
         if sim.operator.ordered and self.random.random() < 0.3 and all(replica.node for replica in sim.replicas):
-            ends = max(replica.node.member.log.last for replica in sim.replicas)
-            self._afterwards(roll_back, sim, [replica.copies[-1] for replica in sim.replicas], self.clock.now, ends)
+            self._afterwards(roll_back, sim, *copy_of_store(sim))
         else:
             self._afterwards(self.fault_kill_replica)
 
@@ -402,25 +417,6 @@ def command(agent, order):
         known = agent.core.fence.memory
         agent.sim.promises.slipped_in.add(order.id)
         end.other.send(wire.Command(held.number, held.generation, known.term, known.position, order))
-
-
-def roll_back(sim, folders, copied_at, index):
-    """The whole store is restored from an old copy."""
-    if sim.promises.era:
-        return
-    sim.counts["rollbacks"] += 1
-    for replica, folder in zip(sim.replicas, folders, strict=True):
-        if replica.node:
-            replica.kill()
-        replica.folder, replica.copies, replica.spoiled = folder.copy(), [], ""
-    # A restore takes longer than any packet lives.
-    sim.clock._events[:] = [event for event in sim.clock._events if getattr(event[2], "__name__", "") != "from_peer"]
-    heapq.heapify(sim.clock._events)
-    sim.promises.history_lost(copied_at, index)
-    sim.clients.waiting.clear()
-    sim.operator.waiting.clear()
-    for replica in sim.replicas:
-        replica.start()
 
 
 def run(seed, profile="short", without=()):

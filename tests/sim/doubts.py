@@ -39,7 +39,8 @@ class Excuses:
 
     def explain(self, vm):
         job = self._store.job(vm)
-        restored = job.revived and job.request.name in self.sim.promises.orphans  # The store lost its disks.
+        promises = self.sim.promises
+        restored = promises.receipts.sent[job.request.request].history is not promises.history
         return restored or any(order.id in self._struck for _, order in job.orders)
 
 
@@ -71,7 +72,7 @@ def _unconfirmable(sim, reader):
         if not sim.excuses.explain(vm):
             continue
         life = sim.truth.lives.get(("vms", (vm,)))
-        made = [tables for tables in sim.promises.made.values() if tables["vms"][0][0] == vm]
+        made = [each.rows for each in sim.promises.receipts.makings_of(vm)]
         if not any(_runs_whole(box, row, tables) for box, row in (life.holders if life else ()) for tables in made):
             return vm
     return None

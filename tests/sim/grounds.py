@@ -77,6 +77,8 @@ class Grounds:
         deleted = any(change.why == "deleted" for _, change in events)
         if (lost or not deleted or vm in plane.causeless) and (trace := self._trace(vm)):
             return trace
+        if vm in plane.aborted and self._trace(vm):
+            return "an aborted copy"
         listed = {row[1] for row in self.sim.backup.get("vms", ()) if row[0] == vm}
         presumed = counted or self._is_written_off(vm) or listed - {box.host for box, _ in events}
         return "an export to elsewhere" if presumed and self._is_expected(vm) else ""

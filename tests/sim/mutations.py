@@ -13,11 +13,11 @@ from rollcall.model.machine import Scan
 from rollcall.model.views import Problem
 from rollcall.replica.control import inbox, node
 from rollcall.replica.decide import history as ledger_history
-from rollcall.replica.decide import proving
+from rollcall.replica.decide import planner, proving
 from rollcall.replica.decide.operator import release
 from rollcall.replica.decide.plans import last_calls
 from rollcall.replica.decide.provision import jobs
-from rollcall.replica.facts import state
+from rollcall.replica.facts import operator
 from rollcall.replica.facts.fleet import ranges, sessions
 from rollcall.replica.facts.moves import stays
 from rollcall.replica.facts.requests import terms
@@ -28,7 +28,7 @@ from rollcall.replica.log.core.messages import Standing
 from rollcall.replica.rules.addresses import spaces
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.cover import absences, cables, cover
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import made, proofs
 from rollcall.replica.rules.moves import destinations, flights, latecomers, traces
 from rollcall.replica.rules.verdicts import verdicts
 
@@ -202,7 +202,9 @@ FIXES = {
         (stays, "_is_all_told", lambda world, found: sum(not stay.left for stay in found) == 1)
     ],
     "a row shown again may be a return": [(latest._Returns, "hold_back", lambda *_: False)],
-    "absence needs a call after a retirement": [(state.State, "written_off", property(lambda _: 0, lambda *_: None))],
+    "absence needs a call after a retirement": [
+        (operator.Operator, "written_off", property(lambda _: 0, lambda *_: None))
+    ],
     "a binding is a trace until the next call": [(traces, "searched_until", lambda world: world.state.index)],
     "a repeat is no news": [(stays, "_mark", _all_news)],
     "a rolled-back store is told again": [
@@ -233,9 +235,28 @@ def _looking(agent):
     return agent._busy and agent._hung_reason.startswith("the scan")
 
 
+def _never(*_):
+    return False
+
+
+# The rules for a store that may have been restored.
+RESTORES = {
+    "a request may have made its VM in a lost history": [
+        (planner.Planner, "_allowing_for_a_loss", lambda self, world, entry, now: entry)
+    ],
+    "a loss reopens the flights that it may hide": [(stays, "note_loss", lambda world: None)],
+    "what vanishes across a loss is in flight": [(stays, "_spans_a_loss", _never)],
+    "a rival may be the maker": [(made, "may_have_other_maker", _never)],
+    "a VM may be from a lost request": [(made, "by_a_lost_request", _never)],
+    "a port that was not ordered is another's": [(made, "is_unordered", _never)],
+    "a request in a copy may have been refused since": [(made, "is_after_a_loss", _never)],
+}
+ALL = MUTATIONS | RULES | FIXES | RESTORES
+
+
 @contextmanager
-def without(rule):
+def without(*rules):
     with ExitStack() as stack:
-        for target in (MUTATIONS | RULES | FIXES)[rule]:
+        for target in (target for rule in rules for target in ALL[rule]):
             stack.enter_context(patch.object(*target))
         yield

@@ -17,6 +17,7 @@ from tests.sim.truth import rows
 from tests.sim.wires import TODAY
 
 HEDGE_S = 0.75
+SURVEY_S = 0.4
 
 
 class Caller:
@@ -71,15 +72,20 @@ class Caller:
 class Clients(Caller):
     def __init__(self, sim):
         super().__init__(sim)
-        self.answers, self._answered = {}, []  # By request id, and those requests.
+        self.answers, self._answered = {}, []  # Of the store's present history: by request id, and those requests.
+        self._refused = {}  # By name: its request.
         self.subnets = ["wide", "wide", "near", "flat", "flat"]
         self.own_ids = []  # VM ids that callers choose now and then.
         self.misusing = False  # Whether they send a request id again with other terms.
 
     def pending_vms(self):
-        promises = self.sim.promises
-        orphans = {promises.made[name]["vms"][0][0] for name in promises.orphans & promises.made.keys()}
-        return {entry.request.vm for entry in self.waiting.values()} | orphans
+        """Of first attempts."""
+        told = self.sim.promises.receipts.told
+        return {entry.request.vm for id, entry in self.waiting.items() if id not in told}
+
+    def history_lost(self):
+        for kept in (self.waiting, self.answers, self._answered, self._refused):
+            kept.clear()
 
     def provision(self, vm=None, **terms):
         id, vm = f"q{next(self.sim.ids)}", vm or str(UUID(int=self.random.getrandbits(128), version=4))
@@ -89,12 +95,17 @@ class Clients(Caller):
     def ask(self, request):
         def answered(world):
             if answer := outcome(world, request):
-                self.sim.promises.provisioned(request, answer, self.answers.get(request.request))
+                if receipts.telling(request, answer):
+                    self.sim.counts[f"{answer.outcome} {answer.proof or (answer.problem and answer.problem.code)}"] += 1
+                    self.sim.needless.answered(request, answer)
+                    self._refused |= {request.name: request} if answer.outcome == "refused" else {}
                 self.answers[request.request] = answer
                 self._answered.append(request)
 
+        receipts = self.sim.promises.receipts
         if request.request not in self.answers:
-            self.sim.promises.asked(request)
+            self._refused.pop(request.name, None)
+        receipts.sending(request)
         self.write(
             request.request,
             entries.Ask(request),
@@ -102,6 +113,10 @@ class Clients(Caller):
             lambda world: has_in_hand(world, request),
         )
         return request
+
+    def repeat_all(self):
+        for sent in list(self.sim.promises.receipts.sent.values()):
+            self.ask(sent.request)
 
     def misuse(self, request, **terms):
         """Other terms under an id that has its answer, and then the first terms again."""
@@ -118,12 +133,10 @@ class Clients(Caller):
 
     def contend(self):
         """A request for a hot address, volume or host; now and then a refused one again, under a new id."""
-        choice, promises = self.random.choice, self.sim.promises
-        if promises.refused and self.random.random() < 0.15:
-            return self.ask(replace(choice(list(promises.refused.values())), request=f"q{next(self.sim.ids)}"))
-        over = [
-            each for each in self._answered if each.request not in self.waiting and each.name not in promises.orphans
-        ]
+        choice = self.random.choice
+        if self._refused and self.random.random() < 0.15:
+            return self.ask(replace(choice(list(self._refused.values())), request=f"q{next(self.sim.ids)}"))
+        over = [each for each in self._answered if each.request not in self.waiting]
         if self.misusing and over and self.random.random() < 0.3:
             self.misuse(choice(over), **choice([{"ram_mb": 1}, {"vm": "another", "subnet": "wide", "ip": ""}]))
         hosts = [box.host for box in self.sim.truth.boxes.values() if box.kind == "hypervisor"]
@@ -138,7 +151,20 @@ class Clients(Caller):
     def read(self):
         if names := list(self.sim.truth.known):
             name = self.random.choice(names)
-            self.look(lambda reader: self.sim.promises.answers.read(name, reader.read(name)))
+            asked_at = self.clock.now
+            self.look(lambda reader: self.sim.promises.answers.read(name, reader.read(name), asked_at))
+
+    def survey(self):
+        """Reads every VM, now and from now on."""
+        sim, asked_at = self.sim, self.clock.now
+
+        def read_all(reader):
+            for name in [name for name in sim.truth.known if name[0] == "vms"]:
+                sim.promises.answers.read(name, reading := reader.read(name), asked_at)
+                sim.needless.read(name, reading)
+
+        self.look(read_all)
+        self.clock.after(SURVEY_S, self.survey)
 
 
 class Operator(Caller):

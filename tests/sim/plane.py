@@ -1,6 +1,6 @@
 """What happens in the data plane without asking anyone: VMs move, stop, start, are copied, deleted and born."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from rollcall.model.machine import Change
@@ -20,7 +20,7 @@ class Flight:
     in_journal: bool  # Its machine knows that it was a migration.
     migration: str
     awaited_by: set  # Its volumes' exports to hosts that had reported, and did not use them when it left.
-    saved: bool = False  # The store knew that before the machine forgot.
+    saved: dict = field(default_factory=dict)  # Each history that knew that before the machine forgot, and since when.
 
 
 class Plane:
@@ -32,6 +32,7 @@ class Plane:
         self.frozen = set()  # Hosts that nothing moves to or from.
         self.forgotten = set()  # VMs of which a machine has lost an event.
         self.causeless = {}  # By VM: each time that a machine could not say why it left, where it came to and when.
+        self.aborted = set()  # VMs that have had a migration aborted.
         self.unbound = set()  # Addresses whose binding was removed while they were in use.
         self.forgetful = []  # Machines that lost events while their agent was down.
         self.pace_s = 0.3
@@ -60,7 +61,7 @@ class Plane:
             return getattr(self, what)(vm, box)
         if what == "uncopy":
             return self.uncopy()
-        targets = self._targets(vm, box)
+        targets = self.targets(vm, box)
         if vm in self.pinned or not targets:
             return None
         if what == "move":
@@ -73,11 +74,11 @@ class Plane:
             return ""
         vm, box = self.random.choice(vms)
         first(box.host)
-        if targets := self._targets(vm, box):
+        if targets := self.targets(vm, box):
             self.move(vm, box, self.random.choice(targets), "instant")
         return box.host
 
-    def _targets(self, vm, box):
+    def targets(self, vm, box):
         return [each for each in self._hypervisors([row[0] for row in box.vm(vm).get("ips", ())]) if not each.vm(vm)]
 
     def move(self, vm, source, target, how):
@@ -99,12 +100,17 @@ class Plane:
         if how in ("unexplained", "vanishing"):  # The old host cannot tell this from a deletion.
             id, cause = "", {}
         self._export(here, target)
-        if how == "live":
+        if how in ("live", "aborted"):
             arriving, leaving = placed(here, target.host, "migrating-in"), placed(here, source.host, "migrating-out")
             truth.change(source, Change({"vms": here["vms"]}, {"vms": leaving["vms"]}), vm)
             yield
             truth.change(target, Change(added=arriving, migration=id), vm)
             yield
+            if how == "aborted":  # As under libvirt, the copy goes with no cause.
+                self.aborted.add(vm)
+                truth.change(target, Change(removed=arriving), vm)
+                truth.change(source, Change({"vms": leaving["vms"]}, {"vms": here["vms"]}), vm)
+                return self.random.random() < 0.5 and self._unexport(here, target)
             truth.change(target, Change({"vms": arriving["vms"]}, {"vms": there["vms"]}), vm)
             yield
             truth.change(source, Change(removed=source.vm(vm), **cause), vm)
@@ -117,7 +123,7 @@ class Plane:
             if how in ("cold", "vanishing"):
                 yield self.gap_s
             self.land(vm, target, id)
-        self._unexport(here, source)
+        return self._unexport(here, source)
 
     def leave(self, vm, source, **cause):
         held, awaited = source.vm(vm), self._awaiting(source)
@@ -237,11 +243,16 @@ class Plane:
 
     def silence(self, box, vms):
         """The machine can no longer tell of these VMs' flights."""
-        owed = self.sim.promises.owed
         for vm, flight in self.flights.items():
-            if vm in vms and flight.source is box and flight.in_journal:
-                flight.in_journal, flight.saved = False, owed.scanned_at.get(box.host, -1) > flight.left_at
-        owed.review_flights()
+            if vm in vms and flight.source is box:
+                flight.in_journal = False
+        self.truth.changed()
+
+    def saved(self, host, scanned_at):
+        """The store holds a scan of this host that began at this time."""
+        for flight in self.flights.values():
+            if flight.source.host == host and flight.in_journal and scanned_at > flight.left_at:
+                flight.saved.setdefault(self.sim.promises.history, self.clock.now)
 
     def may_be_untold(self, vm):
         """An agent that restarts with a gap in its journal may find the store's digest at a later point, where the

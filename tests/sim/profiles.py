@@ -45,6 +45,21 @@ CORNERS = dict.fromkeys(KINDS, 0.05) | {
     "doubled": 0.4,
     "evacuated": 0.5,
 }
+# For restores. Few kinds blur what a machine knows, so that most of what goes wrong comes of a lost history.
+RESTORES = {
+    "ids": 0.7,
+    "aborted": 0.5,
+    "libvirt": 0.2,
+    "pools": 0.2,
+    "round-trip": 0.2,
+    "vanishing": 0.1,
+    "traces": 0.2,
+    "unbinding": 0.15,
+}
+ABORTS = KINDS | {"aborted": 1, "libvirt": 0.3}
+# For the rules of a first rebuild: most kinds at once, and faults only on hosts.
+DENSE = dict.fromkeys(KINDS, 0.6) | {"unlisted": 0.4, "moved": 0.4, "misused-ids": 0.9, "vanishing": 0.2, "remade": 0.2}
+BESIDE_RESTORES = ("cut_agents", "slow", "kill_agent", "lose_events", "actuator", "pause", "kill_gateway", "kill_store")
 ON_HOSTS = ("cut_agents", "slow", "kill_agent", "lose_events", "blind", "clone", "pause", "copy_disks")
 
 
@@ -63,6 +78,9 @@ class Profile:
     losses: int = 0  # Hypervisors that are destroyed and retired, among slow migrations.
     kinds: dict[str, float] = field(default_factory=KINDS.copy)
     only: tuple[str, ...] = ()  # The faults to draw from, if not all.
+    gap_s: float = 0  # How much longer a cold migration may take.
+    story: str = "faults"  # Or restores, or stalls.
+    episodes: int = 0  # Of restores.
 
 
 PROFILES = {
@@ -70,7 +88,31 @@ PROFILES = {
     "short": Profile(1.2, 5, 0.8, 3, 4, 1, (3,), (3,) * 9 + (5,), 3, thorough=False),
     "medium": Profile(6, 12, 5, 10, 12, 4, (3, 4), (3, 3, 5), 5, thorough=True),
     "long": Profile(30, 30, 12, 25, 40, 12, (3, 5, 7), (3, 5), 8, thorough=True),
-    "losses": Profile(8, 4, 5, 3, 60, 1, (4, 5), (3,), 6, thorough=True, losses=2),
+    "losses": Profile(8, 4, 5, 3, 60, 1, (4, 5), (3,), 6, thorough=True, losses=2, gap_s=5),
     "close": Profile(6, 8, 3, 10, 40, 2, (4, 5), (3,), 6, thorough=True),
-    "corners": Profile(6, 3, 4, 2, 16, 1, (4, 5), (3,), 2, thorough=True, losses=2, kinds=CORNERS, only=ON_HOSTS),
+    "corners": Profile(
+        6, 3, 4, 2, 16, 1, (4, 5), (3,), 2, thorough=True, losses=2, kinds=CORNERS, only=ON_HOSTS, gap_s=4
+    ),
+    "restores": Profile(
+        0,
+        0,
+        2,
+        0,
+        0,
+        0,
+        (3, 4),
+        (3,),
+        4,
+        thorough=True,
+        kinds=RESTORES,
+        only=BESIDE_RESTORES,
+        gap_s=12,
+        story="restores",
+        episodes=2,
+    ),
+    "aborts": Profile(6, 5, 3, 4, 30, 1, (3, 4), (3,), 4, thorough=True, kinds=ABORTS, only=ON_HOSTS, gap_s=2),
+    "dense": Profile(
+        3, 6, 3, 14, 8, 3, (3, 4), (3,), 5, thorough=True, kinds=DENSE, only=("cut_agents", "slow", "kill_agent")
+    ),
+    "stalls": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="stalls"),
 }

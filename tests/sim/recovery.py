@@ -9,10 +9,13 @@ from tests.sim.owed import Violation
 from tests.sim.reader import row_of
 from tests.sim.truth import may_be_given
 
+PATIENCE_S = 2.0  # A doubt that a roll call will end is over by then.
+
 
 class Recovery:
     def __init__(self, sim):
         self.sim, self.truth, self.operator, self.plane = sim, sim.truth, sim.operator, sim.plane
+        self._stuck_since = {}
 
     def run(self):
         sim = self.sim
@@ -26,7 +29,7 @@ class Recovery:
 
         def right():
             reader = sim.reader()
-            self._repair(reader)
+            self.repair(reader)
             problems[:] = self._under_way(reader) or self.discrepancies(reader)
             return not problems
 
@@ -112,7 +115,10 @@ class Recovery:
         ready = all(len(each.present()) == len(members) and not each.overridden() for each in members)
         if due and ready and all(OVERRIDE in status.waiting_for for status in statuses):
             self._override(replicas[0].node, members)
-        return all(status.serving for status in statuses)
+        return self.is_serving()
+
+    def is_serving(self):
+        return all(replica.store and replica.store.node.status.serving for replica in self.sim.replicas)
 
     def _override(self, node, members):
         """A late Hello of a dead process passes for a replica that stayed up, until the next one of the living process.
@@ -130,7 +136,7 @@ class Recovery:
         sim = self.sim
 
         def flagged():
-            self._repair(reader := sim.reader())
+            self.repair(reader := sim.reader())
             return all(_answering(reader, twin.host) == 2 for twin in sim.clones)
 
         sim.wait("each clone to be flagged", flagged, step=0.25)
@@ -139,7 +145,7 @@ class Recovery:
             self.truth.change(twin.box, Change(removed=twin.box.machine.own_rows()))
         sim.clones = []
 
-    def _repair(self, reader):
+    def repair(self, reader):
         """What the operator's queue asks for, one thing at a time, and only if the truth gives it cause to."""
         sim, operator = self.sim, self.operator
         if operator.waiting or not operator.ordered:
@@ -148,7 +154,7 @@ class Recovery:
         present = {host: view for host, view in hosts.items() if view.status != "retired"}
         doubled = [host for host, view in hosts.items() if view.status == "clone" and not sim.clones]
         declining = {host for host, view in hosts.items() if view.status == "declined" or "remembers" in view.detail}
-        if (status.phase == "rolled-back" or declining) and not sim.promises.era:
+        if (status.phase == "rolled-back" or declining) and not sim.promises.history.parent:
             raise Violation("continuity", f"agents refuse a store that lost nothing: {declining}")
         if status.phase == "rolled-back" or declining - sim.destroyed:
             operator.decide(requests.Epoch(generation=operator.signed(status, advance=True)))
@@ -166,16 +172,20 @@ class Recovery:
             self.abandon_the_untraceable(reader)
 
     def abandon_the_untraceable(self, reader):
+        """A doubt with no known cause is left, and so fails the run."""
+        now = self.sim.clock.now
         for name in self.truth.known:
             stuck = name[0] == "vms" and (
                 self._awaits_a_device(reader, name[1][0])
                 if name in self.truth.lives
                 else reader.read(name).state == "unknown"
             )
-            if stuck and (
-                ground := self.sim.promises.answers.grounds.of(name[1][0], reader.read(name).reason == "moving")
+            if not stuck:
+                self._stuck_since.pop(name, None)
+            elif now >= self._stuck_since.setdefault(name, now) + PATIENCE_S and self.sim.known.needs_a_human(
+                name, reader.read(name)
             ):
-                self.sim.counts[f"abandoned, {ground}"] += 1
+                self.sim.counts["VMs that had to be abandoned"] += 1
                 return self.operator.decide(requests.Abandon(vm=name[1][0]))
         return None
 

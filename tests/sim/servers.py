@@ -63,7 +63,7 @@ class Store(Process):
         super().__init__(replica.sim, replica.number)
         self.paused_until = paused_until
         self.node = Node(replica.number, self.random)
-        self.life, self.era = object(), self.sim.promises.era
+        self.life, self.history = object(), self.sim.promises.history
         self._ends = {}
         self._due = False
         self._snapshot_at = self.random.randint(1, self.sim.snapshot_every)
@@ -218,7 +218,7 @@ class Gateway(Process):
             self._leave()
             self.core.store_lost(self.steady)
         elif end in self.uplinks:
-            self._era = end.other.owner.era
+            self._history = end.other.owner.history
             self.core.from_store(message, self.steady)
         elif message is None:
             del self.peers[end.tag]
@@ -247,7 +247,7 @@ class Gateway(Process):
                 case effects.Tell(peer, message) if peer in self.peers:
                     if isinstance(message, Welcome):
                         self.peers[peer].other.gateway_id = self.core.uplink.id
-                        self.peers[peer].other.era = self._era
+                        self.peers[peer].other.history = self._history
                     self.peers[peer].send(message)
                 case effects.Submit(message) if self.uplinks:
                     self.uplinks[isinstance(message, Renew)].send(message)

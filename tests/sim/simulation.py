@@ -10,6 +10,8 @@ from rollcall.replica.log.core.tuning import Tuning
 from tests.log.fakes import Clock, Network
 from tests.sim import doubts
 from tests.sim.agents import Agent
+from tests.sim.known import Known
+from tests.sim.needless import Needless
 from tests.sim.owed import Violation
 from tests.sim.people import Clients, Operator
 from tests.sim.plane import Plane
@@ -38,7 +40,9 @@ class Simulation:
         racks = dict.fromkeys(f"rack:{box.rack}" for box in self.truth.boxes.values())
         self.scopes = ["cloud", *racks, *(f"subnet:{name}" for name in self.truth.subnets), "storage:st1"]
         self.promises, self.plane = Promises(self), Plane(self)
-        self.excuses = doubts.Excuses(self)
+        self.known, self.breaches = Known(self), {}  # The first of each known cause.
+        self.excuses, self.needless = doubts.Excuses(self), Needless(self)
+        self.stalled = set()  # Of "host", "gateway", "leader" and "batches", those that `Stalls` has struck.
         self.clients, self.operator = Clients(self), Operator(self)
         self.replicas = []
         self.replicas += [Replica(self, number, replicas, TUNING) for number in range(replicas)]
@@ -51,6 +55,13 @@ class Simulation:
         # Hosts that have changed racks with no cable to show it, each with the switch of its old rack.
         moved = [row for row in backup.get("hosts", ()) if row[0] in self.agents and row not in estate["hosts"]]
         self.strays = {row[0]: f"sw{row[2][1:]}" for row in moved if row[0] not in cabled}
+
+    def breach(self, promise, detail, **facts):
+        """A promise is broken. If that is a known issue the run goes on, so that it hides nothing else."""
+        violation = Violation(promise, detail, **facts)
+        if not (cause := self.known.cause(violation)):
+            raise violation
+        self.breaches.setdefault(cause, violation)
 
     def is_accounted_for(self):
         """With no roster."""

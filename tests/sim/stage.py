@@ -65,8 +65,3 @@ def delete(sim, vm, host):
 def restart(sim, host):
     sim.agents[host].kill()
     sim.agents[host].start()
-
-
-def copy_of_store(sim):
-    """For `chaos.roll_back`."""
-    return [replica.folder.copy() for replica in sim.replicas], sim.clock.now, sim.reader().index

@@ -29,6 +29,7 @@ def tell(chaos, vm):
             say(f"TRUTH {box.host}", " ".join([*parts, change.why, change.migration]))
 
     def audited(reader):
+        say("store", f"{(status := reader.status()).phase} {status.generation} {sim.promises.history.era.hex()[:6]}")
         say("hosts", {h: v.status + "+off" * v.attested for h, v in reader.hosts().items() if v.status != "covered"})
         for name in _names(sim, vm):
             each = reader.explain(name)
@@ -38,10 +39,24 @@ def tell(chaos, vm):
 
     before(sim.truth, "change", changed)
     before(sim.promises.answers, "_audit", audited)
-    before(sim.promises, "history_lost", lambda *_: say("ROLLBACK", "all replicas"))
+    before(
+        sim.promises, "history_lost", lambda since, _: say("ROLLBACK", f"to the copy of {since:.3f} at {sim.clock.now}")
+    )
+    before(
+        sim.promises.receipts,
+        "sending",
+        lambda request: request.vm == vm and say(f"ASKS {request.request}", (request, sim.promises.history.number)),
+    )
+    before(
+        sim.promises.receipts,
+        "telling",
+        lambda request, answer: request.vm == vm and say(f"TOLD {request.request}", answer),
+    )
+    before(sim, "breach", lambda promise, detail: say(f"BREACH {promise}", detail))
     before(sim.plane, "forget", lambda box, start: say("FORGETS", f"{box.host} from {start} of {len(box.journal)}"))
     before(sim.operator, "decide", lambda what, *_: say("OPERATOR", repr(what)[:90]))
     for agent in sim.agents.values():
+        before(agent, "swap_disk", lambda _, agent=agent: say("LOSES ITS DISK", f"{agent.host} {sim.clock.now:.1f}"))
         before(agent, "start", lambda agent=agent: sim.clock.now and say("STARTS", f"{agent.host} {sim.clock.now:.1f}"))
     print(chaos.kinds, "cables", [row[:2] for box in sim.truth.boxes.values() for row in box.table("links")])
     print(

@@ -330,7 +330,7 @@ def test_the_queue_names_a_vm_that_vanished_and_was_back_between_two_reports_and
 
 def test_a_release_spares_an_address_that_left_in_the_entry_of_the_last_call():
     release = Release(index=9, proof=Proof(), round=7)
-    world = SimpleNamespace(state=SimpleNamespace(releases={"s": release}, released={}))
+    world = SimpleNamespace(state=SimpleNamespace(operator=SimpleNamespace(releases={"s": release}, released={})))
     rows = {end: [Claim(0, ("s", "10.0.0.5", "p"), None, "claim", Ending(end, "deleted", 0, 0))] for end in (6, 7, 8)}
     assert [absences.last_left(world, ("s", "10.0.0.5"), each) for each in rows.values()] == [0, 7, 8]
 

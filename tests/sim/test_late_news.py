@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from rollcall.model import requests
 from rollcall.model.machine import Change
 from rollcall.replica.decide import history
-from tests.sim.chaos import roll_back
 from tests.sim.estates import backup_of, bare, guest, unlisted
 from tests.sim.mutations import without
 from tests.sim.owed import Violation
+from tests.sim.restores import copy_of_store, roll_back
 from tests.sim.simulation import Simulation
-from tests.sim.stage import cloud, copy_of_store, delete, depart, land, rebuilt, restart, shift
+from tests.sim.stage import cloud, delete, depart, land, rebuilt, restart, shift
 from tests.sim.truth import merged, placed, vm_rows
 
 SCRIPTS = []

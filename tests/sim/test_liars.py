@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from rollcall.model.protocol import agent as wire
 from rollcall.model.signed import Generation, sign
 from tests.sim.agents import KEY
-from tests.sim.chaos import roll_back
-from tests.sim.stage import copy_of_store, is_stopped, rebuilt, refusal, restart
+from tests.sim.restores import copy_of_store, roll_back
+from tests.sim.stage import is_stopped, rebuilt, refusal, restart
 
 STRANGER = Ed25519PrivateKey.from_private_bytes(bytes(range(32)))
 

@@ -1,4 +1,4 @@
-"""A fixed set of seeds. `python -m tests.sim.mass` runs more."""
+"""A fixed set of seeds, which may break a promise only by a known issue. `python -m tests.sim.mass` runs more."""
 
 import os
 import subprocess
@@ -11,7 +11,7 @@ from tests.sim import chaos, replay
 
 # How many, and of how many seeds.
 BATCHES = {"tiny": (1, 20), "short": (6, 20), "medium": (6, 6), "long": (3, 2), "losses": (3, 4), "close": (3, 4)}
-BATCHES |= {"corners": (3, 6)}
+BATCHES |= {"corners": (3, 6), "restores": (8, 6), "aborts": (3, 6), "dense": (2, 8), "stalls": (2, 20)}
 
 
 @pytest.mark.parametrize(("profile", "batch"), [(name, n) for name in BATCHES for n in range(BATCHES[name][0])])
@@ -27,7 +27,8 @@ def under_hash_seed(value, *arguments):
 
 
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
-    script = "from tests.sim.chaos import run; print([run(n, 'medium').promises.trace.hexdigest() for n in range(7)])"
+    script = "from tests.sim.chaos import run; print([run(*each).promises.trace.hexdigest() for each in %s])"
+    script %= [(n, "medium") for n in range(7)] + [(n, "restores") for n in range(2)]
     assert under_hash_seed("1", "-c", script) == under_hash_seed("2", "-c", script)
 
 

@@ -79,9 +79,10 @@ class Stay:
     row: tuple
     first: int
     last: float = inf
+    ended_at: float = inf
 
 
-@dataclass
+@dataclass(eq=False)
 class Life:
     """One unbroken stretch in which a resource exists. A migration does not break it."""
 
@@ -92,9 +93,9 @@ class Life:
     left: tuple = ()  # The machine that it left last, and when it had come there.
     survived_on: set = field(default_factory=set)  # The same for where it was when a copy of it was deleted.
     again: bool = False  # Something had its name before, so a report of that name may be of the other.
-    seen: bool = False  # The store has shown an agent's report of it.
+    seen: bool = False  # The store has shown an agent's report of it, in its present history.
+    shown: bool = False  # In any history.
     seen_at: float = inf
-    lapsed: bool = False  # It has been on no host, with neither a cause nor a trace.
 
     def outlive_a_copy(self, *places):
         self.survived_on.update(places, ((box, since) for (box, _), since in self.holders.items()))
@@ -177,7 +178,6 @@ class Truth:
         for name, row in self._claims(box, seen.added):
             life = self.lives.setdefault(name, Life(self.clock.now, row, again=bool(self.known[name])))
             life.holders[box, row] = self.clock.now
-            life.born = min(life.born, self.clock.now)
             self.known[name].append(Stay(row[:-1], self._changes))
         for name in names_in(change.added) if landing else ():
             self.lives[name].flights -= 1
@@ -190,7 +190,8 @@ class Truth:
                 life.left = (box, since) if leaving else life.left
             if change.why == "deleted":
                 life.outlive_a_copy(*[life.left] * life.flights)
-            next(s for s in self.known[name] if s.row == row[:-1] and s.last == inf).last = self._changes
+            stay = next(s for s in self.known[name] if s.row == row[:-1] and s.last == inf)
+            stay.last, stay.ended_at = self._changes, self.clock.now
             life.flights += leaving
             if not life.holders and not life.flights:
                 del self.lives[name]

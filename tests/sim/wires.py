@@ -50,7 +50,7 @@ class End:
     def __init__(self, owner, tag=None):
         self.owner, self.tag, self.other = owner, tag, None
         self.open = True
-        self.gateway_id, self.era = "", 0  # For an agent: who granted its session, and in which history.
+        self.gateway_id, self.history = "", None  # For an agent: who granted its session, and in which history.
         self._unsent = deque()
 
     def send(self, message):

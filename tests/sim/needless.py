@@ -1,0 +1,65 @@
+"""Counts answers that are safe, but that the truth shows to be needless. No rule can avoid them all under faults, so
+they are no breach one by one. Their shares have ceilings, or a rule that refuses everything would pass."""
+
+from tests.sim.truth import may_be_given
+
+# Each figure, and what it is a share of.
+FIGURES = {
+    "plain requests not granted": "plain requests",
+    "plain requests not granted, with no host silent": "plain requests, with no host silent",
+    "repeats not told of their VM": "repeats whose VM runs",
+    "unknown reads": "reads of VMs at rest",
+    "unknown reads, with no host silent": "reads of VMs at rest, with no host silent",
+    "VMs that had to be abandoned": "VMs that are gone",
+}
+
+
+def shares(counts):
+    return {figure: counts[figure] / max(counts[whole], 1) for figure, whole in FIGURES.items()}
+
+
+class Needless:
+    def __init__(self, sim):
+        self.sim, self.truth = sim, sim.truth
+
+    def _count(self, figure, is_needless):
+        for each in (figure, f"{figure}, with no host silent")[: 1 + self._is_everyone_up()]:
+            if each in FIGURES:
+                self.sim.counts.update({FIGURES[each]: 1, each: int(is_needless)})
+
+    def _is_everyone_up(self):
+        sim = self.sim
+        return not sim.network.cut and all(agent.life and not agent.probe for agent in sim.survivors())
+
+    def answered(self, request, answer):
+        """For the first time in this history."""
+        receipts = self.sim.promises.receipts
+        if len(receipts.told[request.request]) == 1 and self._is_plain(request):
+            self._count("plain requests not granted", answer.outcome != "created")
+        life = self.truth.lives.get(("vms", (request.vm,)))
+        if len(receipts.told[request.request]) > 1 and life and life.holders and life.first[2] == request.name:
+            self._count("repeats not told of their VM", answer.outcome != "created")
+
+    def _is_plain(self, request):
+        """It names no host, address or volume, nobody else has asked for its VM id, and there is room for it."""
+        truth, subnet = self.truth, self.truth.subnets.get(request.subnet)
+        asked = sum(sent.request.vm == request.vm for sent in self.sim.promises.receipts.sent.values())
+        if request.host or request.ip or request.volume or asked > 1 or not subnet:
+            return False
+        ips = (f"10.0.0.{n}" for n in range(1, 15))
+        free = any(may_be_given(ip, subnet) and ("ips", (request.subnet, ip)) not in truth.known for ip in ips)
+        return free and any(
+            sum(int(row[4]) for row in box.table("vms")) + request.vcpus <= truth.capacity[host]
+            for host, box in truth.boxes.items()
+            if truth.reaches(request.subnet, box)
+        )
+
+    def read(self, name, reading):
+        if name[1][0] not in self.sim.plane.moving and not self.truth.in_conflict(name):
+            self._count("unknown reads", reading.state == "unknown")
+
+    def recovered(self):
+        """At the end of a seed."""
+        self.sim.counts["VMs that are gone"] = sum(
+            n[0] == "vms" and n not in self.truth.lives for n in self.truth.known
+        )
