@@ -82,6 +82,11 @@ held, now also those of cards that no guest here has.
 
 **Cost.** A few addresses in a subnet, such as its name server's.
 
+## An address that does not fit
+
+`networks` says which network a bridge carries, but a bridge may carry two. A plain guest's address that fits no range of its network in the backup, but does fit another's, is filed under `*`
+and so is taken in every subnet. Moving it to that other subnet would be a guess, since tenants' ranges overlap. **Cost:** an address in a range that is newer than the backup shows under `*` if another network has the same range.
+
 ## Scripts
 
 A table that had rows and is left out makes the host blind. The agent notes such tables on its disk, since a broken script and a restart may well come together.
@@ -94,4 +99,4 @@ the drill's, are still believed: a script promises to fail if it cannot see ever
 
 ## Tests
 
-tests/machines/test_unplaced.py, test_kept_back.py, test_legacy.py, test_exec.py, test_links.py and test_witnesses.py, and tests/real/machines/test_unheld_addresses.py.
+tests/machines/test_unplaced.py, test_kept_back.py, test_legacy.py, test_exec.py, test_links.py and test_witnesses.py, and in tests/real/machines test_unheld_addresses.py, test_cards_unread.py and test_legacy.py.

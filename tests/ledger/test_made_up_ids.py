@@ -70,6 +70,24 @@ def test_an_address_is_filed_under_the_backups_subnet_and_agrees_with_a_binding_
     assert is_complete(desk)
 
 
+@either_first
+@pytest.mark.parametrize(("own_range", "outcome"), [("10.9.0.0/24", "refused"), ("10.0.0.0/24", "created")])
+def test_an_address_that_fits_no_range_of_its_network_may_be_on_any(backup_first, own_range, outcome):
+    """The guest has 10.0.0.1 on the bridge of `front`. If that does not fit, the bridge may carry `back` as well."""
+    subnets = [
+        {"subnet": SUBNET, "network": "front", "cidr": own_range},
+        {"subnet": "back-v4", "network": "back", "cidr": "10.0.0.0/24"},
+    ]
+    places = rows(hosts=[host_row(name) for name in HOSTS], subnets=subnets)
+    desk = cloud({}, backup_first, places, a=guest(1, "a", pinned=True))
+    desk.decide(requests.Seal())
+    for name in ("first", "after a restart"):
+        assert desk.provision(name, subnet="back-v4", ip="10.0.0.1", host="b").outcome == outcome
+        assert desk.provision(f"{name}, any", subnet="back-v4", host="b").outcome == "created"
+        desk.restart()
+        outcome = "refused"
+
+
 def test_a_mac_is_compared_however_it_is_spelled():
     desk = cloud(listed(171, port={"mac": "52-54-00-00-00-AB"}), a=guest(171, "a"))
     assert states(desk, "port") == {"port-171": "live"}

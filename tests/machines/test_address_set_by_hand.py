@@ -2,7 +2,6 @@
 
 import shlex
 from dataclasses import replace
-from types import SimpleNamespace
 
 import pytest
 
@@ -72,8 +71,8 @@ def test_a_filter_of_libvirts_counts_only_if_it_checks_the_source_address():
         "no-ip-spoofing": "<filter><rule action='return'><ip srcipaddr='$IP'/></rule></filter>",
         "empty": "<filter><filterref filter='empty'/></filter>",
     }
-    filters = Filters(SimpleNamespace(nwfilterLookupByName=lambda name: SimpleNamespace(XMLDesc=lambda: known[name])))
-    assert [filters.checks_addresses(name) for name in ("clean-traffic", "empty", "")] == [True, False, False]
+    filters = Filters(known.get)
+    assert [filters.checks_addresses(name) for name in ("clean-traffic", "empty", "missing")] == [True, False, False]
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ from xml.etree.ElementTree import fromstring
 
 import pytest
 
-from rollcall.agent.machines.hypervisor import leases
+from rollcall.agent.machines.hypervisor import networks
 from rollcall.agent.machines.network import dnsmasq
 from rollcall.agent.machines.network.addresses import mentioned_in
 from rollcall.agent.machines.processes import Process
@@ -76,4 +76,4 @@ def test_a_libvirt_network_keeps_whatever_its_definition_names_but_not_its_range
         <ip address='10.1.0.1' netmask='255.255.255.0'><dhcp><range start='10.1.0.100' end='10.1.0.110'/>
         <host mac='52:54:00:00:00:07' ip='10.1.0.77'/><bootp file='x' server='10.1.0.8'/></dhcp></ip></network>"""
     )
-    assert set(leases._named_by(network)) == {"10.1.0.53", "10.1.0.2", "10.1.0.77", "10.1.0.8"}
+    assert set(networks.addresses_named_by(network)) == {"10.1.0.53", "10.1.0.2", "10.1.0.77", "10.1.0.8"}

@@ -58,6 +58,22 @@ def test_a_hold_during_a_hard_reboot_leaves_the_host_unsure(hv1):
     hv1.stop("rebooting")
 
 
+def test_so_does_a_nova_that_dies_in_one(hv1):
+    folder = f"/run/instances/{A.vm}"
+    hv1.run("mkdir", "-p", folder)
+    boot(hv1, A, disks=f"<serial type='file'><source path='{folder}/console.log'/></serial>")
+    start_daemon(hv1, "nova-compute", "dying")
+    with RemoteMachine(hv1, "hypervisor", {"type": "libvirt"}) as machine:
+        machine.scan()
+        virsh(hv1, "destroy", A.name)
+        virsh(hv1, "undefine", A.name)
+        assert "unsure" not in one(machine.whole(), "hosts")
+        hv1.stop("dying")
+        assert A.vm in one(machine.whole(), "hosts", unsure="attachments ips ports vms")["unsure_why"]
+        hv1.run("rm", "-r", folder)
+        assert "unsure" not in one(machine.whole(), "hosts")
+
+
 def test_a_new_agent_finds_the_folder_inside_novas_container(hv1):
     daemon = start_daemon(hv1, "nova-compute", "contained", "--mount")
     inside = f"mount -t tmpfs none /var/lib; mkdir -p /var/lib/nova/instances/{A.vm}"

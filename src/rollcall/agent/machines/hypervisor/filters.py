@@ -1,27 +1,24 @@
 """Whether libvirt's traffic filters keep a card to the addresses that its definition names."""
 
-import contextlib
 import re
+from collections.abc import Callable
 from xml.etree.ElementTree import fromstring
-
-import libvirt
 
 
 class Filters:
     """Good for one look at the machine."""
 
-    def __init__(self, connection: libvirt.virConnect) -> None:
-        self._connection = connection
-        self._known: dict[str, bool] = {"": False}
+    def __init__(self, xml_of: Callable[[str], str]) -> None:
+        """`xml_of` gives a filter's definition, or "" if that cannot be read."""
+        self._xml_of = xml_of
+        self._known = {"": False}
 
     def checks_addresses(self, name: str) -> bool:
-        """Whether it, or a filter that it includes, has a rule on the card's own address. Not if it cannot be read."""
+        """Whether it, or a filter that it includes, has a rule on the card's own address."""
         if name not in self._known:
             self._known[name] = False
-            with contextlib.suppress(libvirt.libvirtError):
-                xml = self._connection.nwfilterLookupByName(name).XMLDesc()
+            if xml := self._xml_of(name):
                 included = (each.get("filter", "") for each in fromstring(xml).iter("filterref"))
-                self._known[name] = bool(re.search(r"srcipaddr=.\$IP\b", xml)) or any(
-                    map(self.checks_addresses, included)
-                )
+                has_rule = bool(re.search(r"srcipaddr=.\$IP\b", xml))
+                self._known[name] = has_rule or any(map(self.checks_addresses, included))
         return self._known[name]

@@ -3,13 +3,14 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from xml.etree.ElementTree import Element, fromstring
+from xml.etree.ElementTree import fromstring
 
 import libvirt
 import psutil
 
+from rollcall.agent.machines.hypervisor import networks
 from rollcall.agent.machines.hypervisor.domain import Domain
-from rollcall.agent.machines.network.addresses import Range, addresses_in, mentioned_in
+from rollcall.agent.machines.network.addresses import addresses_in
 
 _NO_SERVER = (libvirt.VIR_ERR_NO_NETWORK, libvirt.VIR_ERR_NO_SUPPORT)
 
@@ -44,25 +45,12 @@ def kept_addresses(connection: libvirt.virConnect) -> dict[str, dict[str, str]]:
             described, kept = fromstring(network.XMLDesc()), dict[str, str]()
             with _if_served():
                 kept |= dict.fromkeys(addresses_in(lease["ipaddr"] for lease in network.DHCPLeases()), "leased")
-            kept |= dict.fromkeys(_named_by(described), "reserved")
+            kept |= dict.fromkeys(networks.addresses_named_by(described), "reserved")
             kept |= dict.fromkeys(addresses_in(ip.get("address", "") for ip in described.iterfind("ip")), "gateway")
             for bridge in (each.get("name", "") for each in described.iter("bridge")):
                 found[bridge] = kept | found[bridge]
                 found[network.name()] |= found[bridge]
     return dict(found)
-
-
-def _named_by(network: Element) -> Iterator[str]:
-    """Those of its own ranges. The ends of its DHCP range and a route's destination are nobody's."""
-    ranges = [
-        Range(
-            f"{ip.get('address')}/{ip.get('prefix') or ip.get('netmask') or (64 if ip.get('family') == 'ipv6' else 8)}"
-        )
-        for ip in network.iterfind("ip[@address]")
-    ]
-    parts = (each for each in network.iter() if each.tag not in ("ip", "range"))
-    texts = (value for each in parts for name, value in each.items() if (each.tag, name) != ("route", "address"))
-    return (ip for ip in addresses_in(mentioned_in(texts)) if any(ip in each for each in ranges))
 
 
 def _on_network(connection: libvirt.virConnect, name: str, mac: str, guest: str) -> Iterator[str]:

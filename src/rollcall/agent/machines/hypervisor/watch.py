@@ -140,7 +140,7 @@ class Watch:
 
     def _list(self, guests: Mapping[str, qemu.Guest], servers: FileServers) -> tuple[list[Domain], set[str]]:
         """The domains, and which of them may have no process yet."""
-        domains, starting, filters = [], set(), Filters(self._connection)
+        domains, starting, filters = [], set(), Filters(self._filter_xml)
         for handle in self._connection.listAllDomains():
             try:
                 state = tuple(handle.state())
@@ -186,6 +186,11 @@ class Watch:
             domain = read(False)
         domain.further_disks += list(overlays.open_images(files or {}, domain.disks + domain.further_disks))
         return domain
+
+    def _filter_xml(self, name: str) -> str:
+        with contextlib.suppress(libvirt.libvirtError):
+            return str(self._connection.nwfilterLookupByName(name).XMLDesc())
+        return ""
 
     def _is_leftover(self, handle: libvirt.virDomain, state: tuple[int, ...]) -> bool:
         """The note may be out of date: the VM can have come back while no agent ran."""

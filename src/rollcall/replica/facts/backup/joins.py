@@ -5,7 +5,6 @@ by its network and range, each if exactly one fits. The operator's word comes fi
 not matter which side came first, and a row gets the same ids whenever it is told.
 """
 
-import ipaddress
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -13,8 +12,10 @@ from functools import cached_property, lru_cache
 
 from rollcall.model.ids import subnet_id
 from rollcall.model.made_up import CARD, ID_COLUMNS, attribute, card_id, digits, made_up_columns, renamed
-from rollcall.model.tables import COLUMNS, Row, unpack_attributes
+from rollcall.model.rows import SubnetRow
+from rollcall.model.tables import ANY_SUBNET, COLUMNS, Row, unpack_attributes
 from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.fleet import ranges
 
 Matches = dict[str, dict[str, str]]  # By column and made-up id: the backup's id, or "" if it has none.
 _UUID_COLUMNS = re.compile(r"(vm|domain|libvirt)?[ _-]?uuid|reported_vm", re.IGNORECASE)
@@ -76,11 +77,12 @@ class Joins:
         return self._joined("volume", id, id) or self._by_path.get(id) or id
 
     def subnet(self, id: str, ip: str) -> str:
-        if self.has("subnet", id) or id not in self._ranges:
+        """An address that fits only other networks' ranges is on one that its host cannot name."""
+        if id not in self._ranges:
             return id
-        address = ipaddress.ip_address(ip)
-        found = {name for cidr, name in self._ranges[id] if address in cidr}
-        return found.pop() if len(found) == 1 else id
+        if not (found := {name for spans, name in self._ranges[id] if ranges.holds(spans, ip)}):
+            return ANY_SUBNET if ranges.holds(self._all_ranges, ip) else id
+        return found.pop() if len(found) == 1 and not self.has("subnet", id) else id
 
     def _joined(self, column: str, id: str, key: str) -> str:
         """By the operator's word, or because the id was right after all. Empty if neither."""
@@ -123,10 +125,14 @@ class Joins:
         return _unique((path, row[0]) for row in rows for path in _cells(row, _PATH_COLUMNS))
 
     @cached_property
-    def _ranges(self) -> dict[str, list[tuple[ipaddress.IPv4Network | ipaddress.IPv6Network, str]]]:
+    def _ranges(self) -> dict[str, list[tuple[list[range], str]]]:
         """By the id that a hypervisor gives all of a network's addresses of one IP version."""
         found = defaultdict(list)
-        for name, network, cidr, *_ in self.backup.rows("subnets", _ALL):
-            if network and cidr:
-                found[subnet_id(network, cidr)].append((ipaddress.ip_network(cidr), name))
+        for row in map(SubnetRow._make, self.backup.rows("subnets", _ALL)):
+            if row.network and row.cidr:
+                found[subnet_id(row.network, row.cidr)].append((ranges.extent(row), row.subnet))
         return dict(found)
+
+    @cached_property
+    def _all_ranges(self) -> list[range]:
+        return ranges.united(span for network in self._ranges.values() for spans, _ in network for span in spans)
