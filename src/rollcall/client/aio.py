@@ -17,14 +17,12 @@ from rollcall.client.calls import Call
 from rollcall.client.connector import Connector
 from rollcall.client.failover import Failover, Failure, Reply
 from rollcall.client.outage import Outage
+from rollcall.client.turns import AT_ONCE
 from rollcall.model.requests import Act
 from rollcall.model.views import Decided
 
 T = TypeVar("T")
 
-# Sent to one replica and not yet answered; more wait here. Each needs a connection, so with no bound a short stall
-# would set off enough handshakes to cause the next. Writes take long, and have their own so as not to hold reads up.
-AT_ONCE = {"point": 32, "GET": 64, "POST": 512, "PUT": 32}
 KEEP_IDLE_S = 100  # Less than a replica does.
 
 
@@ -51,7 +49,7 @@ class AsyncClient(BaseClient):
         )
 
     @cached_property
-    def _turns(self) -> Callable[[str, str], asyncio.Semaphore]:
+    def _room(self) -> Callable[[str, str], asyncio.Semaphore]:
         return cache(lambda server, lane: asyncio.Semaphore(AT_ONCE[lane]))
 
     @cached_property
@@ -86,15 +84,15 @@ class AsyncClient(BaseClient):
             await session.close()
 
     async def call(self, call: Call[T]) -> T:
-        failover, loop = Failover(self, call, time.monotonic()), asyncio.get_running_loop()
+        news, outage, loop = asyncio.Event(), self._outages[call.lane], asyncio.get_running_loop()
+        failover = Failover(self, call, time.monotonic(), wake=news.set)
         unsent: set[asyncio.Task[Any] | None] = set()
         results: deque[tuple[str, Call[Any], Reply | Failure]] = deque()
-        news, outage = asyncio.Event(), self._outages["point" if call.point else call.method]
         begun, setbacks = False, 0
 
         async def attempt(server: str, sent: Call[Any]) -> None:
             with self.timing(server, sent):
-                async with self._turns(server, "point" if sent.point else sent.method):
+                async with self._room(server, sent.lane):
                     unsent.discard(asyncio.current_task())  # Breaking it off from here on would cost a handshake.
                     results.append((server, sent, await self.send(server, sent)))
             news.set()
@@ -102,7 +100,9 @@ class AsyncClient(BaseClient):
         try:
             while not failover.over(now := time.monotonic()):
                 asleep = begun and not (call.one_pass or call.costly) and outage.puts_to_sleep(news)
-                if not asleep and (due := failover.due(now)):
+                if asleep:
+                    failover.rest()
+                elif due := failover.due(now):
                     self._attempts.add(task := loop.create_task(attempt(*due)))
                     task.add_done_callback(self._attempts.discard)
                     unsent.add(task)
@@ -120,6 +120,7 @@ class AsyncClient(BaseClient):
                     if setbacks >= len(self.config.servers) and not call.costly:
                         outage.failed_everywhere(news)
         finally:
+            failover.close()
             outage.ended(news, failover.final and not call.one_pass)
             for waiting in filter(None, unsent):
                 waiting.cancel()

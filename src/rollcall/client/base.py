@@ -4,7 +4,7 @@ import ssl
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Generic, ParamSpec, Self, TypeVar, overload
 
@@ -13,6 +13,7 @@ import msgspec
 from rollcall.client import calls
 from rollcall.client.calls import Call
 from rollcall.client.lags import Lags
+from rollcall.client.turns import AT_ONCE, Turns
 from rollcall.common import config
 from rollcall.common.config import ClientConfig
 from rollcall.common.net import tls
@@ -85,13 +86,18 @@ class BaseClient(ABC):
             raise BadInput("the client's config lists no servers")
         self.config, self.timeout_s = config, timeout_s
         self.preferred = config.servers[0]  # The last one that gave a final answer.
-        self.answered_at: dict[tuple[str, str], float] = {}  # By server and method: its last final answer.
+        self.answered_at: dict[tuple[str, str], float] = {}  # By server and method: its last final answer,
+        self.answered_in: dict[tuple[str, str], float] = {}  # and how long that took.
         self.lags = Lags()
+        self.turns = {lane: Turns(partial(self._most_calls, lane)) for lane in AT_ONCE}
         self._tls = tls.context(config.credentials, server=False)
         self.revocations, self.directory = Revocations(config.credentials), Directory(config.credentials)
         self._configured = config.servers if follows else None
         self._fetched: dict[tuple[str, str], str] = {}  # By server and call: the digest when it was last asked.
         self._follow()
+
+    def _most_calls(self, lane: str) -> int:
+        return AT_ONCE[lane] * len(self.config.servers)
 
     def _follow(self) -> None:
         if self._configured and (servers := self.directory.follow(self._configured, "api")) != self.config.servers:

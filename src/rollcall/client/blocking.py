@@ -91,7 +91,7 @@ class Client(BaseClient):
             pool.close()
 
     def call(self, call: Call[T]) -> T:
-        return self._conclude(Failover(self, call, time.monotonic()))
+        return self._conclude(call)
 
     def decide(self, what: Act, why: str = "", *, id: str = "", after: int = 0) -> Decided:
         if not (id or after):
@@ -107,26 +107,28 @@ class Client(BaseClient):
             raise result.error()
         return msgspec.json.decode(result.body, type=call.answer)
 
-    def _conclude(self, failover: Failover[T]) -> T:
-        ended = SimpleQueue[tuple[str, Call[Any], Reply | Failure]]()
+    def _conclude(self, call: Call[T], timeout_s: float = 0) -> T:
+        ended = SimpleQueue[tuple[str, Call[Any], Reply | Failure] | None]()
+        failover = Failover(self, call, time.monotonic(), timeout_s, wake=lambda: ended.put(None))
 
         def attempt(server: str, sent: Call[Any]) -> None:
             with self.timing(server, sent):
                 result = self._send(server, sent)
             ended.put((server, sent, result))
 
-        while not failover.over(now := time.monotonic()):
-            if due := failover.due(now):
-                threading.Thread(target=attempt, args=due, daemon=True).start()
-            with contextlib.suppress(Empty):
-                failover.record(*ended.get(timeout=max(failover.wake_at - now, 0)), time.monotonic())
+        with contextlib.closing(failover):
+            while not failover.over(now := time.monotonic()):
+                if due := failover.due(now):
+                    threading.Thread(target=attempt, args=due, daemon=True).start()
+                with contextlib.suppress(Empty):
+                    if news := ended.get(timeout=max(failover.wake_at - now, 0)):
+                        failover.record(*news, time.monotonic())
         return failover.result()
 
     def export(self) -> Iterator[bytes]:
         """The stream that `rollcall.export.unpack` reads. If it breaks off, this raises `Unavailable`."""
         self.status(allow_stale=False)  # Without a quorum, this gives up sooner than the wait for a free replica.
-        failover = Failover(self, _EXPORT, time.monotonic(), max(self.timeout_s, STREAM_TIMEOUT_S))
-        with self._conclude(failover) as response:
+        with self._conclude(_EXPORT, max(self.timeout_s, STREAM_TIMEOUT_S)) as response:
             server = self.preferred
             try:
                 while chunk := response.read1(1 << 20):

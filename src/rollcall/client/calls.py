@@ -36,6 +36,11 @@ class Call(Generic[T]):
     one_pass: bool = False  # Return such an answer as soon as each replica has had its turn.
     unknown: Callable[[views.Problem], T] | None = None  # Makes the result for a write that got no answer.
 
+    @property
+    def lane(self) -> str:
+        """Calls of one lane wait for each other, and for no others."""
+        return "point" if self.point else self.method
+
 
 WORKING = Call("GET", "/v1/working", bool)
 REVOCATIONS = Call("GET", "/v1/revocations", list[Signed])

@@ -4,12 +4,14 @@ A replica that is paused or cut off sends no reset. So a call does not wait for 
 the next as well, and the first final answer wins. Each replica has at most one attempt pending.
 
 But slow is not dead. Before a costly call goes to a second replica, the first is asked whether it is at work.
+A call has requests out only while it has its turn, and no replica is blamed for the time that it waited for one.
 """
 
 import math
 import random
 import ssl
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -25,6 +27,7 @@ T = TypeVar("T")
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 0.4
 ONE_PASS_S = 3.0  # How long a stale status waits for a fresh one.
 BUSY_FOR_S = 2.0  # After this, even a busy replica is doubted: one connection alone may be dead.
+SLOWEST_S, LATELY_S = 3.0, 10.0  # The most that a replica is allowed for having been slow, and for how long.
 BROKEN_FOR_S = 1.0  # How long a replica that failed on a call is spared its repeat.
 PROBE_S = 1.5  # How long a replica has to say that it is at work.
 SHED = 429
@@ -55,19 +58,30 @@ class Failure:
 
 
 class Failover(Generic[T]):
-    """One call. Until `over`: send whatever is `due`, and `record` the attempts that end before `wake_at`."""
+    """One call. Until `over`: send whatever is `due`, and `record` the attempts that end before `wake_at`, or before
+    it calls `wake`. However that ends, `close` it."""
 
-    def __init__(self, client: BaseClient, call: Call[T], now: float, timeout_s: float = 0) -> None:
-        self._servers = servers = client.config.servers
-        preferred = client.preferred if client.preferred in servers else servers[0]
-        first = servers.index(client.lags.choose(preferred, servers, now) if call.point else preferred)
-        self._client, self._call = client, call
+    def __init__(
+        self,
+        client: BaseClient,
+        call: Call[T],
+        now: float,
+        timeout_s: float = 0,
+        wake: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._client, self._call, self._turns, self._wake = client, call, client.turns[call.lane], wake
+        if self._turns.is_full:
+            message = "This client has too many calls waiting. Nothing was sent."
+            raise Unavailable(message, code="overloaded", next_step="Make fewer calls at once.")
         self.deadline = now + (timeout_s or client.timeout_s)
-        self._idle = dict.fromkeys(servers[first:] + servers[:first], now)  # When each may be asked, in order.
+        self._queued = False
+        self._servers: list[str] = []
+        self._idle: dict[str, float] = {}  # When each may be asked, in order.
         self._pending: set[str] = set()
+        self._asked_at: dict[str, float] = {}
         self._doubted: set[str] = set()  # Pending, and asked whether they are at work, with no yes since.
         self._next_at = now
-        self._trust_until = now + BUSY_FOR_S
+        self._trust_until = math.inf
         self._pause_s = FIRST_PAUSE_S
         self._troubles: dict[str, str] = {}
         self._distrusted: dict[str, bool] = {}  # Whether because it has expired.
@@ -78,8 +92,14 @@ class Failover(Generic[T]):
         self._error: RollcallError | None = None
 
     def due(self, now: float) -> tuple[str, Call[Any]] | None:
-        if (servers := self._client.config.servers) is not self._servers:  # An answer has told of new replicas.
-            self._servers, self._idle = servers, {s: now for s in servers if s not in self._pending} | self._idle
+        if not self._pending:
+            self._queued = now >= self._ready_at and not self._turns.take(self, self._wake)
+            if self._queued:
+                return None
+            self._trust_until = now + BUSY_FOR_S
+        if self._client.config.servers is not self._servers:  # At first, and when an answer has told of new replicas.
+            self._servers = self._client.config.servers
+            self._idle = {server: now for server in self._in_order(now) if server not in self._pending} | self._idle
         server = next((server for server, at in self._askable().items() if at <= now), None)
         if server is None or now < self._next_at:
             return None
@@ -87,13 +107,28 @@ class Failover(Generic[T]):
             self._doubted.add(server := trusted.pop())
             self._next_at = now if trusted else now + PROBE_S
             return server, WORKING
-        if (lively_until := self._lively_until()) > now:
-            self._next_at = lively_until
+        if (lively_until := self._lively_until()) > now and not (now >= self._trust_until and self._turns.take_copy()):
+            self._next_at = min(lively_until, self._trust_until) if now < self._trust_until else lively_until
             return None
         del self._idle[server]
         self._pending.add(server)
+        self._asked_at[server] = now
         self._next_at = now + self._call.patience_s * len(self._pending)
         return server, self._call
+
+    def _in_order(self, now: float) -> list[str]:
+        client, servers = self._client, self._servers
+        preferred = client.preferred if client.preferred in servers else servers[0]
+        first = servers.index(client.lags.choose(preferred, servers, now) if self._call.point else preferred)
+        return servers[first:] + servers[:first]
+
+    def rest(self) -> None:
+        """It will send nothing for now, so another call may have its turn, unless requests are still out."""
+        if not self._pending:
+            self._turns.leave(self)
+
+    def close(self) -> None:
+        self._turns.leave(self)
 
     def _askable(self) -> dict[str, float]:
         """A replica that failed on this call is asked again only when no other may yet answer."""
@@ -102,13 +137,23 @@ class Failover(Generic[T]):
         return {server: at for server, at in self._idle.items() if server not in self._broken}
 
     def _lively_until(self) -> float:
-        """A replica that is answering other calls is busy, not hung. Asking another as well would only add load."""
-        heard = (self._client.answered_at.get((server, self._call.method), -math.inf) for server in self._pending)
-        return min(self._trust_until, max(heard, default=-math.inf) + self._call.patience_s)
+        """A replica that is answering other calls is busy, not hung. Asking another as well would only add load.
+        Nor is one hung that has had less time for this call than it has lately needed."""
+        until = -math.inf
+        for server in self._pending:
+            heard_at = self._client.answered_at.get(key := (server, self._call.method), -math.inf)
+            until = max(until, heard_at + self._call.patience_s)
+            if (asked_at := self._asked_at[server]) < heard_at + LATELY_S:
+                until = max(until, asked_at + min(1.5 * self._client.answered_in.get(key, 0), SLOWEST_S))
+        return until
+
+    @property
+    def _ready_at(self) -> float:
+        return max(self._next_at, min(self._askable().values(), default=math.inf if self._pending else -math.inf))
 
     @property
     def wake_at(self) -> float:
-        return min(self.deadline, max(self._next_at, min(self._askable().values(), default=math.inf)))
+        return self.deadline if self._queued else min(self.deadline, self._ready_at)
 
     def over(self, now: float) -> bool:
         all_tried = self._troubles.keys() >= set(self._client.config.servers)
@@ -130,6 +175,8 @@ class Failover(Generic[T]):
             self._declined(server, result, now)
         if self._call.point and not (self.final or self._error):
             self._client.lags.failed(server, now)
+        if self._ready_at > now:
+            self.rest()
 
     def _probed(self, server: str, working: bool, now: float) -> None:
         if server not in self._pending:
@@ -167,6 +214,8 @@ class Failover(Generic[T]):
         if self._call.final(answer):
             self.final, self._client.preferred = True, server
             self._client.answered_at[server, self._call.method] = now
+            self._client.answered_in[server, self._call.method] = now - self._asked_at[server]
+            self._turns.answered()
         else:
             self._troubles[server] = "answered without a quorum, or without an outcome"
             if self._call.one_pass:
@@ -199,7 +248,11 @@ class Failover(Generic[T]):
         in_doubt = call.method != "GET" and (self._maybe_received or bool(self._pending))
         if self._error and not (in_doubt and call.unknown and not isinstance(self._error, BadInput)):
             raise self._error
-        evidence = self._evidence()
+        if not (evidence := self._evidence()):
+            message = "This client's other calls left this one no turn. Nothing was sent."
+            raise Unavailable(
+                message, code="overloaded", next_step="Run `rollcall doctor`, or make fewer calls at once."
+            )
         if not in_doubt:
             raise Unavailable("no replica could answer", evidence=evidence, next_step="Run `rollcall doctor`.")
         message, next_step = "No outcome came, and the store may have the request.", "Send the same request again."
