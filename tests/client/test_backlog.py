@@ -7,6 +7,7 @@ from collections import Counter
 from rollcall.client import Client, turns
 from rollcall.client.failover import Reply
 from tests.client.crowd import READ, SERVERS, YES, Crowd, now, stall
+from tests.client.test_failover import PROVISION
 
 AT_MOST = turns.AT_ONCE["point"] * len(SERVERS)
 
@@ -110,3 +111,19 @@ def test_threads_of_the_blocking_client_take_turns_too(replicas, monkeypatch):
     for thread in threads:
         thread.join()
     assert answers == [True] * 20 and max(seen) <= 2
+
+
+FULL = Reply(429, b'{"code": "queue-full", "message": "Full."}', retry_after="1")
+
+
+def test_a_provision_whose_queue_is_full_asks_seldom_and_gives_up_before_its_caller_would():
+    crowd = Crowd(lambda *_: asyncio.sleep(0.005, FULL))
+    crowd.run(crowd.ask(PROVISION))
+    assert [error.code for error in crowd.errors] == ["queue-full"]
+    assert 5 <= len(crowd.sent) <= 8 and crowd.sent[-1][0] <= 15
+
+
+def test_a_provision_that_one_replica_has_is_not_ended_by_others_that_shed_it():
+    created = Reply(200, b'{"vm": "vm", "outcome": "created"}')
+    crowd = Crowd(lambda server, _: asyncio.sleep(*((19, created) if server == SERVERS[0] else (0.005, FULL))))
+    assert [answer.outcome for *_, answer in crowd.run(crowd.ask(PROVISION)).ended] == ["created"]

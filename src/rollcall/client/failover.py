@@ -19,7 +19,7 @@ import msgspec
 
 from rollcall.client.base import BaseClient
 from rollcall.client.calls import WORKING, Call
-from rollcall.model.errors import BadInput, Forbidden, Refused, RollcallError, Unavailable
+from rollcall.model.errors import BadInput, Forbidden, QueueFull, Refused, RollcallError, Unavailable
 from rollcall.model.views import Problem
 
 T = TypeVar("T")
@@ -30,6 +30,8 @@ BUSY_FOR_S = 2.0  # After this, even a busy replica is doubted: one connection a
 SLOWEST_S, LATELY_S = 3.0, 10.0  # The most that a replica is allowed for having been slow, and for how long.
 BROKEN_FOR_S = 1.0  # How long a replica that failed on a call is spared its repeat.
 PROBE_S = 1.5  # How long a replica has to say that it is at work.
+LONGEST_BACK_OFF_S = 2.0
+LEFT_TO_BE_SERVED = 0.25  # Of its time. A call that was shed does not ask again with less.
 SHED = 429
 _CERTIFICATE_HAS_EXPIRED = 10  # As OpenSSL numbers it.
 _ERRORS: dict[int, type[RollcallError]] = {403: Forbidden, 409: Refused, SHED: Unavailable, 503: Unavailable}
@@ -74,6 +76,8 @@ class Failover(Generic[T]):
             message = "This client has too many calls waiting. Nothing was sent."
             raise Unavailable(message, code="overloaded", next_step="Make fewer calls at once.")
         self.deadline = now + (timeout_s or client.timeout_s)
+        self._ask_by = self.deadline - LEFT_TO_BE_SERVED * (self.deadline - now)
+        self._back_off_s = 0.0
         self._queued = False
         self._servers: list[str] = []
         self._idle: dict[str, float] = {}  # When each may be asked, in order.
@@ -229,12 +233,21 @@ class Failover(Generic[T]):
         if isinstance(error, Unavailable):
             if reply.status == SHED and reply.retry_after.isdecimal():
                 self._idle[server] += int(reply.retry_after)
+                if error.code == QueueFull.code:
+                    self._back_off(error, int(reply.retry_after), now)
             return
         self._broken.add(server)
         self._idle[server] += BROKEN_FOR_S
         # A replica's own failure says nothing of the others: its process may be ending, or its clock may be wrong.
         is_its_own = reply.status >= 500 or (error.code == "expired" and not self._has_expired())
         if not is_its_own or self._broken.issuperset(self._client.config.servers):
+            self._error = error
+
+    def _back_off(self, error: Unavailable, least_s: float, now: float) -> None:
+        """From every replica. It gives up early, or it might be taken just as its caller goes."""
+        self._back_off_s = max(least_s, min(2 * self._back_off_s, LONGEST_BACK_OFF_S))
+        self._next_at = now + self._back_off_s * random.uniform(1, 1.5)
+        if self._next_at > self._ask_by and not (self._pending or self._maybe_received):
             self._error = error
 
     def _evidence(self) -> list[str]:

@@ -45,6 +45,12 @@ class Unavailable(RollcallError):
     retry_after_s = 0.5
 
 
+class QueueFull(Unavailable):
+    """An agent that the request needs has work enough. It had no effect, and any replica would say the same."""
+
+    code = "queue-full"
+
+
 class Revoked(Forbidden):
     code = "revoked"
 

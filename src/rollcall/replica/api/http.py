@@ -9,7 +9,7 @@ from urllib.parse import parse_qsl
 import msgspec
 from aiohttp import web
 
-from rollcall.model.errors import BadInput, Forbidden, Refused, Unavailable
+from rollcall.model.errors import BadInput, Forbidden, QueueFull, Refused, Unavailable
 from rollcall.model.views import Problem
 from rollcall.replica.api.methods import presentable
 
@@ -17,7 +17,8 @@ T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 BODY_TIMEOUT_S = 60
-_STATUS_BY_CODE = {"too-large": 413, "wrong-content-type": 415, "overloaded": 429}
+SHED_CODES = "overloaded", QueueFull.code
+_STATUS_BY_CODE = {"too-large": 413, "wrong-content-type": 415} | dict.fromkeys(SHED_CODES, 429)
 _STATUS_BY_KIND = {BadInput: 400, Forbidden: 403, Refused: 409, Unavailable: 503}
 _encode = msgspec.json.Encoder().encode
 

@@ -107,7 +107,7 @@ class Api:
             self.turn_away(f"{caller.role}/{caller.name}", f"{error.message} (from {request.remote})")
             raise
         except Unavailable as error:
-            if error.code == http.Shed.code:
+            if error.code in http.SHED_CODES:
                 await self._await_turn_to_shed("write" if request.method in ("POST", "PUT") else "read")
             raise
         finally:

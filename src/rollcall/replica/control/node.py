@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Held
 from rollcall.model.requests import Provision
+from rollcall.replica.control.admission import Admission
 from rollcall.replica.decide.planner import Planner
 from rollcall.replica.decide.provision.placement import Placement
 from rollcall.replica.facts import entries
@@ -72,6 +73,7 @@ class Node:
         self._reads: list[_Read] = []
         self._asked, self._answered, self._asked_at = 0, 0, 0.0
         self._writes: dict[str, _Write] = {}
+        self.admission = Admission(self._writes)
         self._swept_at, self._last_part_at = 0.0, -PROPOSE_AGAIN_S
 
     def on_log(self, message: log.Committed | log.IndexIs | log.LogStatus) -> None:
@@ -165,10 +167,6 @@ class Node:
         index = self._reads[0].index if self._reads else None  # The oldest needs the fewest.
         return index is not None and index <= self.world.state.index
 
-    @property
-    def writes_waiting(self) -> int:
-        return len(self._writes)
-
     def advance(self, now: float, wall: float) -> None:
         """Call after each lot of input, and every 20 ms or so."""
         effects, self.world.effects = self.world.effects, Effects()
@@ -184,6 +182,7 @@ class Node:
             return
         if self._reads:
             self._serve_reads(now)
+        self.admission.watch(self.world, now)
         status, last_part = self.status, parts.last_part(self.world.state)
         is_indexed = last_part and self.world.backup.can_finish()  # Asking also starts the last step.
         if status.role == "leader" and status.serving and self.world.state.term == status.term:

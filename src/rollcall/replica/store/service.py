@@ -33,8 +33,6 @@ from rollcall.replica.store.surveys import Surveys
 WRITE_S = 15.0
 ROLL_CALL_S = 5.0
 JUDGE_S = 3.0
-MAX_WRITES = 256  # Waiting at one replica. More would only lengthen the wait, so they are shed.
-MAX_JOBS = 20_000
 MAX_SCOPES_LISTED_HERE = 1000  # About 30 ms.
 TURNED_EVERY_S = 0.2
 COMPARED_AT_ONCE = 2000
@@ -322,8 +320,7 @@ class StoreService:
             job = node.world.state.requests.jobs.get(request.vm)
             return job is not None and request.request in job.ids
 
-        if not taken() and (node.writes_waiting >= MAX_WRITES or len(node.world.state.requests.jobs) >= MAX_JOBS):
-            raise Unavailable("Too many provisions are under way.", code="overloaded")
+        node.admission.admit(node.world, request, time.monotonic())
         finished = await self._write(request.request, node.ask(request, who), serial, taken)
         if outcome := jobs.outcome(node.world.state, request):
             return outcome
