@@ -60,6 +60,8 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [certificates](certificates.md) | Which keys and authorities, and what does a handshake cost? |
 | [api-processes](api-processes.md) | What does serving HTTP outside the store gain and cost? |
 | [client-failover](client-failover.md) | How does a client get past a replica that hangs? **Partly replaced** by [api-processes](api-processes.md) |
+| [retry-storm](retry-storm.md) | Why did a client never catch up after a stall? |
+| [admission](admission.md) | Which provisions does a replica take in a flood? |
 | [request-latency](request-latency.md) | Where does a read or a provision wait, under load and across a leader kill? |
 | [supervisor](supervisor.md) | How are a replica's processes started and cleaned up? |
 | **The operator** | |

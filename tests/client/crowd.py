@@ -1,6 +1,7 @@
 """The real asyncio client on a simulated clock, with replicas that are only a delay.
 
-The client's own work takes time too, since that is what a backlog feeds on. `python -m tests.client.crowd` prints a table.
+The client's own work takes time too, since that is what a backlog feeds on.
+`python -m tests.client.crowd` prints a table.
 """
 
 import asyncio
@@ -47,7 +48,7 @@ class Loop(asyncio.SelectorEventLoop):
 
 @dataclass
 class Crowd:
-    """`serve(server, call)` is a coroutine that gives the reply. The client alone could make `can_do` reads a second."""
+    """`serve(server, call)` gives the reply to await. The client alone could make `can_do` reads a second."""
 
     serve: object
     can_do: float = 1e9
