@@ -15,7 +15,8 @@ than the backup, if its controller gives addresses by its own DHCP or a context 
 unnamed addresses read `unknown`, until it is sealed. The queue has one item and one command for all of them. The list is in the host's row and not in the ports', so that
 the store pays nothing for each port.
 
-A port is filtered only on evidence: Open vSwitch's flows for its MAC, OVN's binding, or a libvirt filter that is given an `IP` and has a rule on it. An allowed pair that is
+A port is filtered only on evidence: Open vSwitch's flows for its MAC, OVN's binding, or a libvirt filter that is given an `IP` and has a rule on it. If filters cannot be read, libvirt's own, such as
+`clean-traffic`, go by their names: doubting those too left a tester's cloud of two filtered routers `blocked`. An allowed pair that is
 a whole range ends that. So a stopped nova VM counts as unfiltered, since its flows are gone, unless the agent saw them. VMs that Rollcall made do not count: the store chose their addresses, and otherwise each
 first provision would close its subnet.
 

@@ -73,6 +73,8 @@ def test_a_filter_of_libvirts_counts_only_if_it_checks_the_source_address():
     }
     filters = Filters(known.get)
     assert [filters.checks_addresses(name) for name in ("clean-traffic", "empty", "missing")] == [True, False, False]
+    assert Filters({}.get).checks_addresses("clean-traffic")
+    assert not Filters({"clean-traffic": known["empty"]}.get).checks_addresses("clean-traffic")
 
 
 @pytest.mark.parametrize(
