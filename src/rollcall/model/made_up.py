@@ -53,6 +53,11 @@ def reported_id(table: str, row: Row, column: str) -> str:
     return attribute(row, _REPORTED + column) or row[ID_COLUMNS[table][column]]
 
 
+def has_true_port(row: Row) -> bool:
+    """If not, another id that a registrar has may be that of the very same card."""
+    return "port" not in made_up_columns(row) or bool(attribute(row, _REPORTED + "port"))
+
+
 def renamed(table: str, row: Row, ids: Mapping[str, str]) -> Row:
     """An agent's row with other ids, by column."""
     cells, pairs = list(row), row[-1].split(ATTRIBUTE_SEPARATOR)

@@ -190,6 +190,8 @@ class Provisions:
             causes.append((Promise.SAFE_GRANT, "that address was reserved"))
         if port := self.rules.unseen_holder(key, view):
             causes.append((Promise.UNIQUE, f"port {port} had that address, unseen by its host"))
+        if subnet.awaits_seal(view, surely=True):
+            causes.append((Promise.SAFE_GRANT, "a guest could have that address unseen, and its subnet was not sealed"))
         if row["ip"] in subnet.gateways:
             causes.append((Promise.UNIQUE, "that address is a gateway's"))
         elif subnet.pools and not subnet.doubtful and not subnet.offers(row["ip"], surely=False):

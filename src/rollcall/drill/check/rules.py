@@ -232,7 +232,7 @@ class Rules:
             slipped = ports or not all(self._surely_saw_end(life, view) for life in seen)
             if subnet.registrar and unbound and not slipped and subnet.surely_has_proof(view):
                 return True
-            return subnet.surely_covered(view)
+            return subnet.surely_covered(view) and bool(had or seen or not subnet.awaits_seal(view, surely=False))
         if table == "hosts":
             return view.surely_reaches(self.fleet.host(key[0]))
         if table == "attachments" and any(life.surely_held(view) for life in self.truth.lives("volumes", key[:1])):

@@ -1,13 +1,14 @@
 """Judges the state of a scope, in the export or in a read."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
 from rollcall.drill.check.files import Mask, Table, among, distinct, key_of
 from rollcall.drill.check.fleet import NEVER, Host, one_of_each_fate
 from rollcall.drill.check.rules import MIGRATION_PAIR, Rules
+from rollcall.drill.check.subnets import Subnet
 from rollcall.drill.check.truth import Resource
 from rollcall.drill.check.verdicts import Finding, Promise, Tally
 from rollcall.drill.check.view import View
@@ -36,6 +37,10 @@ class Scopes:
             return self._racks.get(name, [])
         return [self.fleet.host(name)] if kind == "storage" else self.subnets.everyone
 
+    def _subnets_in(self, scope: str) -> Iterable[Subnet]:
+        kind, _, name = scope.partition(":")
+        return [self.subnets.get(name)] if kind == "subnet" else self.subnets.by_id.values() if kind == "cloud" else ()
+
     def _lacks(self, scope: str, view: View) -> str | None:
         """Says why it surely cannot be complete, whatever it holds."""
         kind, _, name = scope.partition(":")
@@ -47,6 +52,8 @@ class Scopes:
             racks = subnet.believed_racks(view, surely=True)
             if lacking := subnet.lacks(view):
                 return lacking
+        if any(subnet.awaits_seal(view, surely=True) for subnet in self._subnets_in(scope)):
+            return "a guest could use an address unseen, and its subnet is not sealed"
         for host in self._members(scope):
             if view.surely_misses(host, anywhere=not racks) or (host.unsure and kind in ("rack", "cloud")):
                 return f"{host.name}, or a host like it, has not answered"
@@ -54,6 +61,8 @@ class Scopes:
 
     def _surely_answered(self, scope: str, view: View) -> bool:
         kind, _, name = scope.partition(":")
+        if any(subnet.awaits_seal(view, surely=False) for subnet in self._subnets_in(scope)):
+            return False
         if kind == "subnet":
             return self.subnets.get(name).surely_known(view) and self.subnets.get(name).surely_covered(view)
         if kind == "cloud" and any(subnet.doubtful for subnet in self.subnets.by_id.values()):

@@ -68,6 +68,20 @@ class Subnet:
             if self.row.get("added") or all(h.up_during(0, act.done) or h.vouched_during(0, act.done) for h in holders)
         ]
 
+    def awaits_seal(self, view: View, surely: bool) -> bool:
+        """A guest on its network has no address filter, so no roll call shows an address to be free."""
+        hosts = self.subnets.unfiltered.get(self.row["network"], [])
+        hosts = hosts + [host for host in self.subnets.unfiltered.get("*", []) if self.reaches(host) or not surely]
+        if not hosts or self.row.get("added"):
+            return False
+        if surely:
+            heard = view.settled and any(not host.troubled for host in hosts)
+            return heard and not self.declares_registrar and not self.seals(view)
+        done = (View(view.fleet, act.at, act.done) for act in self.seals(view) if act.ok and act.done <= view.sent)
+        advanced = view.fleet.acted("epoch", view.done)  # Seals lapse with their generation.
+        is_sealed = not advanced and any(self._surely_called(then, or_attested=True) for then in done)
+        return not is_sealed and (not self.registrar or self.doubtful)
+
     def lacks(self, view: View, during: bool = False) -> str | None:
         """Says what a roll call of its reach surely lacks. With `during`, one that was made for this request."""
         if self.seals(view):
@@ -101,7 +115,7 @@ class Subnet:
     def may_have_proof(self, view: View) -> bool:
         if self.registrar and not self.doubtful:
             return view.may_reach(self.registrar) or view.may_be_vouched(self.registrar)
-        return self.declares_registrar or not self.lacks(view)
+        return self.declares_registrar or not (self.lacks(view) or self.awaits_seal(view, surely=True))
 
     def surely_has_proof(self, view: View) -> bool:
         return all(each._surely_has_own_proof(view) for each in (self, *self.kin))
@@ -111,7 +125,8 @@ class Subnet:
             # A registrar that only the backup names, and that does not serve the subnet, proves nothing.
             trusted = bool(self.tellers) or self._surely_called(view, or_attested=True)
             return not self.doubtful and trusted and view.surely_reaches(self.registrar)
-        return self.surely_known(view) and self._surely_called(view, or_attested=True)
+        is_called = self.surely_known(view) and self._surely_called(view, or_attested=True)
+        return is_called and not self.awaits_seal(view, surely=False)
 
     @cached_property
     def gateways(self) -> set[str]:
@@ -185,6 +200,15 @@ class Subnets:
 
     def get(self, subnet: str) -> Subnet:
         return self.by_id.get(subnet) or self._undefined.get(subnet) or self._unknown(subnet, "")
+
+    @cached_property
+    def unfiltered(self) -> dict[str, list[Host]]:
+        """By network, one host of each fate among those that say so of it."""
+        found = defaultdict(list)
+        for row in self.truth.files.live["hosts"].rows():
+            for network in row.get("unfiltered", "").split():
+                found[network].append(self.fleet.host(row["host"]))
+        return {network: one_of_each_fate(hosts) for network, hosts in found.items()}
 
     def _unknown(self, subnet: str, network: str) -> Subnet:
         row = {"subnet": subnet, "network": network, "cidr": "", "racks": "", "registrar": ""}

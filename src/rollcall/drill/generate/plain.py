@@ -44,6 +44,8 @@ class PlainLibvirt:
         shown = [row["port"] for row in planted.live["ips"]] + [conflict["keep"] for conflict in planted.conflicts]
         self._is_unfiltered = self._is_old & (np.arange(len(ports)) % 3 > 0)
         self._is_unfiltered &= ~_mask(pc.is_in(self._ports, pa.array(shown)))
+        open_to_any = ports.filter(self._is_unfiltered).group_by("host").aggregate([("network", "distinct")])
+        self._unfiltered = {row["host"]: " ".join(sorted(row["network_distinct"])) for row in open_to_any.to_pylist()}
 
     def _domains(self, vms: pa.Array) -> pa.Array:
         return pc.if_else(pc.is_in(vms, self._old_vms), pc.utf8_replace_slice(vms, 0, 4, "d0d0"), vms)
@@ -69,7 +71,8 @@ class PlainLibvirt:
             return table, shown
         is_plain = _mask(pc.is_in(table["host"], self._hypervisors).combine_chunks())
         if name == "hosts":
-            return _with(table, cannot=_where(is_plain, "unassign")), shown
+            networks = pa.array([self._unfiltered.get(host, "") for host in table["host"].to_pylist()], pa.string())
+            return _with(table, cannot=_where(is_plain, "unassign"), unfiltered=networks), shown
         if name == "ips":
             cards, is_old, is_unfiltered = self._of_ports(table["port"])
             ports = pc.if_else(is_old & ~is_plain, table["port"], cards)  # A registrar has the old controller's ids.

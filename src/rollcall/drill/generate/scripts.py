@@ -20,7 +20,13 @@ def _dark_rack(stage: Stage) -> str:
 
 def _calm_from(stage: Stage) -> float:
     """When the storm should be long over."""
-    return 6 + stage.cloud.size.hypervisors / 1000
+    return 6 + stage.cloud.size.hypervisors / (80 if stage.cloud.plain else 1000)  # Joining ids takes most of that.
+
+
+def _seal(stage: Stage, at: float) -> None:
+    """Where guests have no filter, a subnet with no registrar needs the operator's word."""
+    if stage.cloud.plain:
+        stage.emit(at, operator=["seal", "--all"])
 
 
 def quiet(stage: Stage, planted: Planted, options: Options) -> None:
@@ -37,13 +43,14 @@ def _night(stage: Stage, planted: Planted, options: Options, seconds: float) -> 
     stage.emit(STORM_PEAK_S, fault="zombie", rack=_dark_rack(stage), seconds=2)
     stage.emit(STORM_PEAK_S, fault="zombie", hosts=sorted(stage.random.sample(lit, 2 + len(lit) // 100)), seconds=2)
     stage.emit(max(seconds - 3, SCAN_S), fault="zombie", seconds=2)
+    _seal(stage, _calm_from(stage) - 2)
     clients.stream("provision", clients.provision, options.provisions or 10, 0.05, seconds)
     clients.stream("read", clients.read, options.reads or 50, 0.02, seconds)
     return clients
 
 
 def default(stage: Stage, planted: Planted, options: Options) -> None:
-    _night(stage, planted, options, options.seconds or 12)
+    _night(stage, planted, options, options.seconds or (_calm_from(stage) + 6 if stage.cloud.plain else 12))
 
 
 def _kill_leader(stage: Stage, at: float) -> None:
@@ -67,6 +74,7 @@ def load(stage: Stage, planted: Planted, options: Options) -> None:
     clients = Clients(stage, planted, churn.during_the_scan(stage, SCAN_S))
     start = _calm_from(stage)
     end = start + (options.seconds or 10)
+    _seal(stage, start - 2)
     clients.stream("provision", clients.provision_hot, options.provisions or 100, start, end)
     clients.stream("read", clients.read, options.reads or 2000, start, end)
     if options.kill:
@@ -95,6 +103,7 @@ def recovery(stage: Stage, planted: Planted, options: Options) -> None:
         file = f"plan-{number}.json"
         for arguments in ([*draft, "--out", file], ["approve", file, "--yes", *count], ["apply", file]):
             stage.emit(at := at + 0.4, operator=arguments)
+    _seal(stage, at + 0.5)
     stage.emit(at + 1, operator=["release", "--all"])
     clients.stream("provision", clients.provision, 5, at + 2, at + 4)
     planted.conflicts = [conflict | {"resolved": True} for conflict in planted.conflicts]

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from rollcall.model.made_up import has_true_port
 from rollcall.model.rows import IpRow, SubnetRow
 from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.replica.facts.backup.rows import Backup
@@ -268,7 +269,9 @@ class Spaces:
         if not (rivals and claims):
             return None
         holders = claims + [claim for claim in rivals if claim.role == "claim"]
-        ports = {claim.row.port for claim in holders} | {claim.row.port for claim in rivals if claim.row.port}
+        ports = {claim.row.port for claim in holders}
+        if any(has_true_port(claim.row) for claim in holders):
+            ports.update(claim.row.port for claim in rivals if claim.row.port)
         if len(ports) < 2 or all(claim.row.shared == "true" for claim in holders):
             return None
         return min(claim.row[:2] for claim in holders)

@@ -9,6 +9,7 @@ from rollcall.model.rows import IpRow, SubnetRow
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.moves import flights
 from rollcall.replica.rules.world import World
 
@@ -76,7 +77,8 @@ def _objection(world: World, binding: IpRow, rows: list[Claim[IpRow]]) -> str:
             return f"port {claim.row.port} left {claim.source.host} with {ip}, and is on its way to a host"
     if (port,) in world.troubles_of("ports", (port,)).found["ports"]:
         return f"port {port} is in conflict, or may be on its way to a host"
-    if hosts := _blind_hosts(world, binding):
+    networks = world.spaces.networks(_subnet(world, binding)) if world.state.backup.meets_made_up_ids else ()
+    if hosts := _blind_hosts(world, binding) or unseen.hosts_that_may_use(world, binding, networks):
         return f"{min(hosts)} cannot see whether it has {ip}"
     return ""
 

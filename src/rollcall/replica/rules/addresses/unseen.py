@@ -3,17 +3,25 @@
 No release frees one while the port is there, nor before a roll call has shown that the port is nowhere.
 """
 
+import re
+from collections.abc import Collection
+from weakref import WeakKeyDictionary
+
 import numpy as np
 
-from rollcall.model.rows import IpRow
+from rollcall.model.made_up import attribute, has_true_port
+from rollcall.model.rows import TYPED, IpRow
 from rollcall.model.tables import COLUMNS, Key, Row
 from rollcall.replica.columns.column import Hashes, Numbers, view
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.rows.chains import Flags, distinct, under
-from rollcall.replica.facts.rows.reported import ENDED, FORGOTTEN
+from rollcall.replica.facts.rows.reported import CURRENT, ENDED, FORGOTTEN
 
 STILL = 1 << 62  # In place of the log index at which the port left.
+_OUR_PORT = re.compile(r"\w{8}-\w{4}-8\w{3}-8\w{3}-\w{12}")  # As `proofs.port_id` makes them.
+_cards = WeakKeyDictionary[Facts, tuple[object, set[tuple[str, str]]]]()
 
 
 def hides_addresses(port: Row) -> bool:
@@ -61,3 +69,27 @@ def are_still_kept(facts: Facts, keys: Hashes) -> Flags:
     found = np.zeros(len(keys), np.bool_)
     found[at[each_kept_until(facts, view(listed.parent["ips"])[rows]) == STILL]] = True
     return found
+
+
+def hosts_that_may_use(facts: Facts, binding: IpRow, networks: Collection[str]) -> set[str]:
+    """Nothing else names the binding's port. It may be a card there whose id is made up and that shows no address."""
+    port = (binding.port,)
+    if not facts.state.backup.meets_made_up_ids or _OUR_PORT.fullmatch(binding.port):
+        return set()
+    if not binding.port or facts.claims.find("ports", port) or facts.backup.find("ports", port):
+        return set()
+    found = _strange_cards(facts)
+    return {host for network, host in found if not (network and networks) or network in networks}
+
+
+def _strange_cards(facts: Facts) -> set[tuple[str, str]]:
+    """Their networks and hosts."""
+    claims, state = facts.claims, facts.state
+    basis = state.backup.index, state.backup.is_in, claims.numbering, claims.length("ports"), claims.count("ports")
+    if (known := _cards.get(facts)) is None or known[0] != basis:
+        unlisted = facts.backup.columns.index["ports"].newest(view(claims.columns.keys["ports"])) < 0
+        rows = renaming.marked(claims, "ports", np.flatnonzero(unlisted & (view(claims.status["ports"]) == CURRENT)))
+        ports = map(TYPED["ports"], claims.columns.rows("ports", rows))
+        strange = (port for port in ports if attribute(port, "addresses") == "unknown" and not has_true_port(port))
+        known = _cards[facts] = basis, {(port.network, port.host) for port in strange}
+    return known[1]
