@@ -350,3 +350,11 @@ def test_an_old_reading_of_an_images_watchers_proves_no_attachment_gone():
     desk.report("hv1", removed={"attachments": [desk.world.claims.current("attachments", (VOLUME,))[0].row]})
     desk.settle()
     assert desk.read("attachment", A.vm, VOLUME) == "unknown unconfirmed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/nova-died-before-the-agent.md")
+def test_a_new_agent_finds_the_folder_that_a_dead_nova_left_on_shared_storage(monkeypatch, tmp_path):
+    (tmp_path / A.vm).mkdir()
+    agent = Watching(monkeypatch, tmp_path, True, B)
+    agent.free(1)
+    assert list(agent.folders.without_domain(agent.view))
