@@ -38,7 +38,6 @@ def test_a_second_machine_that_shows_the_firsts_hardware_does_not_prove_its_vms_
     assert desk.read("vm", "web") != "absent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hosts-not-awaited.md")
 def test_a_volume_that_moved_to_a_silent_hypervisor_as_its_first_is_not_absent():
     desk = Desk(rows(hosts=[host_row(host) for host in ("hv", "dark", "st")], volumes=[{"volume": "v", "host": "st"}]))
     desk.join("hv")

@@ -238,8 +238,6 @@ class Rules:
         if table == "attachments" and any(life.surely_held(view) for life in self.truth.lives("volumes", key[:1])):
             parties = self._volume_parties(key[0], view, surely=False) + self._homes(table, allowed)
             return all(map(view.surely_reaches, parties))
-        if table == "volumes":
-            holders = [host for host in holders if host.kind in ("storage", "")]
         return all(map(view.surely_reaches, holders)) and self.places.surely_accounted(frozenset(), view)
 
     def _surely_saw_end(self, life: Life, view: View) -> bool:
@@ -280,6 +278,7 @@ class Rules:
             holders = [host for host in parties if host.kind != "storage"]
         else:
             holders = [self.fleet.host(row["host"]) for row in allowed.backup if not allowed.claims]
+            holders += [host for host in self.subnets.everyone if table == "volumes" and host.kind == "hypervisor"]
         for host in holders:
             if view.surely_misses(host, anywhere=True) or (table in host.unsure and not host.retired):
                 return f"{host.name} could hold it and has not answered"

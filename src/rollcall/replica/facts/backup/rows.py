@@ -93,7 +93,6 @@ class Backup:
         errand, marks = coming.survey()
         errand.wait()
         self.columns, self.telling, self.parts, self._coming = coming.columns, np.flatnonzero(marks), {}, None
-        self._topology.list_volume_hosts(self.columns.values("volumes", COLUMNS["volumes"].index("host"))[0])
 
     def restore(self, columns: Columns, telling: Numbers, parts: dict[int, bytes]) -> None:
         """From a snapshot."""
@@ -118,7 +117,6 @@ class Backup:
         hosts, subnets = [*known.backup_hosts, *known.backup_holders], known.backup_subnets
         self.columns, self.telling, self.parts, self._coming = Columns(), self.telling[:0], {}, None
         known.backup_hosts, known.backup_holders, known.backup_subnets = {}, {}, {}
-        self._topology.list_volume_hosts(())
         for host in hosts:
             self._topology.locate(host)
         for subnet in subnets:

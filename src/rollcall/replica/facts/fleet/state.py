@@ -163,8 +163,6 @@ class Map(msgspec.Struct):
     unsure_vms: dict[str, list[VmRow]] = {}  # By VM: its current rows that say `unsure`.
     displaced: dict[str, list[Displaced]] = {}  # By host.
     stand_ins: dict[int, None] = {}  # Sources that began while another machine of their host was silent.
-    volume_hosts: dict[str, None] = {}  # Those that have ever reported a volume,
-    backup_volume_hosts: dict[str, None] = {}  # and those on which the backup puts one.
     former_gateways: dict[str, set[str]] = {}  # By subnet: all that its ended rows named.
     observed_hosts: dict[str, HostRow] = {}  # Of a roster that was given only to observe.
     # By host of a roster: the switches that had stopped leading to it by then, and have not led to it since.

@@ -214,16 +214,6 @@ class Topology:
             known.backup_subnets[row.subnet] = safer_subnet(known.backup_subnets.get(row.subnet, row), row)
             self.forget_subnet(row.subnet)
 
-    def serves_volumes(self, host: str) -> None:
-        if host not in self.map.volume_hosts:
-            self.map.volume_hosts[host] = None
-            self.reach_changes += 1
-
-    def list_volume_hosts(self, hosts: Iterable[str]) -> None:
-        """All on which the backup puts a volume."""
-        self.map.backup_volume_hosts = dict.fromkeys(sorted(filter(None, hosts)))
-        self.reach_changes += 1
-
     def _use(self, source: Source, vms: int, vcpus: int, ram: int) -> None:
         """VMs have come or, with negative amounts, gone."""
         used = self.map.usage.get(source.id)

@@ -111,12 +111,10 @@ class Claims(Reported):
                 self._registrars.add(source.id)
                 self._register(row.subnet)
         binds = self._binds(source, facts.tallies) if source.id in self._registrars and not as_claims else None
-        report, self.changed, volumes = self.notes.reports.add(origin), True, self.length("volumes")
+        report, self.changed = self.notes.reports.add(origin), True
         while (noted := revealer.reveal(lot, parcel.number, source.id, report, status, binds)) == UNLABELLED:
             self._numbers(facts.tallies)
         self.claimed += revealer.claims()
-        if self.length("volumes") > volumes:
-            self._topology.serves_volumes(source.host)
         if noted:
             self._take_notes(revealer.notes(noted))
         if facts.migrating:

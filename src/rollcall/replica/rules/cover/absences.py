@@ -22,7 +22,7 @@ HOLDERS = {
     "vms": ("hypervisor",),
     "ports": ("hypervisor", "switch"),
     "ips": KINDS,
-    "volumes": ("storage",),
+    "volumes": KINDS,  # Any host may have storage of its own.
     "attachments": ("hypervisor",),
 }
 _NO_RELEASE = Release(0, NO_PROOF, 0)

@@ -326,17 +326,9 @@ class Cover:
         found, (switches, parts) = self._group(Cover._of_kinds, "", *kinds), self._group(Cover._of_kinds, "switch")
         if "switch" not in kinds and not self._state.operator.roster:  # The list of hosts rests on their cables.
             found = _together(found, _Group(Windows(attested=switches.attested, baseline=switches.baseline), parts))
-        if table == "volumes" and (others := self._serving_volumes(("", *kinds))):
-            found = _together(found, _of(self._roll.part(others)))
         doubters = sorted({*self._topology.unsure, *self._topology.unsure_guests.by_owner})
         unsure = [host for host in doubters if self._is_unsure(host, table)]
         return self._finished(found, unsure + self._fleet_gaps())
-
-    def _serving_volumes(self, besides: tuple[str, ...]) -> list[str]:
-        """Hosts of other kinds that have storage of their own. Where one of a kind has, any may."""
-        known, topology = self._state.map, self._topology
-        kinds = {host.kind for host in topology.records(known.volume_hosts | known.backup_volume_hosts)} - set(besides)
-        return [name for name, host in topology.hosts.items() if host.kind in kinds] if kinds else []
 
     def reach(self, subnet: Subnet | None) -> Windows:
         """Whoever could hold one of the subnet's addresses. Subnets of one reach and registrar share the answer."""
