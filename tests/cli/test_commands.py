@@ -240,3 +240,17 @@ def test_start_up_imports_nothing_heavy(modules, heavy):
     program = f"import sys, {modules}; print(*sys.modules)"
     loaded = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=True).stdout
     assert not set(heavy.split()) & set(loaded.split())
+
+
+def test_releasing_every_volume_names_each_once_in_decisions_that_fit(replicas, cli):
+    async def listing(wanted):
+        first = 0 if wanted.cursor == "start" else 400
+        kept = [views.Reading(kind="attachment", id="vm", within=f"v{n:03}", state=wanted.state) for n in range(700)]
+        return views.Listing(
+            total=700, readings=kept[first : first + 401], index=1, next="" if first else f"0.{'a' * 16}.400"
+        )
+
+    replicas.script(listing=listing)
+    assert cli("volume release").code == cli("volume release a --all").code == 2
+    assert cli("volume release --all").code == 0
+    assert [len(decision.what.volumes) for decision, _ in replicas.got("decide")] == [500, 200]

@@ -34,9 +34,11 @@ def stored(data):
 
 
 def as_the_release_showed(answers, world):
-    """It showed no kind or rack for a retired host."""
+    """It showed no kind or rack for a retired host, and kept no volume for a VM that nobody saw deleted."""
     for host in answers["hosts"]:
         host[1:3] = ["", ""] if host[0] in world.state.map.retired else host[1:3]
+    for name, shown in answers["states"].items():
+        shown[:] = ["absent", ""] if name.startswith("attachment ") and shown[0] == "reserved" else shown
     return answers
 
 

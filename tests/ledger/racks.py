@@ -11,6 +11,7 @@ from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
 LIVE, MOVING, GONE = ["live"] * 4, ["unknown moving"] * 4, ["absent", "absent", "absent", "reserved"]
+PUT_AWAY = ["absent", "absent", "reserved", "reserved"]  # A VM of the backup that nobody saw deleted keeps its volume.
 
 
 def on(host, power="running"):

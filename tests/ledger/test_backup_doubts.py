@@ -49,7 +49,7 @@ SHARED = VOLUME | {"multiattach": "true"}
         ({"protocol": "rbd"}, False, False),
         ({"protocol": "rbd", "shareable": "true"}, False, True),
         ({"protocol": "rbd", "shareable": "true", "features": "backing-store"}, False, False),
-        ({}, True, True),
+        ({}, True, False),
         ({}, False, False),
     ],
 )
@@ -78,15 +78,15 @@ def test_but_not_if_another_shares_it():
     assert is_given(desk, volume="data", host="a")
 
 
-def test_one_that_nobody_has_is_given_to_many_at_once_and_later():
+def test_on_the_operators_word_one_that_nobody_has_is_given_to_many_at_once_and_later():
     desk = with_volume(SHARED, exports="open-only")
+    desk.decide(requests.VolumeKind(kind="multi", volumes=["data"]))
     asked = [desk.ask(host, volume="data", host=host) for host in "ab"]
     desk.run(3)
     assert [jobs.outcome(desk.world.state, each).outcome for each in asked] == ["created"] * 2
     assert is_given(desk, volume="data")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/multiattach-from-the-backup.md")
 def test_one_whose_type_has_changed_and_that_nobody_has_is_given_out_once():
     """Its reports are those of the test above."""
     desk = with_volume(SHARED, exports="open-only")

@@ -36,16 +36,19 @@ def hostless(vm_host):
 @pytest.mark.parametrize(("host", "outcome"), [("dark", "refused"), ("", "refused"), ("a", "created")])
 def test_an_attachment_is_where_its_vm_is(host, outcome):
     desk = dark_rack(hostless(host))
+    desk.decide(requests.ReleaseVolumes(volumes=["d"]))
     desk.restart()
     assert desk.provision("new", volume="d").outcome == outcome
 
 
 def test_an_attachment_with_no_place_waits_only_until_every_hypervisor_has_answered():
     desk = dark_rack(rows(attachments=[{"volume": "d", "vm": "pending"}]))
+    assert desk.decide(requests.ReleaseVolumes(volumes=["d"])).code == "not-reserved"
     assert desk.provision("early", volume="d").outcome == "refused"
     desk.join("dark", rack="r2")
     desk.settle()
     desk.cut("dark")
+    desk.decide(requests.ReleaseVolumes(volumes=["d"]))
     assert desk.provision("new", volume="d").outcome == "created"
 
 

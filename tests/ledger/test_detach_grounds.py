@@ -17,7 +17,8 @@ GOAL = resolving(requests.Ref(kind="volume", id="d"), "v")
 CLASS = requests.Goal(goal="conflicts", like="double-attachments", keep="backup")
 DETACH = [("b", "detach")]
 UNSEEN = rows(volumes=[{"volume": "d", "host": "st", "size_gb": "1", "unseen": "multiattach"}])  # As with RBD and tgt.
-DISK = {"device": "vdb", "bus": "virtio", "protocol": "rbd"}  # As libvirt describes one that is not shareable.
+BY_HAND = {"device": "vdb", "bus": "virtio", "protocol": "rbd"}  # A libvirt disk with no <shareable/>.
+DISK = BY_HAND | {"shareable": "false"}  # Such a disk of nova's.
 SHAREABLE = DISK | {"shareable": "true"}
 BASE = {"device": "vda", "protocol": "rbd", "shareable": "true", "features": "backing-store"}
 
@@ -114,7 +115,8 @@ def test_the_step_lapses_if_the_node_has_gone_silent():
         ({"protocol": "rbd"}, {"protocol": "rbd"}),
         (SHAREABLE, {}),
         (SHAREABLE, DISK),
-        (DISK | {"readonly": "true"}, {}),
+        (BY_HAND | {"readonly": "true"}, {}),
+        (BY_HAND, BY_HAND),
         (BASE, {}),
     ],
 )
@@ -164,7 +166,9 @@ def test_the_queue_names_a_detach_that_ends_the_conflict(at, host):
 
 def test_the_queue_names_no_detach_that_would_be_refused():
     assert conflict(shared({"cannot": "detach"}, {})).commands[1:] == [
-        "rollcall plan detach w --volume d --out plan.json"
+        "rollcall plan detach w --volume d --out plan.json",
+        "rollcall volume kind single d",
+        "rollcall volume kind multi d",
     ]
     (desk := shared({}, {})).cut("a")
     assert not conflict(desk).commands[1:]
@@ -180,13 +184,27 @@ def test_the_step_lapses_if_its_kind_has_come_into_doubt():
     assert sent(desk) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/detach-beside-a-dark-node.md")
-def test_no_detach_is_offered_if_disks_that_were_defined_by_hand_lack_the_mark():
-    """The volume has become multi-attach since the backup. The reports are those of a true double attachment."""
-    assert not [line for line in conflict(shared(DISK, DISK)).commands if "resolve" in line]
+def test_the_operators_word_lets_a_plan_be_drafted_and_a_contrary_one_ends_it():
+    desk = shared(BY_HAND, BY_HAND)
+    desk.decide(requests.VolumeKind(kind="single", volumes=["d"]))
+    file = approved(desk, GOAL)
+    desk.decide(requests.VolumeKind(kind="multi", volumes=["d"]))
+    start(desk, file)
+    answer(desk)
+    assert sent(desk) == [] and not [item for item in queue(desk.world) if item.cause == "conflict"]
 
 
 def test_no_detach_is_offered_if_a_script_leaves_out_the_kind_of_a_volume_that_has_become_multiattach(tmp_path):
     command = ["echo", '{"volumes": [{"volume": "d", "size_gb": 1}], "exports": []}']
     served = {"volumes": Script("st", Exec(command=command, timeout_s=60), tmp_path).read().tables["volumes"]}
     assert not [line for line in conflict(shared({}, {}, served)).commands if "resolve" in line]
+
+
+def test_a_plan_goes_on_without_the_disk_that_showed_the_kind():
+    desk = shared(DISK, {})
+    file = approved(desk, GOAL)
+    before, after = ({"attachments": holder("v", "a", about)["attachments"]} for about in (DISK, {}))
+    desk.report("a", after, before)
+    start(desk, file)
+    answer(desk)
+    assert sent(desk) == DETACH

@@ -5,7 +5,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.machine import Scan
 from tests.ledger.desk import merged, rows
-from tests.ledger.racks import GONE, LIVE, MOVING, SUBNET, Racks, on
+from tests.ledger.racks import GONE, LIVE, MOVING, PUT_AWAY, SUBNET, Racks, on
 from tests.ledger.test_cables import WHOLE, awaiting, fleet
 from tests.ledger.test_model import everything
 from tests.ledger.test_traces import TRACES, UNKNOWN
@@ -61,7 +61,7 @@ def test_a_witness_that_cannot_see_everything_may_hide_a_trace(witness, table, b
     restate(racks.desk, witness, unsure=table)
     assert readings(racks.play(story))[:3] == UNKNOWN[:3]
     restate(racks.desk, witness)
-    assert readings(racks.play("call")) == GONE
+    assert readings(racks.play("call")) == (PUT_AWAY if backup else GONE)
 
 
 def test_a_host_that_a_list_left_out_stays_lost_when_the_switch_falls_silent():

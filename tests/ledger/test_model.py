@@ -141,6 +141,10 @@ def test_verdicts_match_a_naive_model(seed):
             )  # These reports tell of no passages.
             assert any(claim.ending and not claim.ending.why for claim in history) or listed - holders or stopped_unseen
             desk.decide(requests.Abandon(vm=name))
+    for (table, key), (state, _) in (found := everything(desk.world)[0]).items():
+        if (table, state) == ("attachments", "reserved"):
+            assert desk.world.backup.find("vms", key[1:]) and found["vms", key[1:]][0] == "absent"
+            desk.decide(requests.ReleaseVolumes(volumes=[key[0]]))
     expected, found = naive_states(machines), everything(desk.world)[0]
     assert {name: found[name][0] for name in expected} == expected
     for (table, key), (state, _) in found.items():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from rollcall.model import requests
 from rollcall.model.protocol import agent
 from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.decide.provision import jobs
@@ -99,6 +100,7 @@ def test_the_export_of_a_shared_volume_quotes_its_row():
     backup = rows(volumes=[listed | {"multiattach": "true"}], attachments=[{"volume": "d", "vm": "v", "host": "a"}])
     desk = cloud(backup, a=vm("v", "a", volume="d"), st=EXPORT)
     desk.report("st", rows(volumes=[listed | {"unseen": "multiattach"}]), rows(volumes=[listed]))
+    desk.decide(requests.VolumeKind(kind="multi", volumes=["d"]))
     desk.ask("web", volume="d", host="b")
     desk.run(0.5, obey=False)
     (job,) = desk.world.state.requests.jobs.values()

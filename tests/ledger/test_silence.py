@@ -4,6 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
+from rollcall.model.views import Decided, Problem
 from rollcall.replica.decide import proving
 from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff, explain, losses, plans, queue, readings
@@ -155,7 +156,8 @@ def test_an_attachment_that_the_backup_puts_on_a_silent_host_keeps_its_volume():
     volumes = rows(volumes=[{"volume": name, "host": "st"} for name in ("d", "e")])
     desk = cloud(merged(listed("v", "far", volume="d"), listed("w", "a", volume="e"), volumes), st=volumes)
     everything(desk.world)
-    assert (desk.read("attachment", "v", "d"), desk.read("attachment", "w", "e")) == (UNKNOWN, "absent")
+    assert (desk.read("attachment", "v", "d"), desk.read("attachment", "w", "e")) == (UNKNOWN, "reserved")
+    assert [type(desk.decide(requests.ReleaseVolumes(volumes=[name]))) for name in "de"] == [Problem, Decided]
     assert desk.provision("one", volume="d").problem.code == "volume-taken"
     assert desk.provision("two", volume="e").outcome == "created"
 

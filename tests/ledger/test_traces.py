@@ -6,7 +6,7 @@ from rollcall.model import requests
 from rollcall.replica.queries import plans, queue
 from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import merged, rows
-from tests.ledger.racks import GONE, LIVE, SUBNET, Racks, on
+from tests.ledger.racks import GONE, LIVE, PUT_AWAY, SUBNET, Racks, on
 from tests.ledger.test_model import everything
 
 TRACES = {
@@ -73,7 +73,7 @@ def test_a_plan_that_removes_the_trace_ends_the_doubt(left, witness):
     (step,) = plans.leftovers(racks.desk.world, requests.Goal(goal="leftovers")).steps
     assert step.host == witness and "trace of VM v" in step.summary
     racks.change(witness, removed=step.rows)
-    assert racks.play("call").readings() == GONE
+    assert racks.play("call").readings() == (PUT_AWAY if left is before_the_order else GONE)
     assert Scopes(racks.desk.world).get("cloud").state == "complete"
 
 

@@ -22,7 +22,10 @@ SOURCES = {
 
 
 def owned(backup, reported):
-    return cloud(backup, st=rows(volumes=[VOLUME | reported]))
+    desk = cloud(backup, st=rows(volumes=[VOLUME | reported]))
+    if "attachments" in backup:
+        desk.decide(requests.ReleaseVolumes(volumes=["data"]))
+    return desk
 
 
 @pytest.mark.parametrize("source", SOURCES)

@@ -63,7 +63,8 @@ COMMANDS = {
             "abandon",
             "match",
         )
-    },
+    }
+    | {"volume": "volumes.app"},
     "Change what is live": {
         "resolve": "plans.resolve",
         "plan": "plans.app",

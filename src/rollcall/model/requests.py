@@ -18,6 +18,7 @@ KnownOrEmpty = Annotated[str, Meta(max_length=MAX_FIELD_BYTES, pattern=r"^[^\x00
 After = Annotated[int, Meta(ge=0, lt=2**62)]
 Amount = Annotated[int, Meta(ge=1, lt=10**12)]
 Kind = Literal["vm", "port", "ip", "volume", "attachment", "host", "subnet", "scope"]
+MAX_VOLUMES = 500  # In one decision, which the ledger goes through in one step.
 BEING_READ = "being-read-"  # Begins the passing name of a backup whose id a later order will give.
 MAX_PARTS = 100_000
 # The classes of conflicts, and migrations that do not end.
@@ -171,6 +172,19 @@ class Match(Act, frozen=True, kw_only=True):
     new: bool = False  # It is none of the backup's.
 
 
+class VolumeKind(Act, frozen=True, kw_only=True):
+    """Whether these volumes may have several VMs. It counts where their node cannot tell."""
+
+    kind: Literal["single", "multi"]
+    volumes: Annotated[list[Known], Meta(min_length=1, max_length=MAX_VOLUMES)]
+
+
+class ReleaseVolumes(Act, frozen=True, kw_only=True):
+    """The VMs for which these volumes are reserved are not coming back."""
+
+    volumes: Annotated[list[Known], Meta(min_length=1, max_length=MAX_VOLUMES)]
+
+
 class RollCall(Act, frozen=True, kw_only=True):
     """Every agent rescans now. It is over when `Status.answered` reaches `Decided.index`."""
 
@@ -194,6 +208,8 @@ class Decision(Request, frozen=True, kw_only=True):
         | Revoke
         | Abandon
         | Match
+        | VolumeKind
+        | ReleaseVolumes
         | RollCall
         | Apply
     )

@@ -56,6 +56,7 @@ def _check_queue(fleet: Fleet, end: View, tally: Tally) -> None:
     # A silent host that the store cannot place in its rack is a cause of its own.
     most = math.floor((causes + len(end.unplaced(surely=False))) * 1.1) + len(planted["leftover_kinds"])
     most += "unfiltered" in fleet.files.reported["hosts"]  # One item offers every seal.
+    most += bool(fleet.files.export["attachments"].holds("state", "reserved").any())  # One item covers them all.
     tally.require(Promise.QUEUE, causes <= items <= most, f"The queue has {items} items, not from {causes} to {most}")
 
 

@@ -219,6 +219,9 @@ class Provisions:
             return [(Promise.SAFE_GRANT, "the volume was unknown")]
         if any(life.row["multiattach"] == "true" for life in serving):
             return []
+        for listed in self.files.backup["attachments"].find((volume,), ("volume",)):
+            if self.rules.surely_kept((volume, listed["vm"]), view):
+                return [(Promise.SAFE_GRANT, f"the volume was reserved for VM {listed['vm']}")]
         others = [life for life in self.truth.attachments(volume) if life.row["vm"] != row["vm"]]
         others = [life for life in others if life.provisioned or life.surely_held(view) or not life.host.troubled]
         others += [life for life in self.truth.lives("exports", (volume,)) if life.row["client"] != host.name]
@@ -302,7 +305,8 @@ class Provisions:
         allowed = self.rules.allowed("volumes", (volume,), view)
         if allowed.reasons or not allowed.sure or self._may_be_anothers(volume, request["provision"]):
             return False
-        if allowed.sure[0].row["multiattach"] == "true":
+        served = allowed.sure[0].row
+        if served["multiattach"] == "true" and "multiattach" not in served.get("unseen", "").split():
             return True
         users = self.truth.attachments(volume) + self.truth.lives("exports", (volume,))
         in_use = any(life.born <= view.done and (life.gone >= view.horizon or life.may_be_held(view)) for life in users)
@@ -315,6 +319,7 @@ class Provisions:
         doubted = doubted or any(
             self.rules.allowed("attachments", (volume, row["vm"]), view).reasons for row in earlier
         )
+        doubted = doubted or any(self.rules.may_be_kept((volume, row["vm"]), view) for row in in_backup + earlier)
         return not (in_use or doubted or any(_overlap(request, other) for other in self._asking["volume", volume]))
 
     def _surely_room(self, request: Record, subnet: Subnet, view: View) -> bool:

@@ -86,7 +86,7 @@ class Rules:
             if reason not in allowed.reasons:
                 return Promise.DECIDED, f"the reason can only be {' or '.join(sorted(allowed.reasons))}"
             return None
-        if state == "absent" or (state == "reserved" and table == "ips"):
+        if state == "absent" or (state == "reserved" and table in ("ips", "attachments")):
             return self._judge_unheld(table, key, allowed, view, state)
         return Promise.OUTPUT, "that is not a state"
 
@@ -297,6 +297,30 @@ class Rules:
             hosts += [host for host in self._homes(table, allowed)[:1] if not host.up_during(0, view.done)]
         return next((host for host in hosts if view.is_off(host)), None)
 
+    def may_be_kept(self, attachment: Key, view: View) -> bool:
+        """Its VM is the backup's, and the store may have seen neither that on a host nor its deletion."""
+        backup, vm = self.truth.files.backup, self.allowed("vms", attachment[1:], view)
+        last = max((life for life in vm.claims if life.born <= view.done), key=lambda life: life.died, default=None)
+        deleted = last and last.why == "deleted" and self._surely_saw_end(last, view)
+        return bool(vm.backup or backup["attachments"].find(attachment)) and not (vm.sure or deleted)
+
+    def surely_kept(self, attachment: Key, view: View) -> bool:
+        """No machine has ever had the backup's VM or used its volume, and no operator has given that up."""
+        allowed, (volume, vm) = self.allowed("attachments", attachment, view), attachment
+        if not allowed.backup or self.truth.lives("vms", (vm,)) or self.truth.attachments(volume):
+            return False
+        given_up = any(act.args[:2] == ["volume", "release"] and act.at <= view.done for act in self.fleet.acts)
+        given_up = given_up or self.fleet.acted("abandon", view.done)
+        written_off = any(host.retired for host in self._homes("attachments", allowed))
+        return bool(self.allowed("volumes", (volume,), view).sure) and not (given_up or written_off)
+
+    def _judge_kept(self, attachment: Key, view: View, state: str) -> Finding | None:
+        if state == "absent" and self.surely_kept(attachment, view):
+            return Promise.TRUE, "nobody saw its VM deleted, so it is reserved until an operator releases it"
+        if state == "reserved" and not self.may_be_kept(attachment, view):
+            return Promise.TRUE, "its VM runs, was seen deleted, or is not the backup's"
+        return None
+
     def _judge_live(self, allowed: Allowed, view: View, holder: Row) -> Finding | None:
         def matching(lives: list[Life]) -> list[Life]:
             return [life for life in lives if holder.items() <= life.row.items()]
@@ -332,6 +356,8 @@ class Rules:
         pending = self.is_pending(table, key, view)
         if (lacking := self._lacking_proof(table, key, allowed, view)) and not (pending and state == "reserved"):
             return Promise.PROOF, lacking
+        if table == "attachments" and not pending:
+            return self._judge_kept(key, view, state)
         if table != "ips" or pending:
             return None
         everything = allowed.claims + allowed.bindings

@@ -62,6 +62,9 @@ class Operator(msgspec.Struct):
     abandoned: dict[str, int] = {}  # VMs that are not going to arrive,
     abandoned_ports: dict[str, int] = {}  # and ports that migrate with no VM.
 
+    released_attachments: dict[tuple[str, str], int] = {}  # By volume and VM.
+    volume_kinds: dict[str, Literal["single", "multi"]] = {}  # Of volumes whose node cannot tell.
+
     decided: dict[str, tuple[Decided | None, Problem | None]] = {}  # Each decision's outcome, by its id.
     decided_terms: dict[str, bytes] = {}  # A digest of its terms.
     spoken: dict[str, int] = {}  # By subject: the last decision on it, oldest first. See `lateness`.

@@ -41,6 +41,8 @@ def _suspects(world: World, found: census.Survey) -> census.Census:
     if table == "ips":  # Of some reserved addresses only the history is left, which must not pass for a holder.
         reserved = np.flatnonzero((label == census.RESERVED) & (claim >= 0))
         claim[reserved[view(world.claims.status[table])[claim[reserved]] != CURRENT]] = -1
+    if table == "attachments":
+        label[label == census.RESERVED] = census.ABSENT
     same = world.claims.columns.same(table, _compared(table), slice(None), world.backup.columns, found.backup)
     rows = np.flatnonzero(pairs.apply(_is_suspect, found.label, same.view(np.uint8)).view(np.bool_))
     return found.census(rows, _is_suspect(label, census.at_rows(same, claim)))

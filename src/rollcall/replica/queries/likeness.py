@@ -30,7 +30,7 @@ from rollcall.replica.rules.conflicts.troubles import hiding_sharing
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows
 from rollcall.replica.rules.moves import suspects, traced, traces
-from rollcall.replica.rules.verdicts import unsure, verdicts, whereabouts
+from rollcall.replica.rules.verdicts import put_away, unsure, verdicts, whereabouts
 from rollcall.replica.rules.world import World
 
 UNREACHABLE, CLONED = 1, 2  # All that `judge` reads of the source of a claim that stands alone.
@@ -50,6 +50,7 @@ class Grounds:
             answered[source.id] = source.round
         self.standing, self.answered = np.frombuffer(standing, np.uint8), np.array(answered, np.int64)  # By source.
         moments = {0, state.index, state.backup.index, *state.operator.released.values()}
+        moments.update(state.operator.released_attachments.values())
         moments.update(source.round for source in state.fleet.sources.values())
         moments.update(window.round for source in state.fleet.sources.values() for window in source.windows)
         for proof in (*state.evidence.proofs.values(), *state.evidence.subnet_proofs.values()):
@@ -194,6 +195,8 @@ class Likeness:
         listed, (at, rows) = self._world.backup.columns, layer
         if fates := self._fates if self._table == "ips" else self._unheard:
             self._whereabouts(self._table, layer, fates)
+        if self._table == "attachments" and self._written_off:
+            self._whereabouts(self._table, layer, self._written_off)
         if self._table != "ips":
             return
         ports = listed.hashes("ips", 2, rows)
@@ -239,6 +242,8 @@ class Likeness:
             lasting = world.spaces.gateway_keys(), unplaced.unplaced_keys(world)
             spared = {(subnet, ip): 1 for subnet, ips in world.state.operator.spared.items() for ip in ips}
             noted += [world.state.operator.released, spared, *(dict.fromkeys(each, 1) for each in lasting)]
+        if table == "attachments":
+            noted.append(world.state.operator.released_attachments)
         for values in filter(None, noted):
             self._traits.add(at, _looked_up(keys, values))
 
@@ -255,9 +260,28 @@ class Likeness:
             self._of_volumes(at, volumes, "volumes", {1: self._node, 5: lambda packed: _attribute(packed, "exports")})
             self._of_volumes(at, volumes, "exports", {2: self._client})
             self._former_clients(at, volumes)
+            self._put_away(at, volumes, side.hashes(table, 1, rows))
         elif table == "volumes":
             stored = {3: lambda packed: bool(_attribute(packed, "backend_id"))}
             self._of_volumes(at, self._keys[at], "attachments", stored)
+
+    def _put_away(self, at: Numbers, volumes: Hashes, vms: Hashes) -> None:
+        """Few VMs of the backup vanish while their host is watched, or are abandoned. Those are judged one by one."""
+        world, columns = self._world, self._world.claims.columns
+        rows = [number for number, end in world.claims.notes.endings["vms"].items() if traces.is_in_doubt(end)]
+        left = view(columns.keys["vms"])[np.array(rows, np.int64)]
+        left = left[(world.backup.columns.index["vms"].newest(left) >= 0) & ~within(left, self._running(left))]
+        alone = at[within(vms, np.append(left, suspects.hashed([*world.state.operator.abandoned])))]
+        self._traits.add(alone, self._keys[alone])
+        seen, crowded = layers(columns.index["vms"], vms, view(world.claims.status["vms"]))
+        self._traits.add(at[crowded], vms[crowded])
+        self._traits.add(at[seen[0].at] if seen else at[:0])
+        self._traits.add(at, within(volumes, suspects.attached(world, volumes)))
+
+    def _running(self, vms: Hashes) -> Hashes:
+        """Those whose newest row is current."""
+        claims = self._world.claims
+        return np.asarray(vms[view(claims.status["vms"])[claims.columns.index["vms"].newest(vms)] == CURRENT])
 
     def _of_volumes(self, at: Numbers, volumes: Hashes, table: str, told: dict[int, Callable[[str], Any]]) -> None:
         claims, status = self._world.claims, view(self._world.claims.status[table])
@@ -312,6 +336,10 @@ class Likeness:
         """The hosts that have never answered, by what they have shown."""
         hosts = self._grounds.unheard
         return dict(zip(zip(hosts), (1 + _numbered(map(self._node, hosts))).tolist(), strict=True))
+
+    @cached_property
+    def _written_off(self) -> dict[Key, int]:
+        return {(host,): 1 for host in self._world.state.map.retired if put_away.is_written_off(self._world, host)}
 
     @cached_property
     def _fates(self) -> dict[Key, int]:

@@ -141,7 +141,21 @@ def _own_columns(world: World, part: census.Census, extras: _Extras) -> pa.Array
         found = pc.index_in(shown, stored)
         renamed = pc.and_(found.is_valid(), np.arange(len(shown)) % width == 0)
         shown = pc.replace_with_mask(shown, renamed, own.take(found.filter(renamed)))
+    if table == "volumes" and world.state.operator.volume_kinds:
+        shown = _with_declared_kinds(world, shown)
     return cells.fields(shown, width)
+
+
+def _with_declared_kinds(world: World, shown: pa.Array) -> pa.Array:
+    """`shown` has the cells of volumes, row by row. `multiattach` is each one's last."""
+    width = len(COLUMNS["volumes"])
+    declared = ((volume, readings.declared_multiattach(world, volume)) for volume in world.state.operator.volume_kinds)
+    pairs = [(f"{volume}\0", f"{flag}\0") for volume, flag in declared if flag]
+    volumes, flags = (pa.array([pair[side] for pair in pairs], shown.type) for side in (0, 1))
+    found = pc.index_in(shown.take(np.arange(0, len(shown), width)), volumes)
+    wanted = np.zeros(len(shown), np.bool_)
+    wanted[width - 1 :: width] = found.is_valid().to_numpy(zero_copy_only=False)
+    return pc.replace_with_mask(shown, wanted, flags.take(found.drop_null()))
 
 
 def _only_named(world: World, found: census.Census) -> list[dict[str, str]]:

@@ -337,7 +337,10 @@ def _add_attachments(reading: Reading, domain: Domain) -> None:
         image = disk.stored_as if disk.stored_as != volume else ""
         about = {"device": disk.device, "bus": disk.bus, "protocol": disk.protocol, "source": disk.source}
         about |= {"boot": flag(boots_from_volume and disk is first), "backend_id": image}
-        reading.add("attachments", {"volume": volume, "vm": domain.vm} | about | disk.access)
+        about |= disk.access
+        if domain.manager == "nova" and not (about.get("shareable") or about.get("readonly")):
+            about["shareable"] = "false"  # nova marks every disk of a multi-attach volume. A person may forget to.
+        reading.add("attachments", {"volume": volume, "vm": domain.vm} | about)
         if image:  # Storage knows it by this id alone, and would take it for a volume that nobody has.
             reading.add("attachments", {"volume": image, "vm": domain.vm, "alias_of": volume})
 

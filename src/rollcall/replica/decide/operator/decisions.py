@@ -5,7 +5,7 @@ from collections.abc import Callable
 from rollcall.model import requests
 from rollcall.model.errors import RollcallError
 from rollcall.model.views import AuditRecord, Decided, Problem
-from rollcall.replica.decide.operator import lateness
+from rollcall.replica.decide.operator import lateness, volumes
 from rollcall.replica.decide.operator.abandon import abandon
 from rollcall.replica.decide.operator.approvals import apply_plan
 from rollcall.replica.decide.operator.common import Result
@@ -89,6 +89,10 @@ def act(world: World, decision: requests.Decision) -> Result | Chore:
             return abandon(world, what.vm)
         case requests.Match():
             return match(world, what)
+        case requests.VolumeKind():
+            return volumes.set_kind(world, what)
+        case requests.ReleaseVolumes():
+            return volumes.release(world, what)
         case requests.Apply():
             return apply_plan(world, what)
         case _:

@@ -65,6 +65,8 @@ def _subjects(world: World, decision: requests.Decision) -> tuple[list[str], lis
     subjects, rivals = [terms.digest(decision).hex()], [EPOCH]
     if isinstance(what, requests.OnHosts):
         subjects += [*(f"host {host}" for host in hosts.meant(world, what)), *(f"rack {rack}" for rack in what.racks)]
+    if isinstance(what, requests.VolumeKind):
+        subjects += [f"volume {volume}" for volume in what.volumes]
     if isinstance(what, requests.Roster):
         subjects, rivals = [_ROSTER], [*rivals, _RETIREMENT]
     if isinstance(what, requests.Retire):

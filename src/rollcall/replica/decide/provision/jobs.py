@@ -114,7 +114,6 @@ def _needs_the_planner(world: World, job: Job, host: str) -> bool:
         not subnet
         or not (world.state.epoch.has_settled and job.generation == world.state.epoch.generation)
         or world.claims.bindings_to(proofs.port_id(request.vm), since=0, changed=True)
-        or proofs.may_no_longer_be_shared(world, request)
         or proofs.check_host(world, subnet, host, job)
         or not all(each.is_sure for each in world.spaces.possible_neighbours(subnet))
     )

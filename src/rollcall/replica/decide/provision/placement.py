@@ -160,7 +160,7 @@ class Placement:
         if not state.epoch.has_settled or state.awaits_vouching or len(state.requests.choices) >= MOST_CHOICES:
             return None
         job = Job(request, [], 0, state.epoch.generation)
-        if inherited.possible_holders(world, job) is not None or proofs.may_no_longer_be_shared(world, request):
+        if inherited.possible_holders(world, job) is not None:
             return None
         if inherited.may_be_between_hosts(world, job):
             return None
@@ -208,7 +208,7 @@ class Placement:
         if job.host and (now > (draft.placed_at or now) + STALE_S or job.generation != world.state.epoch.generation):
             interrupted = Obstacle("interrupted", f"A fault interrupted the work on {job.host}", "Try again.")
             return entries.Refuse(request.vm, job.asked, job.tries, interrupted.problem())
-        misfit = (None if job.host else proofs.foreign_backup(world)) or proofs.doubt_of_sharing(world, job)
+        misfit = None if job.host else proofs.foreign_backup(world)
         grant = [misfit] if misfit else proofs.check_request(world, job)
         obstacles = grant if isinstance(grant, list) else []
         subnet = world.topology.subnet(request.subnet)

@@ -128,6 +128,7 @@ class Troubles:
             if {each and each.code for each in refusals.values()} == {"may-be-shared"}:
                 vms = [vm for vm in refusals if self._steps.can_detach(sides[vm])]
                 commands += [command("plan", "detach", vm, "--volume", key[0], "--out", "plan.json") for vm in vms]
+                commands += [command("volume", "kind", kind, key[0]) for kind in ("single", "multi")]
             evidence += list(dict.fromkeys(f"{each.message} {each.next_step}" for each in barred.values()))[:2]
             title = _conflict_title(rows, table, key, len(sides))
             if offered and table in _CONFLICT_ADVICE:

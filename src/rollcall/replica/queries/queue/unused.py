@@ -2,12 +2,25 @@
 
 from collections.abc import Iterator
 
+import numpy as np
+
 from rollcall.model.views import QueueItem
 from rollcall.replica.queries import census, leftovers
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.queue.items import command, make_item
 from rollcall.replica.queries.steps import Steps
 from rollcall.replica.rules.world import World
+
+
+def _reserved_volumes(world: World) -> Iterator[QueueItem]:
+    if count := len(np.unique(census.take(world, "attachments", census.RESERVED).hashes(world, 0))):
+        evidence = [
+            "The backup has their VMs. No host does, but nobody saw them deleted.",
+            "They may be shelved, or stopped in a cloud that keeps no domain for a stopped VM.",
+            "Held back, they block nothing else. Once released, a volume can be given to another VM, with its data.",
+        ]
+        commands = [command("list", "attachment", "--state", "reserved"), command("volume", "release", "--all")]
+        yield make_item("reserved-volumes", "", f"Volumes kept for VMs that no host has: {count:,}", evidence, commands)
 
 
 def leftover_items(world: World) -> Iterator[QueueItem]:
@@ -20,6 +33,7 @@ def leftover_items(world: World) -> Iterator[QueueItem]:
         ]
         title = f"Reserved addresses that can be released: {count:,}"
         yield make_item("reserved-addresses", "", title, evidence, [command("release", "--all")])
+    yield from _reserved_volumes(world)
     steps = Steps(rows := Lookups(world))
     bindings, exports = leftovers.bindings(world, addresses), leftovers.exports(rows)
     if bindings or exports:

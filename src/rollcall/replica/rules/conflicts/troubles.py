@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from rollcall.model.rows import AttachmentRow, IpRow, VmRow, VolumeRow
+from rollcall.model.rows import AttachmentRow, IpRow, VmRow
 from rollcall.model.tables import COLUMNS, Key, Row, unpack_attributes
 from rollcall.replica.columns.column import Numbers
 from rollcall.replica.columns.shelves import PARENT_COLUMN
@@ -28,7 +28,7 @@ from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses.spaces import Spaces
-from rollcall.replica.rules.conflicts import latest
+from rollcall.replica.rules.conflicts import latest, volume_kinds
 from rollcall.replica.rules.moves import flights
 
 # half-moving: one side of a migration with no other side in sight. It counts as moving while that side could be hidden.
@@ -52,12 +52,6 @@ def places(table: str, key: Key, trouble: Trouble) -> list[Place]:
     if table == "volumes":
         found += [("storage", source) for source in trouble.sources]
     return [*found, ("subnet", key[0])] if table == "ips" else found
-
-
-def is_multiattach(volume: VolumeRow, backup: list[VolumeRow]) -> bool:
-    return all(
-        row.multiattach == "true" for row in (backup if backup and "multiattach" in blanks.unseen(volume) else [volume])
-    )
 
 
 def hides_sharing(address: Row) -> bool:
@@ -302,9 +296,11 @@ class Troubles:
             self.shared_volumes.add(key[0])
             self._claims.watched_keys.switch("volumes", key[0], True)
             listed = [] if self._state.backup.missing else self._backup.find("volumes", key)
-            known = [claim.row for claim in claims] or listed
+            word = self._state.operator.volume_kinds.get(key[0])
+            kind = volume_kinds.kind([claim.row for claim in claims], [claim.row for claim in attached], listed, word)
+            may_be_shared = kind == "multi" or (kind == "unknown" and volume_kinds.is_listed_as_multi(listed))
             shareable = all(unpack_attributes(claim.row.attributes).get("shareable") == "true" for claim in attached)
-            if not shareable and not (known and all(is_multiattach(row, listed) for row in known)):
+            if not (shareable or may_be_shared):
                 root = self._second_attachment(key, attached) if len(attached) > 1 else None
                 doubled = ("conflict", root) if root else ("moving", away) if away else None
         else:

@@ -207,6 +207,11 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
         kept += [claim for claim in ended if claim.role == "claim"][-1:]
     if table in ("ports", "attachments"):
         kept += [claim for claim in ended if _displaces_the_backup(world, table, claim)]
+    if table == "attachments":  # Or a VM that was put away would lose a volume that is newer than the backup.
+        last = {claim.row.vm: claim for claim in ended}
+        kept += [
+            claim for vm, claim in last.items() if _why(claim) in ("", "migrated") and world.backup.find("vms", (vm,))
+        ]
     if table == "vms" and not unclaimed:  # It left with no cause, and what a host has may be a copy.
         vanished = [claim for claim in ended if _why(claim) in flights.NO_CAUSE][-1:]
         holders = [claim.source.host for claim in rows if not claim.ending]

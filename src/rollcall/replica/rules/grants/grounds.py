@@ -4,19 +4,17 @@ The operator approved the removal of a duplicate or of a leftover. The agent tha
 so it cannot tell that the duplicate has become the last copy, or that the leftover has found a user.
 """
 
-from collections.abc import Iterable
 from functools import cached_property
 from typing import Any, NamedTuple
 
 from rollcall.model.rows import TYPED, AttachmentRow, ExportRow, IpRow
 from rollcall.model.signed import Approval, contents
 from rollcall.model.tables import COLUMNS, Key, Row, row_key, unpack_attributes
-from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.rules.addresses import unbinding
-from rollcall.replica.rules.conflicts.troubles import is_multiattach
+from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows, join
 from rollcall.replica.rules.grants import proofs
@@ -89,32 +87,13 @@ def on_multiattach(world: World, volume: str) -> Witnesses:
     return Witnesses(join([world.cover.hosts(listed, table="hosts"), absences.anywhere(world, "volumes")]), None)
 
 
-def is_shown_single(world: World, volume: str, former: Iterable[Row] = ()) -> bool:
-    """Whether a machine reports it as single-attach: its node, or else a host that has it. The backup may be stale.
-
-    `former` are attachments that count although they may have been removed.
-    """
+def _is_said_to_be_shared(world: World, volume: str) -> bool:
+    """A plan that takes it from a VM was drafted on the word that it is not, so only a contrary word ends that plan."""
     key = world.claims.names.own("volumes", (volume,))
-    served = [claim.row for claim in world.claims.current("volumes", key)]
-    if told := [row for row in served if "multiattach" not in blanks.unseen(row)]:
-        if all(row.multiattach == "true" for row in told):
-            return False
-        # A script that leaves the kind out gives the same row, so it does not outweigh a backup that says otherwise.
-        if not any(row.multiattach == "true" for row in world.backup.find("volumes", key)):
-            return True
-    attached = [*former, *(claim.row for claim in world.claims.current("attachments", key))]
-    return {_is_shareable(row) for row in attached} - {None} == {False}
-
-
-def _is_shareable(attachment: Row) -> bool | None:
-    """None if the row does not tell. libvirt leaves `shareable` out where it is false, but so may a script that knows
-    nothing of it, so that counts only in a disk's full description. Any kind of volume can have several readers."""
-    about = unpack_attributes(attachment[-1])
-    if "backing-store" in about.get("features", "").split():
-        return None
-    if said := about.get("shareable"):
-        return {"true": True, "false": False}.get(said)
-    return False if about.keys() >= {"device", "bus", "protocol"} and about.get("readonly") != "true" else None
+    if (told := volume_kinds.told_by_node([claim.row for claim in world.claims.current("volumes", key)])) != "unknown":
+        return told == "multi"
+    marks = volume_kinds.told_by_disks([claim.row for claim in world.claims.current("attachments", key)])
+    return "multi" in (*marks, world.state.operator.volume_kinds.get(key[0]))
 
 
 def _rows(tables: dict[str, list[Row]], table: str) -> list[Any]:
@@ -207,12 +186,8 @@ class Grounds:
         if is_over:
             return "the conflict is over"
         for volume in self._contested(step):
-            key = world.claims.names.own("volumes", (volume,))
-            served, listed = world.claims.current("volumes", key), world.backup.find("volumes", key)
-            if served and all(is_multiattach(claim.row, listed) for claim in served):
+            if _is_said_to_be_shared(world, volume):
                 return f"volume {volume} is multi-attach"
-            if not is_shown_single(world, volume, _rows(step.rows, "attachments")):
-                return f"no machine shows any longer that volume {volume} is single-attach"
         for row in _rows(step.rows, "ips") if step.action == "unbind" else ():
             claims, port = world.claims.current("ips", row[:2]), row[2]
             if any(c.role == "claim" and c.row.port == port for c in claims) or self._trouble("ports", (port,)):

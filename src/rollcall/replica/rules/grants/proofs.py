@@ -7,10 +7,9 @@ from xxhash import xxh3_128_hexdigest
 
 from rollcall.model.commands import command
 from rollcall.model.requests import Provision
-from rollcall.model.rows import AttachmentRow, IpRow, SubnetRow
-from rollcall.model.tables import ANY_SUBNET, Key, unpack_attributes
+from rollcall.model.rows import IpRow, SubnetRow
+from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.model.views import Problem
-from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
@@ -18,7 +17,7 @@ from rollcall.replica.facts.requests import terms
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
-from rollcall.replica.rules.conflicts.troubles import is_multiattach
+from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.grants import owners, room
 from rollcall.replica.rules.moves import former_holders
 from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdicts
@@ -349,7 +348,23 @@ def storage_node(world: World, job: Job) -> str | Obstacle:
     row = verdict.shown[0].row
     if hosts := hosts_resting_on(world, volume):
         return Obstacle("volume-taken", f"A disk of a VM on {min(hosts)} rests on volume {volume}", next_step)
-    return (not is_multiattach(row, verdict.backup) and _other_holder(world, job, volume, verdict)) or row.host
+    kind = volume_kind(world, volume)
+    if kind == "multi" or not (obstacle := _other_holder(world, job, volume, verdict)):
+        return str(row.host)
+    if kind == "unknown" and volume_kinds.is_listed_as_multi(verdict.backup):
+        message = f"{obstacle.message}. Only the backup says that it is multi-attach"
+        next_step = f"If it still is, run `{command('volume', 'kind', 'multi', volume)}`."
+        return obstacle._replace(message=message, next_step=next_step)
+    return obstacle
+
+
+def volume_kind(world: World, volume: str) -> volume_kinds.Kind:
+    """A silent host may have let go of the volume, which may then have been retyped."""
+    key = world.claims.names.own("volumes", (volume,))
+    served = [claim.row for claim in world.claims.current("volumes", key)]
+    attached = [claim.row for claim in world.claims.current("attachments", key) if claim.source.reachable]
+    word = world.state.operator.volume_kinds.get(key[0])
+    return volume_kinds.kind(served, attached, world.backup.find("volumes", key), word)
 
 
 def _check_owner(request: Provision, owning: list[str]) -> Obstacle | None:
@@ -382,6 +397,8 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
         attachment = verdicts.judge(world, "attachments", (volume, holder))
         if attachment.state != "absent":
             message = f"The attachment of volume {volume} to VM {holder} is {attachment.state}: {attachment.because}"
+            if attachment.state == "reserved":
+                next_step = f"If that VM is deleted, run `{command('volume', 'release', volume)}`."
             passing = attachment.reason == "unconfirmed" and not attachment.waiting_for
             return Obstacle("volume-taken", message, next_step, attachment.waiting_for, passing)
     if hosts := may_have_volume(world, row):
@@ -394,43 +411,6 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
         if not (windows := world.cover.anywhere("hypervisor", table="attachments")).answered(job.asked):
             return Obstacle("volume-unknown", message, "Try again.", (), True, None, max(job.asked, windows.baseline))
     return None
-
-
-def may_no_longer_be_shared(world: World, request: Provision) -> bool:
-    """Only the backup says that its volume is multi-attach. That cannot change while the volume is attached, so any
-    VM that shares it now settles it, and so does a job for which it was settled."""
-    if not (request.volume and world.state.reports_count):
-        return False
-    key = world.claims.names.own("volumes", (request.volume,))
-    verdict = verdicts.judge(world, "volumes", key)
-    if verdict.state != "live" or "multiattach" not in blanks.unseen(row := verdict.shown[0].row):
-        return False
-    if not is_multiattach(row, verdict.backup) or world.reserved.volumes.get(key[0], set()) - {request.vm}:
-        return False
-    return not any(_shares(world, claim) for claim in world.claims.current("attachments", key))
-
-
-def _shares(world: World, attachment: Claim[AttachmentRow]) -> bool:
-    if not attachment.source.reachable:
-        return False
-    about = unpack_attributes(attachment.row.attributes)
-    if "shareable" in about or "protocol" in about:  # Its host describes the disk. A base is shared only for reading.
-        return about.get("shareable") == "true" and "backing-store" not in about.get("features", "").split()
-    volume, vm = attachment.row[:2]
-    return vm in world.state.requests.created or any(
-        row.vm == vm for row in world.backup.find("attachments", (volume,))
-    )
-
-
-def doubt_of_sharing(world: World, job: Job) -> Obstacle | None:
-    """Such a volume must be free. Not for `apply`, where it would change what older logs mean."""
-    if not may_no_longer_be_shared(world, job.request):
-        return None
-    key = world.claims.names.own("volumes", (job.request.volume,))
-    if not (obstacle := _other_holder(world, job, key[0], verdicts.judge(world, "volumes", key))):
-        return None
-    why = "Only the backup says that it is multi-attach, and no host reports an attachment of it as `shareable`"
-    return obstacle._replace(message=f"{obstacle.message}. {why}")
 
 
 def _silent_hypervisors(world: World, table: str) -> tuple[str, ...]:
@@ -523,5 +503,5 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
         return Grant(free, subnet, "", "", False, request.project)
     volume = verdicts.judge(world, "volumes", (request.volume,))
     row = volume.shown[0].row
-    shared, project = is_multiattach(row, volume.backup), owners.project_for(request, owning)
+    shared, project = volume_kind(world, request.volume) == "multi", owners.project_for(request, owning)
     return Grant(free, subnet, str(storage), row.volume, shared, project)

@@ -31,6 +31,7 @@ def to_judge(world: World, volume: str, granted: int) -> list[str]:
         return sorted(vms)
     ended = sorted((claim.ending.log_index, claim.row.vm, claim.ending.why) for claim in rows if claim.ending)
     wanted.update({why: vm for _, vm, why in ended}.values(), (row[1] for row in listed))
+    wanted.update(vm for _, vm, why in ended if why != "deleted" and world.backup.find("vms", (vm,)))  # See `put_away`.
     found, keys = traced.find(world), np.array([hash_texts(claim.row[:2]) for claim in rows], np.uint64)
     doubted = found.holds("attachments", keys) | found.awaits("attachments", keys)
     return sorted(wanted.union(rows[place].row.vm for place in np.flatnonzero(doubted)))

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from rollcall.model.rows import AttachmentRow, ExportRow
 from rollcall.replica.facts.moves.state import Stay
 from rollcall.replica.facts.rows.claim import Claim
-from rollcall.replica.rules.conflicts.troubles import is_multiattach
+from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.world import World
 
 
@@ -55,10 +55,10 @@ def _old_exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportR
 
 
 def is_shared(world: World, volume: str) -> bool:
-    listed = world.backup.find("volumes", (volume,))
+    """Or may be."""
     known = [claim.row for claim in world.claims.current("volumes", (volume,))]
     shared = world.troubles_of("volumes", (volume,)).shared_volumes
-    return not known or any(is_multiattach(row, listed) for row in known) or volume in shared
+    return any(volume_kinds.told_by_node([row]) != "single" for row in known) or not known or volume in shared
 
 
 def _earlier(world: World, volume: str, rows: list[Claim[AttachmentRow]], left: Leaving) -> list[Claim[AttachmentRow]]:

@@ -19,7 +19,7 @@ from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.cover import Windows, join
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.moves.latecomers import Leaving
-from rollcall.replica.rules.verdicts import lookalikes, unsure, whereabouts
+from rollcall.replica.rules.verdicts import lookalikes, put_away, unsure, whereabouts
 from rollcall.replica.rules.world import World
 
 
@@ -89,6 +89,9 @@ def judge(world: World, table: str, key: Key) -> Verdict:
     if (verdict.state != "unknown" or verdict.proven) and (hosts := traces.awaited(world, table, key, rows, backup)):
         because = f"no agent reports it, but nobody saw its VM deleted, and {hosts[0]} may have a binding or an export"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
+    if table == "attachments" and verdict.state == "absent" and put_away.keeps(world, key, rows, backup):
+        because = "no host has its VM, but nobody saw that deleted, so it may be shelved or stopped with no domain"
+        return Verdict("reserved", "", because, shown, backup)
     other = in_any_subnet(world, key) if table == "ips" and verdict.state != "unknown" else None
     if other and (verdict.state == "absent" or other.state == "unknown"):
         because = f"it is {other.state} on a network that is not known, so it is free in no subnet"

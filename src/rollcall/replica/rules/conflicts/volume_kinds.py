@@ -1,0 +1,43 @@
+"""Whether a volume may have several VMs. Only a machine or the operator can say: the backup may predate a retype."""
+
+from collections.abc import Sequence
+from typing import Literal
+
+from rollcall.model.made_up import attribute
+from rollcall.model.rows import AttachmentRow, VolumeRow
+from rollcall.replica.facts.backup import blanks
+
+Kind = Literal["single", "multi", "unknown"]
+
+
+def told_by_node(served: Sequence[VolumeRow]) -> Kind:
+    """RBD and tgt cannot see it, nor can a script that leaves it out."""
+    told = {row.multiattach for row in served if "multiattach" not in blanks.unseen(row)}
+    return "unknown" if not told else "multi" if told == {"true"} else "single"
+
+
+def told_by_disks(attached: Sequence[AttachmentRow]) -> set[Kind]:
+    """A disk that lacks the mark tells nothing. Nor does a base, since any volume can have several readers."""
+    marks = {attribute(row, "shareable") for row in attached if "backing-store" not in attribute(row, "features")}
+    kinds: dict[str, Kind] = {"true": "multi", "false": "single"}
+    return {kinds[mark] for mark in marks & kinds.keys()}
+
+
+def is_listed_as_multi(listed: Sequence[VolumeRow]) -> bool:
+    return bool(listed) and all(row.multiattach == "true" for row in listed)
+
+
+def kind(
+    served: Sequence[VolumeRow], attached: Sequence[AttachmentRow], listed: Sequence[VolumeRow], word: Kind | None
+) -> Kind:
+    """From its node's rows, its attachments, the backup's rows and the operator's word.
+
+    `shareable` is also how a disk is defined by hand for some other reason, so alone it needs the backup to agree.
+    """
+    if (told := told_by_node(served)) != "unknown":
+        return told
+    marks = told_by_disks(attached)
+    said = marks | {word} if word else marks
+    if len(said) != 1 or (not word and marks == {"multi"} and not is_listed_as_multi(listed)):
+        return "unknown"
+    return said.pop()

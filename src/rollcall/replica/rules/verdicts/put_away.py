@@ -1,0 +1,47 @@
+"""The volumes of a VM that no host has. It may be shelved, or stopped in a cloud that keeps no domain for it.
+
+No machine can tell that from a VM that was deleted with its volume kept, so its attachments stay reserved until the
+operator releases them. `Likeness` must know of all that is read here.
+"""
+
+from collections.abc import Sequence
+
+from rollcall.model.rows import AttachmentRow
+from rollcall.model.tables import Key
+from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.rows.claim import Claim, last_mention
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.moves import traces
+from rollcall.replica.rules.verdicts import whereabouts
+from rollcall.replica.rules.world import World
+
+
+def keeps(world: World, key: Key, rows: list[Claim[AttachmentRow]], backup: Sequence[AttachmentRow]) -> bool:
+    """For an attachment that every host has been found to lack."""
+    (volume, vm), claims, operator = key, world.claims, world.state.operator
+    if vm in operator.abandoned or operator.released_attachments.get((volume, vm), -1) > last_mention(rows):
+        return False
+    if not (_vanished(world, key) if claims.find("vms", (vm,)) else _was_never_seen(world, backup)):
+        return False
+    is_gone = not claims.current("volumes", (volume,)) and absences.anywhere(world, "volumes").whole()
+    return not (is_gone or claims.current("attachments", (volume,)))
+
+
+def _vanished(world: World, key: Key) -> bool:
+    """A VM of the backup left its last host with this attachment, and nobody saw it deleted."""
+    rows = world.claims.find("vms", key[1:])
+    endings = [claim.ending for claim in rows if claim.ending]
+    if len(endings) < len(rows) or not world.backup.find("vms", key[1:]):
+        return False
+    last = max(endings, key=lambda ending: ending.log_index)
+    return traces.is_in_doubt(last) and key in traces.belongings(world, key[1])["attachments"]
+
+
+def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:
+    hosts = whereabouts.hosts(world, "attachments", backup)
+    return bool(backup) and not (hosts and all(is_written_off(world, host) for host in hosts))
+
+
+def is_written_off(world: World, host: str) -> bool:
+    """With all that the backup puts on it."""
+    return host in world.state.map.retired and not stays.has_reported(world, host)
