@@ -29,7 +29,7 @@ and the queue says what to check and prints a `plan detach` for each VM. The ste
 
 That costs one `plan detach` for each true double attachment that no machine vouches for, where one plan could end them all. This includes a volume that no node has.
 
-**Still open.** Disks that were defined by hand with no `<shareable/>` claim the volume for themselves, so a plan detaches it even if it has become multi-attach. A true double
+**Left open in 0.4.0,** and closed since by [whose-volume](../whose-volume.md). Disks that were defined by hand with no `<shareable/>` claim the volume for themselves, so a plan detaches it even if it has become multi-attach. A true double
 attachment on plain libvirt gives the same reports. Trusting only nova's disks would close this, and take `resolve volume` from plain libvirt on RBD and tgt. That was not tried.
 The last test in tests/ledger/test_detach_grounds.py is expected to fail.
 

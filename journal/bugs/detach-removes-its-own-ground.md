@@ -10,4 +10,6 @@ If that attachment is the last to go, the plan ends the conflict.
 
 **Cause.** `Grounds._to_duplicate` gives `is_shown_single` the attachments of the step itself as `former`, but not those of the plan's earlier steps.
 
-**Test.** The second in `tests/outsider/test_detach_on_a_blank.py`, a strict expected failure.
+**Fix.** A step lapses only on a word that the volume is multi-attach. See [whose-volume](../whose-volume.md).
+
+**Test.** The last in `tests/outsider/test_detach_on_a_blank.py`.

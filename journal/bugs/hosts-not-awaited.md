@@ -23,7 +23,7 @@ Confirming an old hosts.csv again brings back the retired hosts in it. The backu
 Where any hypervisor has storage of its own, deleted volumes read `unknown` while any hypervisor is silent. The test that required `absent` there
 required this wrong answer, and now requires `unknown`.
 
-**Still open.** A volume that is the first in its cloud to move to a hypervisor, if that is silent. Its reports are those of a deleted volume beside a dark
+**Left open in 0.4.0,** and closed since by [whose-volume](../whose-volume.md). A volume that is the first in its cloud to move to a hypervisor, if that is silent. Its reports are those of a deleted volume beside a dark
 rack, which promise 6 and the drill's checker require to read `absent`. The test is in `tests/ledger/test_beyond_evidence.py`.
 
 Waiting for every hypervisor was tried: it is one line in `Cover._serving_volumes`, and that test then passes. The default drill does not object, since one of its

@@ -14,7 +14,7 @@ Without any, `proofs.doubt_of_sharing` requires the volume to be free, like any 
 **Cost.** Where storage cannot see the flag, the first VM of a multi-attach volume needs the proof of a single-attach one, and so waits for a dark rack.
 A disk defined by hand without `<shareable/>` keeps others off its volume, and a script must report `shareable` for an attachment that is newer than the backup.
 
-**Still open.** If the type changed and nobody has attached the volume since, no machine knows. It is then multi-attach again, as in the backup,
+**Left open in 0.4.0,** and closed since by [whose-volume](../whose-volume.md). If the type changed and nobody has attached the volume since, no machine knows. It is then multi-attach again, as in the backup,
 and is shared among the VMs that ask for it. Its reports are those of a volume that has not changed, which [must be shared](shared-rbd-volume-refused.md).
 A test of that is expected to fail. An attachment made by hand between the reservation and the create is not noticed either.
 
