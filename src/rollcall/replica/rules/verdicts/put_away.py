@@ -11,7 +11,7 @@ from rollcall.model.tables import Key
 from rollcall.replica.facts.moves import stays
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.rules.cover import absences
-from rollcall.replica.rules.moves import traces
+from rollcall.replica.rules.moves import flights, traces
 from rollcall.replica.rules.verdicts import whereabouts
 from rollcall.replica.rules.world import World
 
@@ -29,12 +29,10 @@ def keeps(world: World, key: Key, rows: list[Claim[AttachmentRow]], backup: Sequ
 
 def _vanished(world: World, key: Key) -> bool:
     """A VM of the backup left its last host with this attachment, and nobody saw it deleted."""
-    rows = world.claims.find("vms", key[1:])
-    endings = [claim.ending for claim in rows if claim.ending]
-    if len(endings) < len(rows) or not world.backup.find("vms", key[1:]):
+    vm = key[1]
+    if world.claims.current("vms", (vm,)) or not world.backup.find("vms", (vm,)):
         return False
-    last = max(endings, key=lambda ending: ending.log_index)
-    return traces.is_in_doubt(last) and key in traces.belongings(world, key[1])["attachments"]
+    return bool(flights.unexplained(world.state, vm, [])) and key in traces.belongings(world, vm)["attachments"]
 
 
 def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:
