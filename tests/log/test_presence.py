@@ -1,5 +1,7 @@
 """What a replica tells of the others."""
 
+import re
+
 import pytest
 
 from rollcall.model.protocol.log import Presence, Propose
@@ -58,3 +60,20 @@ def test_the_last_working_store_is_no_spare():
     a.from_store(Propose(b"entry"))
     cluster.clock.run(5)
     assert a.store.status.presence == Presence(3, (), tuple(sorted(machine.number for machine in hung)), 0)
+
+
+def test_a_cold_start_says_why_a_replica_that_is_up_is_kept_out_and_offers_no_loss():
+    cluster, (a, b, c) = started(3)
+    cluster.network.isolate(c.number, range(3))
+    for machine in (a, b, c):
+        restart(machine)
+    cluster.clock.run(3)
+    assert "cannot be heard" in a.store.status.waiting_for and "override" in a.store.status.waiting_for
+    a.node.member.refusals[c.number] = "its certificate has expired"
+    cluster.clock.run(1)
+    said = a.store.status.waiting_for
+    assert "its certificate has expired" in said and not re.search("cannot be heard|override|empty", said)
+    cluster.network.heal()
+    assert recovers(cluster)
+    cluster.clock.run(1)
+    assert not a.store.status.presence.troubles

@@ -28,12 +28,12 @@ from rollcall.client import Client
 from rollcall.client.rebuild import operator_key
 from rollcall.common.display import clock
 from rollcall.common.net import pki
+from rollcall.common.net.tls import EXPIRY_WARNING_S
 from rollcall.model import blocks
 from rollcall.model.errors import RollcallError, Unavailable
 from rollcall.model.protocol.api import CATCH_UP_S
 from rollcall.model.views import ReplicaView
 
-EXPIRY_WARNING_S = 30 * 86_400
 DISK_WARNING_BYTES, DISK_FAILURE_BYTES = 4 << 30, 256 << 20
 CLOCK_WARNING_S = 30
 REPLICA_TIMEOUT_S = CATCH_UP_S + 2
@@ -80,6 +80,8 @@ def _replica(client: Client, server: str) -> Iterator[Finding]:
         machine = one.machine()
     ahead_s, free = machine.time - time.time(), machine.disk_free_bytes
     yield _expiry(server, machine.certificate_expires_at)
+    others = (_expiry(f"{each.role} {each.name}", each.at) for each in view.expiring)
+    yield from (finding for finding in others if finding.result != "ok")
     yield _judge(
         "disk",
         server,

@@ -4,6 +4,7 @@ import ssl
 import time
 from collections.abc import Callable
 from itertools import count
+from operator import attrgetter
 from typing import cast
 
 import structlog
@@ -18,6 +19,7 @@ from rollcall.gateway.core.effects import Accept, Drop, Effect, Limit, Tell
 from rollcall.gateway.outlet import Outlet
 from rollcall.model.protocol.agent import SLOT_BYTES, Command, FromAgent, Ping, Pong, Reset, Revoking, ToAgent, Waiting
 from rollcall.model.signed import Signed
+from rollcall.model.views import Expiry
 
 MAX_UNSENT_BYTES = 256 << 20  # To all agents together. Beyond it, those with the most unread are dropped.
 CALM_AFTER_S = 0.05  # With no message but heartbeats, either way. Only then does it nap.
@@ -97,6 +99,10 @@ class Agents:
             log.info("the link loses packets, so writes to agents slow down", per_s=round(self._outlet.per_s))
         if self._backed_up:
             self._shed_slow_readers()
+
+    def first_to_expire(self) -> list[Expiry]:
+        first = min(self._links.values(), key=attrgetter("expires_at"), default=None)
+        return [Expiry(role="agent", name=first.host, at=first.expires_at)] if first else []
 
     def tell_documents(self) -> None:
         message = Revoking(self._documents())

@@ -12,11 +12,14 @@ from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.gateway.agents import Agents, now
 from rollcall.gateway.core.core import TICK_S, GatewayCore
+from rollcall.gateway.core.effects import Submit
 from rollcall.gateway.stores import Events, Stores
 from rollcall.model.errors import BadInput
+from rollcall.model.protocol.gateway import Expiring
 from rollcall.model.signed import Signed
 
 LOG_EVERY_S = 1.0
+EXPIRIES_EVERY_S = 5.0
 
 log = structlog.get_logger()
 
@@ -41,7 +44,7 @@ class Gateway:
         )
         self._stores = Stores(tls.context(config.credentials, server=False), self._revocations, events)
         self._turn_due = False
-        self._logged_at = 0.0
+        self._logged_at = self._expiries_at = 0.0
         self._stopped = asyncio.Event()
         self._failure: Exception | None = None
 
@@ -104,6 +107,9 @@ class Gateway:
             self._logged_at = now()
             log.info("agents became unreachable", **self.core.troubles, connected=len(self.core.peers))
             self.core.troubles.clear()
+        if self.core.uplink.connected and now() >= self._expiries_at + EXPIRIES_EVERY_S:
+            self._expiries_at = now()
+            self._stores.perform(Submit(Expiring(self._agents.first_to_expire())))
 
     def _turn(self) -> None:
         self._input(self._work)

@@ -24,6 +24,7 @@ class MachineView(View, kw_only=True):
     time: float  # Unix time.
     disk_free_bytes: int
     certificate_expires_at: float
+    authority_expires_at: float = 0
     replica: int = 0
     replicas: int = 0  # How many the cluster has.
 
@@ -112,6 +113,14 @@ class HostView(View, kw_only=True):
     free_ram_mb: int = 0
 
 
+class Expiry(View, kw_only=True):
+    """Of a certificate."""
+
+    role: str
+    name: str
+    at: float  # Unix time.
+
+
 class ReplicaView(View, kw_only=True):
     replica: int
     role: str
@@ -124,6 +133,8 @@ class ReplicaView(View, kw_only=True):
     unready: tuple[int, ...] = ()  # Those that it hears, but that are rejoining, cannot write or have no working store.
     can_fail: int = 0  # How many more can fail with a quorum and a working store left.
     change_waits_for: str = ""  # While the members are being changed.
+    troubles: tuple[str, ...] = ()  # For people: replicas that are up but kept out, and clocks that are wrong.
+    expiring: tuple[Expiry, ...] = ()  # Of the gateways that use this replica and of their agents, the first of each.
     slow: bool = False  # Its link or its disk keeps it far behind the others.
     longest_step_s: float = 0  # That its store's thread has taken since it started. Every request waits for a step.
     long_steps: int = 0  # How many took over 50 ms.

@@ -57,11 +57,11 @@ class Link(asyncio.Protocol, Generic[In]):
         self._decode = _decoder(kinds).decode
         self._on_message, self._on_open, self._on_close = on_message, on_open, on_close
         self._buffer = bytearray()
-        self._expires_at = math.inf
+        self.expires_at = math.inf
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self.open, self._expires_at = True, tls.expires_at(transport)
+        self.open, self.expires_at = True, tls.expires_at(transport)
         self._on_open(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -69,7 +69,7 @@ class Link(asyncio.Protocol, Generic[In]):
         self._on_close(self)
 
     def data_received(self, data: bytes) -> None:
-        if self._expires_at < time.time():
+        if self.expires_at < time.time():
             return self.close(tls.expiry_reason(self.transport))
         buffer = self._buffer
         size = len(data) - HEADER.size

@@ -66,7 +66,8 @@ def certificate_expiry(credentials: Path) -> float:
 
 
 def expiry(pem: bytes) -> float:
-    return x509.load_pem_x509_certificate(pem).not_valid_after_utc.timestamp()
+    """Of several certificates, the first."""
+    return min(each.not_valid_after_utc for each in x509.load_pem_x509_certificates(pem)).timestamp()
 
 
 def load_certificate(path: Path) -> x509.Certificate:

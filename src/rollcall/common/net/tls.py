@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     import asyncio  # Importing it would add 35 ms to every CLI call.
 
 SCHEME = "rollcall://"
+EXPIRY_WARNING_S = 30 * 86_400
+_NO_CHECK_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which Python has no name.
 
 
 class Identity(NamedTuple):
@@ -44,6 +46,13 @@ def context(credentials: Path, *, server: bool) -> ssl.SSLContext:
         tls.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
     except OSError as error:
         raise BadInput(f"cannot use the credentials in {credentials}: {error}") from error
+    return tls
+
+
+def undated_context(credentials: Path, *, server: bool) -> ssl.SSLContext:
+    """Its handshakes need no clock. The caller must check the peer's expiry as well as its role."""
+    tls = context(credentials, server=server)
+    tls.verify_flags |= _NO_CHECK_TIME
     return tls
 
 

@@ -20,6 +20,7 @@ from rollcall.model.protocol.agent import (
     Revoking,
 )
 from rollcall.model.signed import Signed
+from rollcall.model.views import Expiry
 
 LEASE_S = 6.0  # Counted by the gateway from when it sent the renewal, and by the leader from when that arrived.
 RENEW_EVERY_S = 1.0
@@ -74,6 +75,12 @@ Doubts = tuple[tuple[float, tuple[int, ...]], ...]
 class Attach(Message, frozen=True):
     gateway: str  # Random. A gateway whose lease has expired starts again under a new one.
     after: int  # The index of the latest feed under this id. The store sends none until it has applied that far.
+
+
+class Expiring(Message, frozen=True):
+    """Every few seconds: the agent's certificate that ends first. The front adds the gateway's. It is not logged."""
+
+    certificates: list[Expiry]
 
 
 class Renew(Message, frozen=True):
@@ -170,6 +177,7 @@ class Revoked(Message, frozen=True):
     serials: list[str]
 
 
-FromGateway = Attach | Renew | Batch | Probe | Fetch
+FromGateway = Attach | Renew | Batch | Probe | Fetch | Expiring
 ToGateway = Feed | Fetched | Renewed | Pending | NoQuorum | Revoking
-FromFront = Attach | Fetch | Watch
+ToStore = Attach | Fetch | Expiring
+FromFront = ToStore | Watch

@@ -158,6 +158,7 @@ class Presence(Message, frozen=True):
     unready: tuple[int, ...] = ()  # Heard, but rejoining, unable to write or without a working store.
     can_fail: int = 0  # How many of the rest can go with a quorum and a working store left.
     change_waits_for: str = ""  # While the members are being changed.
+    troubles: tuple[str, ...] = ()  # For people: links that are refused, and clocks that are wrong.
 
 
 class LogStatus(Message, frozen=True):

@@ -18,6 +18,7 @@ def look(config: ServerConfig, first_certificate: bytes) -> MachineView:
         time=time.time(),
         disk_free_bytes=disk.f_bavail * disk.f_frsize,
         certificate_expires_at=expires_at,
+        authority_expires_at=pki.expiry((config.credentials / "ca.pem").read_bytes()),
         replica=config.replica,
         replicas=Directory(config.credentials).count(len(config.peers)),
     )

@@ -57,6 +57,9 @@ class Monitoring:
     def turned_away(self) -> None:
         self._board.add(("turned away",))
 
+    def expiring(self, client: str) -> None:
+        self._board.add(("expiring", client[:100]))
+
     def routes(self) -> list[web.RouteDef]:
         return [web.get("/healthz", self._healthy), web.get("/readyz", self._ready), web.get("/metrics", self._metrics)]
 
@@ -87,10 +90,14 @@ class Monitoring:
         failures = CounterMetricFamily(
             "rollcall_api_failures", "Requests that failed or were shed.", labels=["route", "code"]
         )
+        expiring = CounterMetricFamily(
+            "rollcall_api_expiring_requests", "Requests whose certificate ends within 30 days.", labels=["client"]
+        )
+        families = {"failed": failures, "expiring": expiring}
         for (what, *labels), count in totals.items():
-            if what == "failed":
-                failures.add_metric(labels, count)
-        yield failures
+            if what in families:
+                families[what].add_metric(labels, count)
+        yield from families.values()
         yield CounterMetricFamily(
             "rollcall_api_turned_away", "Callers refused for their identity.", totals["turned away",]
         )
@@ -108,6 +115,16 @@ class Monitoring:
         machine = self._machine()
         yield GaugeMetricFamily("rollcall_disk_free_bytes", "Room for the data folder.", machine.disk_free_bytes)
         yield GaugeMetricFamily("rollcall_certificate_expires_at", "In Unix time.", machine.certificate_expires_at)
+        first = GaugeMetricFamily(
+            "rollcall_first_expiry",
+            "Unix time at which a role's first certificate ends.",
+            labels=["role", "name"],
+        )
+        first.add_metric(["authority", ""], machine.authority_expires_at)
+        first.add_metric(["replica", str(machine.replica)], machine.certificate_expires_at)
+        for each in replica.expiring:
+            first.add_metric([each.role, each.name], each.at)
+        yield first
         if (status := self._status) is None:
             return
         yield GaugeMetricFamily("rollcall_notices", "Things that need the operator.", len(status.notices))

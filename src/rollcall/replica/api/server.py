@@ -100,6 +100,8 @@ class Api:
         if request.transport is None:
             raise http.Shed("The caller has gone.")
         caller = request[_CALLER] = tls.peer(request.transport)
+        if tls.expires_at(request.transport) < time.time() + tls.EXPIRY_WARNING_S:
+            self.monitoring.expiring(caller.uri)
         try:
             self._check(request)
             return await handler(request)

@@ -3,6 +3,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import chain
 from random import Random
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Held
 from rollcall.model.requests import Provision
+from rollcall.model.views import Expiry
 from rollcall.replica.control.admission import Admission
 from rollcall.replica.decide.planner import Planner
 from rollcall.replica.decide.provision.placement import Placement
@@ -67,9 +69,11 @@ class Node:
         self.to_gateways: list[tuple[int, gateway.ToGateway]] = []
         self.applied_bytes = 0  # The driver resets this when it takes a snapshot.
         self.compacting: Compaction | None = None  # The driver begins it.
+        self.expiring: tuple[Expiry, ...] = ()  # The first certificate of each role.
         self._random = random
         self._planner: Planner | None = None
         self._links: dict[int, _Attached] = {}
+        self._expiries: dict[int, list[Expiry]] = {}  # By link.
         self._reads: list[_Read] = []
         self._asked, self._answered, self._asked_at = 0, 0, 0.0
         self._writes: dict[str, _Write] = {}
@@ -107,14 +111,25 @@ class Node:
             link.whole = True
         self.to_log.append(log.Applied(world.state.index))
 
-    def on_gateway(self, link: int, message: gateway.Attach | gateway.Fetch) -> None:
+    def on_gateway(self, link: int, message: gateway.ToStore) -> None:
         if isinstance(message, gateway.Attach):
             self._links[link] = _Attached(message.gateway, message.after)
+        elif isinstance(message, gateway.Expiring):
+            self._note_expiries(link, message.certificates)
         else:
             self._fetch(link, message)
 
     def on_gateway_closed(self, link: int) -> None:
         self._links.pop(link, None)
+        self._note_expiries(link, [])
+
+    def _note_expiries(self, link: int, certificates: list[Expiry]) -> None:
+        before = self._expiries.pop(link, [])
+        if certificates:
+            self._expiries[link] = certificates
+        if certificates != before:
+            latest_first = sorted(chain(*self._expiries.values()), key=lambda each: (each.at, each.name), reverse=True)
+            self.expiring = tuple({each.role: each for each in latest_first}.values())
 
     def compact(self) -> bool:
         """One step of `compacting`. Returns whether it goes on."""

@@ -18,7 +18,7 @@ class Front:
     def __init__(self) -> None:
         self.to_log: list[log.Propose] = []
         self.to_leader: list[log.RenewLease] = []  # On a connection to the log that carries no bulk.
-        self.to_store: list[tuple[int, gateway.Attach | gateway.Fetch]] = []
+        self.to_store: list[tuple[int, gateway.ToStore]] = []
         self.to_gateways: list[tuple[int, gateway.ToGateway]] = []
         self._leader: tuple[int, int | None] | None = None  # With its term. None while the log is not serving.
         self._slow = False
@@ -30,7 +30,7 @@ class Front:
     def on_gateway(self, link: int, message: gateway.FromGateway, wall: float) -> None:
         if isinstance(message, gateway.Renew):
             self._renew(link, message, wall)
-        elif isinstance(message, gateway.Attach | gateway.Fetch):
+        elif isinstance(message, gateway.ToStore):
             self.to_store.append((link, message))
         elif self._leader:
             if isinstance(message, gateway.Batch):

@@ -19,6 +19,7 @@ from rollcall.common.net.listener import Listener
 from rollcall.common.net.versions import GATEWAYS
 from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Revoking
+from rollcall.model.views import Expiry
 from rollcall.replica.front.core import Front
 from rollcall.replica.log import revoked
 from rollcall.replica.log.admin import socket_address
@@ -59,7 +60,7 @@ class _Feed(asyncio.Protocol):
             if self._link.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
                 self._link.close("it does not read its feed")
 
-    def send(self, message: gateway.Attach | gateway.Fetch) -> None:
+    def send(self, message: gateway.ToStore) -> None:
         if not self._transport:
             self._early += frame(message, GATEWAYS)
         elif not self._transport.is_closing():
@@ -157,6 +158,8 @@ class _Driver:
             self._screen(link)
 
         def on_message(_: object, message: gateway.FromGateway) -> None:
+            if isinstance(message, gateway.Expiring):
+                message.certificates.append(Expiry(role="gateway", name=link.peer.name, at=link.expires_at))
             self._step(self._front.on_gateway, link.number, message)
 
         def on_close(_: object) -> None:

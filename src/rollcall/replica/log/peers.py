@@ -4,19 +4,23 @@ A replica sends only on connections that it dialled: one for each `Lane`, to eac
 say something several times a second, so a link that swallows packets is noticed and redialled.
 
 A replica that is not known here gets a moment to tell of a change of members that this one has missed.
+
+A cold start needs every replica, so a clock that is behind must keep none out: a certificate's start is not checked.
+Where a link is refused, both ends learn why.
 """
 
 import asyncio
 import socket
 import ssl
 import struct
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
 import structlog
 
 from rollcall.common.config import ServerConfig, split_address
-from rollcall.common.net import tls
+from rollcall.common.net import pki, tls
 from rollcall.common.net.listener import Listener
 from rollcall.model.protocol.log import MAX_ENTRY_BYTES
 from rollcall.replica.log import revoked
@@ -35,6 +39,8 @@ _REDIAL_SECONDS = 0.05
 _REFUSED_SECONDS = 1.0
 _DIAL_SECONDS = (1.0, 2.0, 1.0, 5.0)  # In turn: short to get past a healed partition, long for a slow path.
 _BACKLOG_BYTES = 256 << 20
+_MAX_PING_BYTES = 4096
+_HANGS_UP = "it hangs up at once, and its log says why"
 
 
 def _least_round_trip(wire: Wire) -> float:
@@ -57,8 +63,12 @@ class Peers:
         self._members: set[int] = set()
         self._dialling: dict[int, list[asyncio.Task[None]]] = {}
         self._changed = asyncio.Event()
-        self._client = tls.context(config.credentials, server=False)
-        self._server = tls.context(config.credentials, server=True)
+        self._client = tls.undated_context(config.credentials, server=False)
+        self._server = tls.undated_context(config.credentials, server=True)
+        # It cannot be earlier than this, whatever the clock says.
+        self._not_before = pki.load_certificate(config.credentials / "cert.pem").not_valid_before_utc.timestamp()
+        self.refusals: dict[int, str] = {}  # Why there is no link to a replica that is up.
+        self.hours_ahead: dict[int, int] = {}  # Each linked replica's clock, against this one's.
         self._dialled: dict[tuple[int, Lane], Wire] = {}
         self._accepted: dict[Wire, int] = {}  # With the pings for which its replica has been unknown.
         self._complaints: dict[str, None] = {}
@@ -104,6 +114,7 @@ class Peers:
             for number in self._dialling.keys() - wanted:
                 for task in self._dialling.pop(number):
                     task.cancel()
+                self.refusals.pop(number, None)
             for number in wanted - self._dialling.keys():
                 self._dialling[number] = [tasks.create_task(self._keep_dialled(number, lane)) for lane in Lane]
 
@@ -119,7 +130,7 @@ class Peers:
                 if wire.missed >= (_MISSED_PINGS if wire.lane is Lane.CONTROL else beside):
                     wire.close("it fell silent")
                 wire.missed += 1
-                wire.send(Ping(wire.lane))
+                wire.send(Ping(wire.lane, time.time()))
 
     def _drop_revoked(self) -> None:
         if (version := revoked.version(self._config.data)) != self._revoked_version:
@@ -144,28 +155,38 @@ class Peers:
                 await self._dial(number, lane, _DIAL_SECONDS[failures % len(_DIAL_SECONDS)])
                 failures = 0
             except (ssl.SSLError, _Refused) as error:
+                self.refusals[number] = getattr(error, "verify_message", None) or str(error)
                 self._complain(f"cannot use replica {number}: {error}")
                 await asyncio.sleep(_REFUSED_SECONDS)
             except OSError as error:
+                self.refusals.pop(number, None)
                 failures += isinstance(error, TimeoutError)
                 self._complain(f"cannot reach replica {number}: {str(error) or 'no answer'}")
             await asyncio.sleep(_REDIAL_SECONDS)
 
     async def _dial(self, number: int, lane: Lane, patience: float) -> None:
         """Returns when the connection has ended."""
-        closed = asyncio.Event()
-        wire = Wire(Ping, 64, lambda *_: None, on_close=lambda _: closed.set())
+        closed, last = asyncio.Event(), None
+
+        def on_ping(_: object, ping: Ping) -> None:
+            nonlocal last
+            last = ping
+            if not ping.refusal and self._dialled.get((number, lane)) is wire:
+                self.refusals.pop(number, None)
+                self.hours_ahead[number] = round((ping.unix_time - time.time()) / 3600)
+
+        wire: Wire = Wire(Ping, _MAX_PING_BYTES, on_ping, on_close=lambda _: closed.set())
         host, port = split_address(self._addresses[number])
         async with asyncio.timeout(patience):
             await asyncio.get_running_loop().create_connection(lambda: wire, host, port, ssl=self._client)
         if (found := tls.peer(wire.transport))[:2] != ("replica", str(number)):
             wire.close()
             raise _Refused(f"{host}:{port} answers as {found.uri}")
-        if found.serial in self._revoked:
+        if objection := self._objection(wire):
             wire.close()
-            raise _Refused(f"its certificate {found.serial} is revoked")
+            raise _Refused(objection)
         wire.peer, wire.lane = number, lane
-        wire.send(Ping(lane))
+        wire.send(Ping(lane, time.time()))
         self._dialled[number, lane] = wire
         try:
             await closed.wait()
@@ -173,8 +194,21 @@ class Peers:
             wire.close()
             if self._dialled.get((number, lane)) is wire:
                 del self._dialled[number, lane]
+            self.hours_ahead.pop(number, None)
         if wire.error:
             self._complain(f"dropped a link to replica {number}: {wire.error}")
+        if last and last.refusal:
+            raise _Refused(f"it says that {last.refusal}")
+        if not last and wire.missed < _MISSED_PINGS // 2:
+            self.refusals[number] = wire.error or _HANGS_UP
+
+    def _objection(self, wire: Wire) -> str:
+        found = tls.peer(wire.transport)
+        if found.serial in self._revoked:
+            return f"{found.uri}'s certificate {found.serial} is revoked"
+        if wire.expires_at < max(time.time(), self._not_before):
+            return tls.expiry_reason(wire.transport)
+        return ""
 
     def _accept(self) -> Wire:
         wire: Wire = Wire(
@@ -190,9 +224,9 @@ class Peers:
         found = tls.peer(wire.transport)
         with suppress(ValueError):
             wire.peer = int(found.name)
-        if found.serial in self._revoked:
-            self._complain(f"refused {found.uri}, whose certificate {found.serial} is revoked")
-            wire.close()
+        if objection := self._objection(wire):
+            self._complain(f"refused a link: {objection}")
+            wire.refuse(objection)
         elif found.role == "replica" and 0 <= wire.peer != self._config.replica:
             self._accepted[wire] = 0
             self._changed.set()

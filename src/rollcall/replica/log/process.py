@@ -179,7 +179,9 @@ class _Driver:
     async def _keep_ticking(self) -> None:
         ticks = itertools.count()
         while True:
-            self._node.member.unix_time = time.time()
+            member = self._node.member
+            member.unix_time = time.time()
+            member.refusals, member.hours_ahead = self._peers.refusals, self._peers.hours_ahead
             self._handle(self._node.tick, self._loop.time())
             if next(ticks) % _TICKS_PER_MEASURE == 0:
                 self._node.raft.spread.round_trips |= self._peers.round_trips()

@@ -31,6 +31,8 @@ _BIN_32 = b"\xc6"  # MessagePack's mark for bytes with a 4-byte length.
 
 class Ping(msgspec.Struct, frozen=True, array_like=True, tag=True):
     lane: Lane
+    unix_time: float = 0  # The sender's.
+    refusal: str = ""  # Why the sender is closing the connection.
 
 
 def _hollow(message: msgspec.Struct, taken: list[Opaque]) -> msgspec.Struct:
@@ -171,6 +173,12 @@ class Wire(Paced[Envelope | Ping]):
         self.lane = Lane.CONTROL
         self.missed = 0  # Pings sent since anything arrived.
         self.forwarded_bytes = 0  # Of proposals still queued. Windows bound all other traffic.
+
+    def refuse(self, reason: str) -> None:
+        """Unlike `close`, it lets the reason arrive. Nothing more is read."""
+        self.send(Ping(self.lane, refusal=reason[:500]))
+        self.open = False
+        self.transport.close()
 
     def data_received(self, data: bytes) -> None:
         self.missed = 0

@@ -49,7 +49,7 @@ class StoreService:
     def replica(self) -> views.ReplicaView:
         fields = msgspec.structs.asdict(self._node.status)
         presence = msgspec.structs.asdict(fields.pop("presence"))
-        steps = self._driver.steps
+        steps, fields["expiring"] = self._driver.steps, self._node.expiring
         return views.ReplicaView(
             **fields, **presence, longest_step_s=round(steps.longest_s, 3), long_steps=steps.long_steps
         )
@@ -132,7 +132,7 @@ class StoreService:
             await self._follow_traces()
         answer = status.status(world := self._node.world, self.replica(), stale, {}, exact)
         if not stale:  # Without a quorum, `waiting_for` says it all.
-            answer.notices += status.replica_notices(answer.replica)
+            answer.notices += [*status.replica_notices(answer.replica), *answer.replica.troubles]
         answer.scopes, answer.scopes_behind = await self._scope_counter.count(world)
         return answer
 

@@ -81,6 +81,9 @@ class Member:
         self.now = 0.0
         self.clock = 0.0  # Unlike `now`, it counts this process's own stalls.
         self.unix_time = 0.0  # The driver sets it. Only an override goes by it.
+        # The driver sets these too, by replica. They are only told to people.
+        self.refusals: dict[int, str] = {}  # Why there is no link to it, although it is up.
+        self.hours_ahead: dict[int, int] = {}  # Its clock, against this one's.
         # By `clock`, the log's last list of leases is no newer. Set at the next tick, since the last may be long ago.
         self.listed_by: float | None = None
         self.store = StoreProgress()

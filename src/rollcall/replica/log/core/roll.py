@@ -9,6 +9,9 @@ from rollcall.replica.log.core.configuration import Replica
 from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import Standing
 
+MEND = "Set the clocks right, or renew the certificate and restart"
+WRONG_CLOCK_HOURS = 2
+
 
 def names(numbers: list[int]) -> str:
     return f"replica{'s' if len(numbers) > 1 else ''} {', '.join(map(str, sorted(numbers)))}"
@@ -42,7 +45,22 @@ def presence(member: Member) -> Presence:
     spare = min(len(half & logs) - quorum.majority(len(half)) for half in configuration.halves)
     can_fail = max(min(spare, len(working) - 1), 0)  # One store can answer for all.
     silent, unready = tuple(sorted(voting - heard)), tuple(sorted(heard - working))
-    return Presence(len(voting), silent, unready, can_fail, _change_waits_for(member))
+    troubles = [f"Replica {number} {why}. {MEND}." for number, why in kept_out(member).items()] + _clocks(member)
+    return Presence(len(voting), silent, unready, can_fail, _change_waits_for(member), tuple(troubles))
+
+
+def kept_out(member: Member) -> dict[int, str]:
+    unheard = (number for number in sorted(member.refusals) if number in member.peers and not member.hears(number))
+    return {n: f"is up, but has no link with replica {member.id} ({member.refusals[n]})" for n in unheard}
+
+
+def _clocks(member: Member) -> list[str]:
+    return [
+        f"The clock of replica {number} is {abs(hours):,} hours {'ahead of' if hours > 0 else 'behind'} that of replica"
+        f" {member.id}. Set it right, or good certificates may be refused."
+        for number, hours in sorted(member.hours_ahead.items())
+        if abs(hours) >= WRONG_CLOCK_HOURS
+    ]
 
 
 def _change_waits_for(member: Member) -> str:

@@ -4,7 +4,7 @@ from rollcall.replica.log.core import overrides, quorum
 from rollcall.replica.log.core.member import HUNG, Member
 from rollcall.replica.log.core.messages import Override, Standing
 from rollcall.replica.log.core.raft import Raft
-from rollcall.replica.log.core.roll import names
+from rollcall.replica.log.core.roll import MEND, kept_out, names
 
 OVERRIDE = "rollcall override --config SERVER_TOML --accept-data-loss"
 KEEP = f"{OVERRIDE} --keep-this-history"
@@ -96,22 +96,23 @@ def _lacking(member: Member, present: dict[int, Standing]) -> str:
 
 def _facts(member: Member, present: dict[int, Standing]) -> list[str]:
     old = member.rolled_back(present)
+    known = {number: peer.stranger for number, peer in member.peers.items() if peer.stranger} | kept_out(member)
     groups = {
         "stayed up": [n for n, standing in present.items() if standing is Standing.CURRENT],
         "restarted": [n for n, standing in present.items() if standing is Standing.RESTARTED and n not in old],
         "came back with an old disk": old,
         "came back with an empty disk": [n for n, standing in present.items() if standing is Standing.EMPTY],
-        "cannot be heard": [
-            n for n in member.configuration.voting if n not in present and not member.peers[n].stranger
-        ],
+        "cannot be heard": [n for n in member.configuration.voting if n not in present and n not in known],
     }
     facts = [f"{names(numbers)} {what}" for what, numbers in groups.items() if numbers]
-    return facts + [f"replica {number} {peer.stranger}" for number, peer in member.peers.items() if peer.stranger]
+    return facts + [f"replica {number} {why}" for number, why in known.items()]
 
 
 def _way_out(member: Member, present: dict[int, Standing]) -> str:
     configuration = member.configuration
     absent, need = configuration.voting.difference(present), quorum.majority(len(configuration.voting))
+    if absent & kept_out(member).keys():
+        return f"{MEND}. That loses nothing"
     harmless = len(absent) == 1 and member.cold_quorum(present | dict.fromkeys(absent, Standing.EMPTY), False)
     replace = "If its disk is lost, start it with an empty one. " * harmless
     first = f"start {need} replicas (empty disks will do), then " * (not configuration.is_majority(present))
