@@ -2,6 +2,7 @@ import json
 import stat
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -79,6 +80,12 @@ def test_a_replica_whose_clock_is_ahead_does_not_end_an_enrolment(replicas, cli,
 
     monkeypatch.setattr(enrolment, "read_token", judge)
     assert cli("enroll join --token-file token --out agent --host h1").code == 0
+
+
+def test_a_replica_whose_clock_is_far_behind_enrols_nobody(cli, token, monkeypatch):
+    monkeypatch.setattr(enrolment, "time", SimpleNamespace(time=lambda: 0.0))
+    ran = cli("enroll join --token-file token --out agent --host h1")
+    assert ran.code == 5 and "clock is behind" in ran.err and not Path("agent").exists()
 
 
 def test_a_cut_off_token_is_named_as_such(cli, token):

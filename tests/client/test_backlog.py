@@ -3,9 +3,10 @@
 import asyncio
 import threading
 from collections import Counter
+from dataclasses import replace
 
 from rollcall.client import Client, turns
-from rollcall.client.failover import Reply
+from rollcall.client.failover import Failure, Reply
 from tests.client.crowd import READ, SERVERS, YES, Crowd, now, stall
 from tests.client.test_failover import PROVISION
 
@@ -113,6 +114,7 @@ def test_threads_of_the_blocking_client_take_turns_too(replicas, monkeypatch):
     assert answers == [True] * 20 and max(seen) <= 2
 
 
+CREATED = Reply(200, b'{"vm": "vm", "outcome": "created"}')
 FULL = Reply(429, b'{"code": "queue-full", "message": "Full."}', retry_after="1")
 
 
@@ -124,6 +126,23 @@ def test_a_provision_whose_queue_is_full_asks_seldom_and_gives_up_before_its_cal
 
 
 def test_a_provision_that_one_replica_has_is_not_ended_by_others_that_shed_it():
-    created = Reply(200, b'{"vm": "vm", "outcome": "created"}')
-    crowd = Crowd(lambda server, _: asyncio.sleep(*((19, created) if server == SERVERS[0] else (0.005, FULL))))
+    crowd = Crowd(lambda server, _: asyncio.sleep(*((19, CREATED) if server == SERVERS[0] else (0.005, FULL))))
     assert [answer.outcome for *_, answer in crowd.run(crowd.ask(PROVISION)).ended] == ["created"]
+
+
+def test_a_flood_that_is_shed_is_no_outage_for_the_same_clients_other_provisions():
+    other = replace(PROVISION, body=b"another subnet")
+
+    async def serve(server, call):
+        if server == SERVERS[0]:
+            return Failure(ConnectionRefusedError(), sent=False)
+        return await asyncio.sleep(0.005, CREATED if call is other else FULL)
+
+    async def both():
+        flood = asyncio.create_task(crowd.stream(PROVISION, 10, 14))
+        await asyncio.sleep(12)
+        await crowd.ask(other)
+        await flood
+
+    crowd = Crowd(serve)
+    assert [took < 0.1 for _, took, answer in crowd.run(both()).ended if answer not in crowd.errors] == [True]

@@ -115,8 +115,9 @@ class AsyncClient(BaseClient):
                     await news.wait()
                     timer.cancel()
                 if results:
-                    setbacks += results[0][1] is call
-                    failover.record(*results.popleft(), time.monotonic())
+                    server, sent, result = results.popleft()
+                    failover.record(server, sent, result, time.monotonic())
+                    setbacks += sent is call and not failover.backs_off
                     if setbacks >= len(self.config.servers) and not call.costly:
                         outage.failed_everywhere(news)
         finally:

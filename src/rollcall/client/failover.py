@@ -152,6 +152,11 @@ class Failover(Generic[T]):
         return until
 
     @property
+    def backs_off(self) -> bool:
+        """The store has said that its queue is full, so other calls may well be served."""
+        return self._back_off_s > 0
+
+    @property
     def _ready_at(self) -> float:
         return max(self._next_at, min(self._askable().values(), default=math.inf if self._pending else -math.inf))
 

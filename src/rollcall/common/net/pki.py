@@ -65,6 +65,11 @@ def certificate_expiry(credentials: Path) -> float:
     return load_certificate(credentials / "cert.pem").not_valid_after_utc.timestamp()
 
 
+def certificate_start(credentials: Path) -> float:
+    """A clock that reads earlier than this is wrong."""
+    return load_certificate(credentials / "cert.pem").not_valid_before_utc.timestamp()
+
+
 def expiry(pem: bytes) -> float:
     """Of several certificates, the first."""
     return min(each.not_valid_after_utc for each in x509.load_pem_x509_certificates(pem)).timestamp()

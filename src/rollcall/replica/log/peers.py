@@ -65,8 +65,7 @@ class Peers:
         self._changed = asyncio.Event()
         self._client = tls.undated_context(config.credentials, server=False)
         self._server = tls.undated_context(config.credentials, server=True)
-        # It cannot be earlier than this, whatever the clock says.
-        self._not_before = pki.load_certificate(config.credentials / "cert.pem").not_valid_before_utc.timestamp()
+        self._not_before = pki.certificate_start(config.credentials)
         self.refusals: dict[int, str] = {}  # Why there is no link to a replica that is up.
         self.hours_ahead: dict[int, int] = {}  # Each linked replica's clock, against this one's.
         self._dialled: dict[tuple[int, Lane], Wire] = {}

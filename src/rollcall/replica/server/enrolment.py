@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+import time
 from contextlib import suppress
 
 import structlog
@@ -55,10 +56,12 @@ async def _catch_up(link: StoreLink, host: str) -> None:
 
 async def serve(config: ServerConfig, link: StoreLink) -> Listener:
     issuer, operator = pki.Issuer.load(config.credentials, "agents"), tls.operator_public_key(config.credentials)
-    room = asyncio.Semaphore(AT_ONCE)
+    room, not_before = asyncio.Semaphore(AT_ONCE), pki.certificate_start(config.credentials)
 
     def check(application: Application) -> str:
         """Returns the token's serial."""
+        if time.time() < not_before:  # It would take any expired token, and issue a certificate that has ended.
+            raise Unavailable("this replica's clock is behind the start of its own certificate", code="wrong-clock")
         ticket = read_token(application.token, operator)
         if application.host not in ticket.hosts:
             again = command("enroll", "token", "--host", application.host)
