@@ -58,6 +58,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [order-to-settled](order-to-settled.md) | Where does a rebuild's time go outside the store? |
 | [ordering-before-the-backup](ordering-before-the-backup.md) | Can the fleet be fenced while the backup is still being read? |
 | [certificates](certificates.md) | Which keys and authorities, and what does a handshake cost? |
+| [wrong-clocks](wrong-clocks.md) | May a wrong clock or certificate stop a cold start, and who is told? |
 | [api-processes](api-processes.md) | What does serving HTTP outside the store gain and cost? |
 | [client-failover](client-failover.md) | How does a client get past a replica that hangs? **Partly replaced** by [api-processes](api-processes.md) |
 | [retry-storm](retry-storm.md) | Why did a client never catch up after a stall? |
