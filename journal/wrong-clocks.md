@@ -26,8 +26,9 @@ that ended decades ago. It now declines while its clock is before its own certif
 ## A clock that is ahead, or a certificate that is bad
 
 These still stop a cold start. A replica could distrust a clock by which its own certificate has ended, but it cannot tell that from a true expiry, and
-would then talk to any holder of an expired certificate. So the cause is named. The handshake now needs no clock, so the side that objects can say why
-before it closes, and both ends know. Another authority's certificate fails in the handshake: one end has OpenSSL's reason, and the other knows only that its peer hangs up.
+would then talk to any holder of an expired certificate. So the cause is named. The handshake now needs no clock, so the side that objects knows exactly why.
+At first it also told every peer that it refused, and a fault test caught that: the holder of an expired certificate must hear nothing. Now a replica tells only if its own
+certificate has ended by its clock too, since then the clock is the suspect. Another authority's certificate fails in the handshake: one end has OpenSSL's reason, and the other knows only that its peer hangs up.
 While a voter is known to be up but kept out, the advice is to mend that, and no override is offered.
 
 **Not covered.** If every replica is behind, the log runs, but no client can connect to be told why. Only the replicas' logs say it.

@@ -46,8 +46,8 @@ def link(folder, settled):
         asyncio.run(run([stack.enter_context(reserve_port()).getsockname()[1] for _ in range(2)]))
 
 
-def both_know(*words):
-    return lambda a, b: all(word in each.refusals.get(n, "") for each, n in ((a, 1), (b, 0)) for word in words)
+def say(first, second):
+    return lambda a, b: first in a.refusals.get(1, "") and second in b.refusals.get(0, "")
 
 
 def test_a_certificate_that_has_not_begun_by_the_clock_is_taken(tmp_path, authority, monkeypatch):
@@ -60,7 +60,7 @@ def test_a_certificate_that_has_not_begun_by_the_clock_is_taken(tmp_path, author
 def test_both_ends_learn_of_an_expired_certificate(tmp_path, authority):
     authority.issue(tmp_path / "0", "replica", "0")
     authority.issue(tmp_path / "1", "replica", "1", days=-1)
-    link(tmp_path, both_know("rollcall://replica/1 expired at", "by the clock of"))
+    link(tmp_path, say("rollcall://replica/1 expired at", "this replica's certificate has expired"))
 
 
 def test_a_clock_that_is_behind_revives_no_certificate_that_ended_before_its_own_began(
@@ -69,7 +69,7 @@ def test_a_clock_that_is_behind_revives_no_certificate_that_ended_before_its_own
     authority.issue(tmp_path / "0", "replica", "0")
     authority.issue(tmp_path / "1", "replica", "1", days=-2)
     monkeypatch.setattr(peers.time, "time", lambda: 0.0)
-    link(tmp_path, both_know("rollcall://replica/1 expired at"))
+    link(tmp_path, say("rollcall://replica/1 expired at", "hangs up"))
 
 
 def test_another_authority_is_still_refused_and_both_ends_notice(tmp_path, authority):

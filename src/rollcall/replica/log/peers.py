@@ -6,7 +6,6 @@ say something several times a second, so a link that swallows packets is noticed
 A replica that is not known here gets a moment to tell of a change of members that this one has missed.
 
 A cold start needs every replica, so a clock that is behind must keep none out: a certificate's start is not checked.
-Where a link is refused, both ends learn why.
 """
 
 import asyncio
@@ -41,6 +40,7 @@ _DIAL_SECONDS = (1.0, 2.0, 1.0, 5.0)  # In turn: short to get past a healed part
 _BACKLOG_BYTES = 256 << 20
 _MAX_PING_BYTES = 4096
 _HANGS_UP = "it hangs up at once, and its log says why"
+_OWN_EXPIRY = "this replica's certificate has expired, by its own clock"
 
 
 def _least_round_trip(wire: Wire) -> float:
@@ -66,6 +66,7 @@ class Peers:
         self._client = tls.undated_context(config.credentials, server=False)
         self._server = tls.undated_context(config.credentials, server=True)
         self._not_before = pki.certificate_start(config.credentials)
+        self._not_after = pki.certificate_expiry(config.credentials)
         self.refusals: dict[int, str] = {}  # Why there is no link to a replica that is up.
         self.hours_ahead: dict[int, int] = {}  # Each linked replica's clock, against this one's.
         self._dialled: dict[tuple[int, Lane], Wire] = {}
@@ -199,7 +200,7 @@ class Peers:
         if last and last.refusal:
             raise _Refused(f"it says that {last.refusal}")
         if not last and wire.missed < _MISSED_PINGS // 2:
-            self.refusals[number] = wire.error or _HANGS_UP
+            self.refusals[number] = wire.error or (_OWN_EXPIRY if self._not_after < time.time() else _HANGS_UP)
 
     def _objection(self, wire: Wire) -> str:
         found = tls.peer(wire.transport)
@@ -225,7 +226,9 @@ class Peers:
             wire.peer = int(found.name)
         if objection := self._objection(wire):
             self._complain(f"refused a link: {objection}")
-            wire.refuse(objection)
+            if self._not_after < time.time():  # The fault may well be this clock's, so the peer is told.
+                wire.refuse(objection)
+            wire.close()
         elif found.role == "replica" and 0 <= wire.peer != self._config.replica:
             self._accepted[wire] = 0
             self._changed.set()
