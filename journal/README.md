@@ -88,6 +88,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [reading-dumps](reading-dumps.md) | How is a mysqldump read with no server? |
 | [repairing-openstack](repairing-openstack.md) | How is the database given back to OpenStack? **Partly replaced** by [harmless-repair](harmless-repair.md) |
 | [harmless-repair](harmless-repair.md) | How can the repair do no harm even when Rollcall is wrong? |
+| [safe-by-default](safe-by-default.md) | Which values of an old dump may the repair keep? |
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
 | [quick-ci](quick-ci.md) | How does CI fit into 20 minutes? |

@@ -32,7 +32,8 @@ The export's tables show a withdrawn address like a present one, so its manifest
 
 **Rejected.** Under OVN, going by the ports' options alone. A port has none if it has `dhcp_disabled`, and only one subnet's if it is in several, so an unchanged subnet would lose DHCP.
 
-**Still open.** Under OVN: IPv6 with no mode, a cloud without OVN's metadata service, and a subnet with no port left. They keep the dump's setting, and a newer subnet gets DHCP.
-OVN follows the record at the subnet's next update or a database sync. A fix needs the agent to report the options that no port has, and those name no switch.
+**The rest, under OVN.** IPv6 with no mode, a cloud without OVN's metadata service, and a subnet with no port left keep the dump's setting, and a newer subnet gets DHCP.
+The policy therefore counts `enable_dhcp` as unread under OVN, and [neutron must stay stopped](nothing-fences-ovn.md) until an operator has compared it.
+Its expected failure asked for the setting to be corrected, and is replaced by a test of that refusal.
 
-**Tests.** tests/openstack/test_dhcp_switched_off.py. `test_under_ovn_it_stays_off_in_a_subnet_with_no_metadata_address` is expected to fail.
+**Tests.** tests/openstack/test_dhcp_switched_off.py, and tests/openstack/test_ovn.py.

@@ -24,7 +24,8 @@ or its domain is no newer than the dump's launch and no rebuild was under way. T
 
 **Cost.** A VM that was rebuilt from its own image after that image's properties changed, and then unshelved, keeps the former ones. So does one that was only rebuilt.
 
-**Still open.** A VM on a raw, LVM or RBD disk that was both shelved and unshelved since the dump looks just like a rebuilt one. It is locked, and loses those properties, which the report names.
-Keeping them for both is the first attempt again: a rebuilt VM then keeps `os_secure_boot=required`, and its hard reboot fails.
+**Shelved and unshelved since the dump,** a VM on a raw, LVM or RBD disk looks just like a rebuilt one. Removing its properties harmed the one, and keeping them the other:
+a rebuilt VM keeps `os_secure_boot=required`, and its hard reboot fails. The repair now removes them only if the domain lacks one that nova must build or fail, such as that
+or a TPM, which proves a rebuild. Otherwise it keeps them, puts the VM in `ERROR` and names them. The VM was locked anyway, since its image is in doubt.
 
-**Test.** `test_an_unshelved_vm_keeps_the_properties_that_its_domain_does_not_show` in tests/openstack/test_former_image.py. The open case is expected to fail.
+**Test.** `test_an_unshelved_vm_keeps_the_properties_that_its_domain_does_not_show` in tests/openstack/test_former_image.py.

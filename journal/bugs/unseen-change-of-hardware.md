@@ -26,6 +26,10 @@ Comparing all `features` would lock unchanged VMs after a hard reboot, since a h
 
 **Cost.** One more attribute on a VM with several CPUs, and one on a VM with a guest agent. An older agent reports neither.
 
-**Limit.** A rebuild that names no other image still goes unnoticed if it changes only something else, such as the topology or the video card.
+**Topology and video card.** Any domain that is newer than its launch now gives its record these two, whether or not it seems rebuilt. One with NUMA nodes does not, since nova
+chooses its topology by the host's threads.
+
+**Still open.** No agent reports an input bus, HPET, further serial ports, video memory or an emulated architecture. A root volume's rebuild that changes only those goes unnoticed.
+To lock every VM on a volume that has been hard rebooted would end it, at too high a price. `test_so_is_one_that_changes_only_what_no_agent_reports` is expected to fail.
 
 **Not confirmed in the lab.** The one run with the fix, on an overloaded machine, applied the repair and then timed out while neutron's switch agent started. It reached no assertion.

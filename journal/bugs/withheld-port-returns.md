@@ -1,6 +1,6 @@
 # A withheld port returns to the group that it had left
 
-**Found by** an independent tester (a model), whose part was the newest fixes of the OpenStack repair. Fixed, but for the case under "Left".
+**Found by** an independent tester (a model), whose part was the newest fixes of the OpenStack repair. Fixed.
 
 **How it shows.** A silent host's port has left a group since the dump, and the first repair [withholds its membership](unseen-port-stays-in-its-group.md).
 The group's last other member is then deleted. The host reports, and the second repair puts the port back for good: it gets the group's rules, which its host did not enforce.
@@ -14,7 +14,7 @@ The port's own host was isolated, so `compare` takes the dump's rule for the new
 **Fix.** A port is withheld only because hosts' lists lacked its addresses. If no host has a list any more, and the port still has those addresses, that finding stands (`Security._has_left`):
 a reported port leaves the group, and an unseen one is withheld again. This costs nothing.
 
-**Left.** A port whose host shows other addresses than the dump may have been unlisted for that reason alone, so it returns to a group that has no list. That is wrong if it has also left.
-The first repair [follows DHCP](unseen-port-is-renumbered.md), so this needs a renumbering that no answering DHCP server told. It was shown on the SQL only.
+**A renumbered port** may have been unlisted for that reason alone. It used to return, which was wrong if it had also left. It now returns only if its own host
+enforces all of the group's rules (`Security._lacks_rules`). If the group gained a rule between the two repairs, the port leaves needlessly, and keeps the rules that it had.
 
-**Test.** tests/openstack/test_unseen_ports.py, where that last case is expected to fail. On real daemons, the `quitter` and `cache` cases in tests/real/cloud/test_withheld_member.py.
+**Test.** tests/openstack/test_unseen_ports.py. On real daemons, the `quitter` and `cache` cases in tests/real/cloud/test_withheld_member.py.

@@ -2,6 +2,7 @@
 
 import csv
 import gzip
+import json
 import re
 import shutil
 from pathlib import Path
@@ -30,12 +31,13 @@ def repair_approved(export, dump, out):
 
 
 class Export:
-    """A copy of a sample export: `complete`, or `dark`, from while hv2 was cut off."""
+    """A copy of a sample export: `complete`; `dark`, from while hv2 was cut off; or `ovn`, of another cloud."""
 
     def __init__(self, name, folder):
         self.folder = shutil.copytree(DATA / name, folder)
         self.isolated = ["hv2"] * (name == "dark")  # What the operator keeps from the message bus.
-        self.list_members()
+        if name != "ovn":
+            self.list_members()
 
     def list_members(self, without=""):
         """The samples are older than `firewall`. Every port in them has its project's default group."""
@@ -44,6 +46,11 @@ class Export:
         members = ["+".join(["@self", *(ip for ip in ips if sign in ip)]) for sign in ".:"]
         rules = "egress,4,,,, egress,6,,,, ingress,4,,,,{} ingress,6,,,,{}".format(*members)
         self.change("ports", {"owner": ""}, firewall=rules)
+
+    def serve(self, where, **options):
+        """DHCP gives these to the subnets with these ids, and to the others what it did."""
+        before = json.loads(self.one("subnets", **where)["dhcp_options"])
+        self.change("subnets", where, dhcp_options=json.dumps(before | options))
 
     def forget_roster(self):
         manifest = self.folder / "manifest.json"

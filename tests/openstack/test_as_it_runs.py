@@ -3,8 +3,6 @@
 import hashlib
 import json
 
-import pytest
-
 from tests.openstack.samples import locked
 from tests.openstack.test_understood import OTHER, statements
 
@@ -36,21 +34,19 @@ def test_the_image_is_the_one_that_the_disk_rests_on(complete, repair):
 def test_a_vm_whose_disk_may_rest_on_another_image_is_locked(complete, repair):
     older, newer = rest_on(complete, "steady", THIRD, image=OTHER), rest_on(complete, "pioneer", THIRD, image=OTHER)
     flat, unchanged = rest_on(complete, "mover", "", image=OTHER), rest_on(complete, "traveller", THIRD)
-    complete.change("vms", {"name": "holder"}, image=OTHER)  # From an agent that names no base.
     script, report = repair(complete)
-    doubted = {older, newer, complete.vm("holder")}
+    doubted = {older, newer}
     assert locked(report) & {*doubted, flat, unchanged} == doubted and not statements(script, "`image_ref` =")
     assert all(statements(script, vm, "`vm_state` = 'error'") for vm in doubted)
 
 
-@pytest.mark.parametrize("has_units", [True, False])
-def test_scsi_volumes_go_by_their_units_or_else_the_dumps_come_first(complete, repair, has_units):
+def test_scsi_volumes_go_by_their_units(complete, repair):
     vm = complete.vm("mover")
     volumes = [complete.one("attachments", vm=vm)["volume"], THIRD, OTHER]
     places = zip(volumes, ("sdd", "sdaa", "sdb"), ("9", "2", "10"), strict=True)
-    disks = [{"volume": v, "device": name, "bus": "scsi", "unit": unit * has_units} for v, name, unit in places]
+    disks = [{"volume": v, "device": name, "bus": "scsi", "unit": unit} for v, name, unit in places]
     complete.change("vms", {"vm": vm}, scsi_model="virtio-scsi", disks=json.dumps(disks))
-    order = "', '".join(volumes[n] for n in ((1, 0, 2) if has_units else (0, 2, 1)))
+    order = "', '".join(volumes[n] for n in (1, 0, 2))
     assert statements(repair(complete)[0], vm, f"FIELD(`volume_id`, '{order}')")
 
 

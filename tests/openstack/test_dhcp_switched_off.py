@@ -55,6 +55,7 @@ def test_a_routed_network_goes_by_its_servers_addresses(complete, repair, is_off
         complete.remove("ips", ip=server_ip(complete, "."))
     if not is_listed:
         complete.change("subnets", BLUE, cidrs="192.0.2.128/27", neutron_subnets="far=192.0.2.128/27")
+        complete.serve({"network": NETWORK, "cidrs": "192.0.2.128/27"}, far={})
     assert switched(repair(complete, routed())[0]) == ({V4_ID} if is_off else set())
 
 
@@ -94,20 +95,13 @@ def test_under_ovn_it_is_off_once_the_metadata_port_has_left_the_subnet(complete
     assert switched(repair(complete, text)[0]) == ({V4_ID} if is_off else set())
 
 
-@pytest.mark.parametrize("doubt", ["options-in-use", "silent", "older-export"])
+@pytest.mark.parametrize("doubt", ["options-in-use", "silent"])
 def test_under_ovn_a_missing_address_alone_switches_nothing_off(complete, repair, doubt):
     text = under_ovn(complete, V6 if doubt == "options-in-use" else BLUE, has_address=False)
     if doubt == "silent":
         complete.change("hosts", {"host": "net1"}, state="unknown")
         complete.isolate("net1")
-    elif doubt == "older-export":
-        unshow(complete)
     assert not switched(repair(complete, text)[0])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/dhcp-comes-back.md")
-def test_under_ovn_it_stays_off_in_a_subnet_with_no_metadata_address(complete, repair):
-    assert switched(repair(complete, under_ovn(complete, V6, has_address=True))[0]) == {V6_ID}
 
 
 def test_an_export_lists_the_addresses_that_servers_have_now():

@@ -79,12 +79,6 @@ def test_so_do_queues_that_its_record_lacks(complete, repair):
     assert vm in locked(repair(complete)[1])
 
 
-def test_an_older_agents_silence_disproves_nothing(complete, repair):
-    complete.change("vms", {"vm": (vm := complete.vm("steady"))}, machine_type=Q35)
-    script, report = repair(complete, with_notes(vm, image_hw_tpm_version="2.0"))
-    assert removed(script, vm) == {"image_hw_cdrom_bus"} and vm in locked(report)
-
-
 def test_a_vm_that_was_not_rebuilt_keeps_everything(complete, repair):
     vm = rest_on(complete, "steady", "")
     text = with_notes(vm, image_os_secure_boot="optional", image_hw_cpu_sockets="2")
@@ -100,23 +94,17 @@ def test_a_disk_with_no_base_locks_a_vm_that_may_have_been_rebuilt(complete, rep
 
 
 UNSHOWN = {"image_os_secure_boot": "optional", "image_os_type": "windows", "image_hw_watchdog_action": "reset"}
-STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old-unshelving-locks.md")
 
 
-@pytest.mark.parametrize(
-    ("has_base", "when"),
-    [
-        *((has_base, when) for has_base in (False, True) for when in ("before", "shelved-in-the-dump")),
-        (True, "since"),
-        pytest.param(False, "since", marks=STILL_OPEN),
-    ],
-)
+@pytest.mark.parametrize("has_base", [False, True])
+@pytest.mark.parametrize("when", ["before", "shelved-in-the-dump", "since"])
 def test_an_unshelved_vm_keeps_the_properties_that_its_domain_does_not_show(complete, repair, has_base, when):
     """A host may lack secure boot, and a flavor may overrule the watchdog. The next host or flavor need not."""
     base = complete.one("vms", name="steady")["image"] * has_base
     vm = rest_on(complete, "steady", base, image=OTHER, **{} if when == "before" else {"created": LATER})
     shelved = {"shelved_image_id": OTHER} if when == "shelved-in-the-dump" else {}
-    script, _ = repair(complete, with_notes(vm, **UNSHOWN, **shelved))
+    script, report = repair(complete, with_notes(vm, **UNSHOWN, **shelved))
+    assert ("if it was rebuilt and not unshelved, remove its" in report) == (when == "since" and not has_base)
     assert not removed(script, vm) and not statements(script, vm, "`os_type` = NULL")
 
 

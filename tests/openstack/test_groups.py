@@ -6,7 +6,7 @@ import pytest
 
 from rollcall.agent.machines.network import acls
 from rollcall.agent.machines.network.firewall import listed, remote_group
-from tests.openstack.samples import Export, dump_text, locked
+from tests.openstack.samples import Export, dump_text, locked, section
 from tests.openstack.test_differences import ipv4, unshow
 from tests.openstack.test_kept_from_the_dump import DEFAULT, add_rule, held, lost, rules_written, tcp_rule, with_rows
 from tests.openstack.test_understood import OTHER, groups_of, port_of, statements
@@ -167,9 +167,11 @@ def test_without_ipsets_a_port_need_not_admit_itself(complete, repair):
     assert not statements(script, RULES) and not left(script)
 
 
-def test_rules_that_no_agent_has_read_are_listed(complete, repair):
-    complete.change("ports", {"port": (port := port_of(complete, "steady"))}, firewall="")
-    assert f"Port {port} of VM {complete.vm('steady')} gets the firewall rules of the dump" in lost(repair(complete)[1])
+@pytest.mark.parametrize("unfiltered", [{}, {"cut_off": "true"}, {"vif": "hostdev"}])
+def test_a_port_whose_rules_no_agent_has_read_is_held(complete, repair, unfiltered):
+    complete.isolate("@unrestored")
+    complete.change("ports", {"port": (port := port_of(complete, "steady"))}, firewall="", **unfiltered)
+    assert (f"port {port} would get the firewall rules of the dump" in held(repair(complete)[1])) == (not unfiltered)
 
 
 def with_a_deleted_rule(export, repair):
@@ -184,11 +186,21 @@ def test_an_unread_port_is_held_if_other_members_show_that_a_rule_has_gone(compl
     assert port in held(report) and complete.vm("steady") in locked(report)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unread-firewall-reopens.md")
 def test_a_deleted_rule_does_not_return_to_a_group_whose_ports_are_all_unread(complete, repair):
     complete.change("ports", {"owner": ""}, firewall="")
     port, script, report = with_a_deleted_rule(complete, repair)
     assert port in held(report) or [port, DEFAULT] in left(script)
+
+
+@pytest.mark.parametrize("has_running_member", [False, True])
+def test_a_stopped_vm_is_locked_if_nothing_confirms_the_rules_it_would_get(complete, repair, has_running_member):
+    members = ["dozer", *["steady"] * has_running_member]
+    complete.change("ports", {"vm": complete.vm("dozer")}, firewall="")
+    add_rule(complete, "steady", "ingress,4,6,22,22," * has_running_member)
+    bindings = ",\n".join(f"('{port_of(complete, name)}','ssh')" for name in members)
+    text = with_rows(securitygrouprules=tcp_rule("ssh", 22, 22), securitygroupportbindings=bindings)
+    (line,) = (line for line in section(repair(complete, text)[1], "VMs locked") if complete.vm("dozer") in line)
+    assert ("no running port confirms" in line) != has_running_member
 
 
 def under_ovn(export, *reports):
@@ -239,8 +251,9 @@ def test_under_ovn_no_rule_goes_on_a_report_that_is_old_or_disputed(complete, re
     if is_silent:
         complete.change("hosts", {"host": "net1"}, state="unknown")
         complete.isolate("net1")
+    complete.isolate("@unrestored")
     script, report = repair(complete)
-    assert "securitygrouprules" not in script and "firewall rules of the dump" in lost(report)
+    assert "securitygrouprules" not in script and "firewall rules of the dump" in held(report)
 
 
 def test_a_newer_port_whose_rules_are_unread_is_not_admitted_by_a_default_group_that_lacks_it(complete, repair):

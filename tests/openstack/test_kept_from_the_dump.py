@@ -30,12 +30,11 @@ def test_nova_erases_nothing_on_a_host_that_was_left_out(complete, repair, state
     assert statements(repair(complete, text)[0], vm, "`vm_state` = 'error'")
 
 
-def test_a_stopped_domain_stays_suspended_if_its_agent_may_not_report_saved_memory(complete, repair):
-    vm = complete.vm("dozer")
-    assert complete.one("vms", vm=vm, power="stopped").get("saved", "") == ""
-    script, report = repair(complete, in_state(complete, "dozer", "suspended"))
-    assert not statements(script, vm, "`vm_state`")
-    assert [line for line in lost(report).splitlines() if vm in line and "stays suspended" in line]
+@pytest.mark.parametrize("saved", ["", "true"])
+def test_a_stopped_domain_stays_suspended_only_with_its_saved_memory(complete, repair, saved):
+    complete.change("vms", {"vm": (vm := complete.vm("dozer"))}, saved=saved)
+    script, _ = repair(complete, in_state(complete, "dozer", "suspended"))
+    assert bool(statements(script, vm, "`vm_state` = 'stopped'")) == (not saved)
 
 
 def test_a_vm_that_was_being_built_gets_what_nova_writes_at_its_launch(complete, repair):

@@ -42,9 +42,8 @@ def test_a_vm_that_was_resized_to_a_plain_flavor_forgets_its_numa_nodes(complete
 
 
 @pytest.mark.parametrize("is_resized", [False, True])
-@pytest.mark.parametrize("is_agent_old", [False, True])
-def test_numa_nodes_that_it_may_still_have_stay_and_lock_it_after_a_resize(complete, repair, is_resized, is_agent_old):
-    vm = complete.vm("steady") if is_agent_old else rest_on(complete, "steady", "", features="cpu/numa numatune")
+def test_numa_nodes_that_it_may_still_have_stay_and_lock_it_after_a_resize(complete, repair, is_resized):
+    vm = rest_on(complete, "steady", "", features="cpu/numa numatune")
     complete.change("vms", {"vm": vm}, flavor="large" if is_resized else "tiny")
     script, report = repair(complete, with_extra(vm, numa=NUMA))
     assert not forgets_numa(script, vm) and (vm in locked(report)) == is_resized

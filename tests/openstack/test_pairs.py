@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.openstack.samples import locked, section
+from tests.openstack.samples import section
 from tests.openstack.test_differences import ipv4, unshow
 from tests.openstack.test_understood import edited, statements
 
@@ -13,6 +13,7 @@ VRRP, VIP, PAIRS = "00:00:5e:00:01:33", "198.51.100.29", "`allowedaddresspairs`"
 def port(complete):
     port = complete.one("ports", vm=complete.vm("steady"))
     complete.change("ports", {"port": port["port"]}, firewall="")
+    complete.isolate("@unrestored")  # Its rules are unread.
     return port
 
 
@@ -57,8 +58,10 @@ def test_pairs_that_only_ovns_northbound_database_shows_are_restored(complete, r
     ],
 )
 def test_a_newer_pair_that_cannot_be_read_is_listed(complete, repair, port, unpaired, address, dumped, is_locked):
-    complete.isolate("@unrestored", when=is_locked)
     unclaimed = address and f"{address},{port['mac']},flows"
     complete.change("ports", {"port": port["port"]}, unpaired=unpaired, unclaimed=unclaimed)
     _, report = repair(complete, with_pair(port, *dumped))
-    assert (port["vm"] in locked(report)) == (port["port"] in "".join(section(report, "Keep neutron"))) == is_locked
+    reasons = [
+        [line for line in section(report, heading) if "pair" in line] for heading in ("VMs locked", "Keep neutron")
+    ]
+    assert (port["vm"] in "".join(reasons[0])) == (port["port"] in "".join(reasons[1])) == is_locked

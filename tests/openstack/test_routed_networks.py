@@ -24,6 +24,7 @@ def list_newer(export):
     ids = f"newer=192.0.2.128/27 {V4_ID}=198.51.100.0/27"
     gateways = "192.0.2.129 198.51.100.1"
     export.change("subnets", BLUE, cidrs="192.0.2.128/27 198.51.100.0/27", neutron_subnets=ids, gateways=gateways)
+    export.serve(BLUE, newer={"gateway": "192.0.2.129"})
 
 
 def give(export, port, ip):

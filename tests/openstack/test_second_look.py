@@ -123,6 +123,7 @@ def test_an_allowed_address_keeps_its_new_mac(complete, repair):
 @pytest.mark.parametrize("is_hybrid", [True, False])
 def test_a_pair_with_another_mac_covers_the_ports_own_only_where_macs_are_not_shown(complete, repair, is_hybrid):
     port, ip = complete.one("ports", vm=complete.vm("steady")), "198.51.100.29"
+    complete.isolate("@unrestored", when=is_hybrid)
     firewall = "" if is_hybrid else port["firewall"]
     complete.change("ports", {"port": port["port"]}, unclaimed=f"{ip},{port['mac']},flows", firewall=firewall)
     old = f"INSERT INTO `allowedaddresspairs` VALUES\n('{port['port']}','00:00:5e:00:01:33','{ip}');\n"

@@ -14,6 +14,7 @@ from tests.openstack.test_settings_of_the_past import DHCP_PORT, V6, shape_of, s
 from tests.openstack.test_understood import port_of, statements
 
 NEWER = {"cidr": "203.0.113.0/28"}  # Its network also has 203.0.113.64/28.
+NEWER_ID = "cce85f48-558e-4366-9bde-fe167c30ae59"
 SIX = "2001:db8:2::/64"
 CHANNEL = "<channel type='unix'><target type='virtio' name='{}'/></channel>"
 
@@ -28,8 +29,13 @@ def test_dhcp_stays_off_beside_slaac(complete, repair, is_off):
 
 
 @pytest.mark.parametrize("outside", ["192.0.2.254", "203.0.113.254", "203.0.113.66"])
-def test_a_newer_subnet_keeps_a_gateway_outside_its_range(complete, repair, outside):
-    complete.change("subnets", NEWER, gateways=f"{outside} 203.0.113.65")
+@pytest.mark.parametrize("has_options", [False, True])
+def test_a_newer_subnet_keeps_a_gateway_outside_its_range(complete, repair, outside, has_options):
+    complete.change(
+        "subnets", NEWER, gateways=f"{outside} 203.0.113.65", **{} if has_options else {"dhcp_options": "{}"}
+    )
+    complete.serve(NEWER, **{NEWER_ID: {"gateway": outside}} if has_options else {})
+    complete.isolate("@unrestored", when=not has_options)
     script, _ = repair(complete)
     assert statements(script, "INTO `neutron`.`subnets`", f"'203.0.113.0/28', '{outside}'")
     assert statements(script, "INTO `neutron`.`ipallocationpools`", "'203.0.113.1', '203.0.113.14'")
@@ -37,7 +43,7 @@ def test_a_newer_subnet_keeps_a_gateway_outside_its_range(complete, repair, outs
 
 @pytest.mark.parametrize("is_outside", [False, True])
 def test_a_gateway_that_may_be_either_subnets_keeps_dhcp_stopped(complete, repair, is_outside):
-    complete.change("subnets", NEWER, gateways="192.0.2.254" if is_outside else "203.0.113.65")
+    complete.change("subnets", NEWER, gateways="192.0.2.254" if is_outside else "203.0.113.65", dhcp_options="")
     assert ("may name 192.0.2.254" in complaints(repair, complete)) == is_outside
 
 
@@ -62,6 +68,7 @@ def test_a_newer_subnet_keeps_its_stateless_mode(complete, repair, is_stateless)
     space, port = complete.one("subnets", **V6), complete.one("ports", port=port_of(complete, "steady"))
     listed = f"{space['neutron_subnets']} newer={SIX}"
     complete.change("subnets", V6, cidrs=f"{space['cidrs']} {SIX}", neutron_subnets=listed)
+    complete.serve(V6, newer={})
     server = complete.one("ips", ip=server_ip(complete, ":"))
     mac = complete.one("ports", port=DHCP_PORT)["mac"]
     complete.add("ips", **server | {"ip": derived(mac) if is_stateless else "2001:db8:2::1"})
@@ -116,6 +123,7 @@ def test_a_rebuild_that_names_no_other_image_locks(complete, repair, device, not
 @pytest.mark.parametrize("giver", ["spice", "libvirt", "flavor"])
 def test_what_no_image_gave_locks_nothing(complete, repair, giver):
     device = CHANNEL.format("com.redhat.spice.0") if giver == "spice" else "<watchdog model='i6300esb'/>"
+    device = "<watchdog model='itco' action='reset'/>" if giver == "libvirt" else device
     vm = rebooted(complete, device, **{"machine_type": Q35} if giver == "libvirt" else {})
     text = dump_text()
     if giver == "libvirt":
@@ -126,15 +134,32 @@ def test_what_no_image_gave_locks_nothing(complete, repair, giver):
     assert vm not in locked(repair(complete, text)[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unseen-change-of-hardware.md")
 def test_a_rebuild_that_changes_only_the_topology_is_noticed(complete, repair):
     vm = rebooted(complete, "", cpu_topology="1 2 1")
     script, report = repair(complete)
     assert vm in locked(report) or statements(script, vm, "'image_hw_cpu_cores', '2'")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/newer-subnet-loses-its-settings.md")
+@pytest.mark.parametrize(("recorded", "seen"), [("", "qxl"), ("qxl", ""), ("qxl", "qxl"), ("", "")])
+def test_so_is_one_that_changes_only_the_video_card(complete, repair, recorded, seen):
+    vm = rebooted(complete, "", video_model=seen)
+    text = changed(
+        dump_text(),
+        f"'{vm}','image_hw_video_model','virtio'",
+        f"'{vm}','image_hw_video_model','{recorded or 'virtio'}'",
+    )
+    written = statements(repair(complete, text)[0], vm, f"'image_hw_video_model', '{seen or 'virtio'}'")
+    assert bool(written) == (recorded != seen)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unseen-change-of-hardware.md")
+def test_so_is_one_that_changes_only_what_no_agent_reports(complete, repair):
+    vm = rebooted(complete, "<input type='keyboard' bus='virtio'/>")
+    assert vm in locked(repair(complete)[1])
+
+
 def test_a_newer_subnet_keeps_a_gateway_that_it_shares(complete, repair):
-    """An agent lists it once, just as if only the sibling had it."""
+    """`gateways` lists it once, just as if only the sibling had it."""
     complete.change("subnets", NEWER, gateways="203.0.113.65")
+    complete.serve(NEWER, **{NEWER_ID: {"gateway": "203.0.113.65"}})
     assert statements(repair(complete)[0], "INTO `neutron`.`subnets`", "'203.0.113.0/28', '203.0.113.65'")

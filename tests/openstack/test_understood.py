@@ -179,6 +179,7 @@ def test_novas_metadata_alone_takes_no_address_from_another_port(complete, repai
 def test_a_newer_network_under_ovn_gets_a_free_segment(complete, repair):
     port = complete.one("ports", vm=complete.vm("pioneer"))
     complete.change("ports", {"network": port["network"]}, network_type="geneve", segment="", security_groups="none")
+    complete.isolate("@ovn")
     script, report = repair(complete, edited("'openvswitch'", "'ovn'").replace("'Open vSwitch agent'", "'Other'"))
     assert statements(script, "`networksegments`", port["network"], "'geneve', 1,") and port["vm"] not in locked(report)
     assert statements(script, "binding_levels", port["port"], "'ovn'")

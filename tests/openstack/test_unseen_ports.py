@@ -111,7 +111,6 @@ def test_it_returns_if_it_was_unlisted_for_having_been_renumbered(complete, repa
     assert [old["port"], "web"] not in left(script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/withheld-port-returns.md")
 def test_a_renumbered_one_stays_out_if_its_host_lacks_the_groups_rules(complete, repair):
     old = ipv4(complete, "mover")
     complete.change("ips", {"ip": old["ip"]}, ip=NEW)

@@ -47,7 +47,7 @@ def export(
         list[str] | None,
         typer.Option(
             metavar="HOST",
-            help="openstack: say that this host's neutron agent cannot reach the message bus. Repeat for each.",
+            help="openstack: say that neutron on this host cannot act, as a refusal asks. Repeat for each.",
         ),
     ] = None,
     lock_all: Annotated[

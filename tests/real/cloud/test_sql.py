@@ -8,7 +8,9 @@ import pytest
 from rollcall.backup.openstack import convert, write_repair
 from rollcall.model.errors import BadInput
 from tests.openstack.samples import DUMP, Export, dump_text, read_table, repair_approved
+from tests.openstack.test_dhcp_switched_off import V4_ID
 from tests.openstack.test_groups import DEFAULT, admitting, dumped_rules, under_ovn
+from tests.openstack.test_kept_from_the_dump import BLUE
 from tests.real.lab.database import Database
 from tests.real.lab.nodes import CommandFailed, Node
 from tests.real.lab.openstack import LOST_DATABASES
@@ -127,6 +129,23 @@ def test_safe_values_are_given_once_for_each_loss_and_can_be_undone(db, complete
     restore()
     repair(complete)
     assert unsafe() == [0] * 4
+
+
+def test_a_newer_hypervisor_snapshot_and_dhcp_options_are_written_once(db, complete, repair):
+    complete.add("hosts", **complete.one("hosts", host="hv1") | {"host": "hv3", "node": "hv3", "compute_id": DEFAULT})
+    for table in ("vms", "ports"):
+        complete.change(table, {"vm": complete.vm("steady")}, host="hv3")
+    volume = complete.one("attachments", vm=complete.vm("mover"))["volume"]
+    complete.change("volumes", {"volume": volume}, snapshots=f"{DEFAULT},{1 << 30}")
+    complete.serve(BLUE, **{V4_ID: {"dns": ["192.0.2.99"], "routes": [["10.9.0.0/16", "198.51.100.9"]]}})
+    repair(complete)
+    assert not re.search(r"\n(Added|Corrected)", repair(complete))
+    node = "FROM nova.compute_nodes n JOIN nova.services s ON s.id = n.service_id WHERE s.host = 'hv3'"
+    assert db.rows("n.uuid, s.disabled", node) == [[DEFAULT, 1]]
+    assert db.rows("volume_id, status", "FROM cinder.snapshots") == [[volume, "available"]]
+    assert db.rows("address, nexthop", "FROM neutron.dnsnameservers, neutron.subnetroutes") == [
+        ["192.0.2.99", "198.51.100.9"]
+    ]
 
 
 def test_a_lock_on_every_vm_outlasts_the_repairs_own(db, dark, complete, repair):

@@ -465,6 +465,12 @@ class Attachment(SoftDeleted, frozen=True):
     connection_info: str = ""
 
 
+class Snapshot(SoftDeleted, frozen=True):
+    table = "snapshots"
+    id: str
+    volume_id: str
+
+
 class Transfer(SoftDeleted, frozen=True):
     table = "transfers"
     id: str
@@ -494,7 +500,7 @@ OF_SERVICE: dict[str, tuple[type[Record], ...]] = {
         *(IpamAllocation, Binding, DefaultSecurityGroup, SecurityGroup, SecurityRule, GroupBinding, FloatingIp),
         *(NetworkShare, GroupShare),
     ),
-    "cinder": (Attachment, Volume, Service, VolumeType, VolumeNote, Transfer),
+    "cinder": (Attachment, Volume, Service, VolumeType, VolumeNote, Transfer, Snapshot),
 }
 TABLES = [
     kind for base in (Record, SoftDeleted, NetworkShare) for kind in base.__subclasses__() if kind is not SoftDeleted

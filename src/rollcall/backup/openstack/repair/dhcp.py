@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair.evidence import Fact
-from rollcall.backup.openstack.repair.networks import Networks, Range, as_reported
+from rollcall.backup.openstack.repair.networks import Networks, Range
 from rollcall.backup.openstack.repair.work import Topic, Work
 from rollcall.model.ids import subnet_id
 
@@ -23,7 +23,7 @@ def compare_dhcp(work: Work, networks: Networks) -> None:
             served_by[address.subnet_id].add(host_of.get(address.port_id, ""))
     spaces: dict[str, list[Fact]] = defaultdict(list)
     for space in evidence.subnets.values():
-        if space.reported and as_reported(space, "neutron_subnets"):
+        if space.reported and space.as_reported("neutron_subnets"):
             spaces[space["network"]].append(space)
     reported = [port for port in evidence.ports.values() if port.reported]
     has_server = {port["network"] for port in reported if port["owner"] == "dhcp"}
@@ -67,7 +67,7 @@ def _compare_ovn(work: Work, networks: Networks) -> None:
     """With DHCP, a subnet loses its options and the metadata port's address. Options that no port has are not seen."""
     neutron, evidence = work.databases.one("neutron"), work.evidence
     ports = {port.id for port in neutron.rows(schema.Port) if port.device_owner == "network:distributed"}
-    if evidence.metadata is None or not ports:
+    if not ports:
         return
     served = {address.subnet_id for address in neutron.rows(schema.IpAllocation) if address.port_id in ports}
     for row in neutron.rows(schema.Subnet):
@@ -76,9 +76,9 @@ def _compare_ovn(work: Work, networks: Networks) -> None:
         reporter = evidence.hosts.get(space["source"].removeprefix("agent:"), Fact())
         if not (row.id in served and row.enable_dhcp == "1" and range_.version == 4):
             continue
-        if not (space.live and _is_sure(reporter) and str(range_) in as_reported(space, "cidrs").split()):
+        if not (space.live and _is_sure(reporter) and str(range_) in space.as_reported("cidrs").split()):
             continue
-        has_options = any(each.endswith(f"={range_}") for each in as_reported(space, "neutron_subnets").split())
+        has_options = any(each.endswith(f"={range_}") for each in space.as_reported("neutron_subnets").split())
         held = evidence.metadata.get(space["subnet"], ())
         if not has_options and not any(ipaddress.ip_address(each["ip"]) in range_ for each in held):
             _switch_off(work, networks, row)

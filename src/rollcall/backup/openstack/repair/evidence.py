@@ -51,6 +51,10 @@ class Fact(dict[str, str]):
         is_current = self.live or (self["state"] == "unknown" and self["reason"] != "unconfirmed")
         return is_current and self["source"].startswith("agent")
 
+    def as_reported(self, column: str) -> str:
+        """An export fills in from the backup what an agent leaves empty."""
+        return "" if column in self["from_backup"].split() else self[column]
+
 
 class Address(msgspec.Struct, frozen=True, gc=False):
     """A row of ips.csv. There are millions, so it is not a `Fact`."""
@@ -76,7 +80,7 @@ class Unshown(msgspec.Struct, frozen=True):
     unseen_leases: list[dict[str, str]] = []
     routers: list[dict[str, str]] = []
     dhcp: list[dict[str, str]] = []
-    metadata: list[dict[str, str]] | None = None  # An older export does not say.
+    metadata: list[dict[str, str]] = []
 
 
 class Evidence:
@@ -110,6 +114,9 @@ class Evidence:
         self.ports_by_vm = _group((port for port in self.ports.values() if port.reported), "vm")
         # An agent reports a migrated volume a second time, under its image's id, so that nobody is given that.
         self.attachments = [fact for fact in _read(folder, "attachments") if not fact["alias_of"]]
+        for fact in self.attachments:
+            if fact["state"] == "reserved":  # Its VM is on no host. The repair has its own approval for deleting that.
+                fact["state"] = "absent"
         self.attachments_by_volume = _group(self.attachments, "volume")
         self.addresses_by_port: dict[str, list[Address]] = defaultdict(list)
         for address in self.addresses:
@@ -123,7 +130,7 @@ class Evidence:
                 own = self.addresses_by_port.get(port["port"], ())
                 self.dhcp_servers[port["network"]] |= {(port["host"], each.ip) for each in own if each.claimed}
         # By address space, what OVN's metadata ports have.
-        self.metadata = None if unshown.metadata is None else _group(map(Fact, unshown.metadata), "subnet")
+        self.metadata = _group(map(Fact, unshown.metadata), "subnet")
         self.released = {(address.subnet, address.ip) for address in self.addresses if address.state == "absent"}
         # These may run anything that no other host runs. A host of no known kind may be a hypervisor.
         self.dark = sorted(
@@ -142,6 +149,13 @@ class Evidence:
     @property
     def may_hide_volumes(self) -> bool:
         return self.has_blind_spot or self._is_unsure_of_attachments
+
+    def unseen(self, hosts: Iterable[str]) -> dict[str, str]:
+        """Those of OpenStack's hosts that no agent speaks for, each with the reason. A retired one is left out."""
+        known = self.hosts | {fact["openstack_host"]: fact for fact in self.hosts.values()}
+        facts = {host: known.get(host, Fact()) for host in hosts}
+        unseen = {host: "has no agent" for host, fact in facts.items() if not fact}
+        return unseen | {fact["host"]: "has not reported" for fact in facts.values() if fact["state"] == "unknown"}
 
     def leases_if_unseen(self, port: str, network: str, mac: str) -> set[str]:
         """What DHCP gives to a port of the dump that a silent host may have."""

@@ -4,13 +4,19 @@ from dataclasses import dataclass
 from itertools import filterfalse
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.dump.conversion import LIBVIRT_TYPES
+from rollcall.backup.openstack.dump.conversion import LIBVIRT_TYPES, NETWORK_NODE_AGENTS
 from rollcall.backup.openstack.dump.databases import Database
 from rollcall.backup.openstack.repair.evidence import Fact
-from rollcall.backup.openstack.repair.work import REASON, Topic, Work
+from rollcall.backup.openstack.repair.instances import NEW
+from rollcall.backup.openstack.repair.sql import NOW
+from rollcall.backup.openstack.repair.work import REASON, Topic, Work, derived_id
 
 # No later repair lifts this one: it could not tell whether the VM's record has been mended.
 CROWDED = "Withheld by Rollcall: a VM here may hold cores, pages or cards that nova does not count"
+NEWER = "Withheld by Rollcall: run `nova-manage placement heal_allocations` before enabling it"
+# The columns of a compute node that may not be null, and that nova-compute fills in.
+_MEASURED = ("vcpus", "memory_mb", "local_gb", "vcpus_used", "memory_mb_used", "local_gb_used", "hypervisor_version")
+DHCP_AGENT, L3_AGENT = NETWORK_NODE_AGENTS
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,18 +59,37 @@ class Hypervisors:
         fact = self._facts.get(host, Fact())
         return bool(fact["kind"]) or fact["source"].startswith(("agent", "backup", "operator"))
 
-    def repair(self) -> None:
+    def repair(self, cell_ids: dict[Database, int]) -> None:
         for cell in self.work.databases.all("nova"):
             for service in cell.current(schema.Service):
                 if service.binary == "nova-compute":
                     self._repair_service(cell, service)
         for host, fact in self._facts.items():
             if fact["kind"] == "hypervisor" and not fact.absent and host not in self._known:
-                self.work.note(
-                    Topic.LOST,
-                    f"Hypervisor {host} is not in the dump. Once its nova-compute has registered, run "
-                    "`nova-manage cell_v2 discover_hosts` and `nova-manage placement heal_allocations`.",
-                )
+                self._add(self.of(fact["host"]), fact, cell_ids)
+
+    def _add(self, hypervisor: Hypervisor, fact: Fact, cell_ids: dict[Database, int]) -> None:
+        """Since 2023.1, nova-compute refuses to start on a host that has guests and no record."""
+        host, cell, work = hypervisor.host, hypervisor.cell, self.work
+        heal = "Once its nova-compute has run, run `nova-manage placement heal_allocations`, and enable it"
+        if cell is None or cell not in cell_ids or not any(each.host == host for each in work.servers.values()):
+            advice = "Once its nova-compute has registered, run `nova-manage cell_v2 discover_hosts`."
+            work.note(Topic.LOST, f"Hypervisor {host} is not in the dump, and has no VM in a known cell. {advice}")
+            return
+        work.change(Topic.DISABLED, f"{host} (it is newer than the dump, so placement lacks its VMs. {heal})")
+        sql, api = work.writer(cell), work.writer(work.databases.one("nova_api"))
+        version = max(int(row.version or 0) for row in cell.rows(schema.Service))  # It puts in its own as it starts.
+        key = {"host": host, "binary": "nova-compute", "deleted": 0}
+        service = {**NEW, **key, "uuid": derived_id("service", host), "topic": "compute", "version": version}
+        state = {"report_count": 0, "forced_down": 0, "disabled": 1, "disabled_reason": NEWER}
+        sql.insert("services", service | state, unless=key)
+        mapping = {"created_at": NOW, "host": host, "cell_id": cell_ids[cell]}
+        api.insert("host_mappings", mapping, unless={"host": host})
+        # nova-compute goes by the id in its file. With none, it makes the row itself.
+        if uuid := fact.as_reported("compute_id"):
+            node = {**NEW, "uuid": uuid, "host": host, "hypervisor_hostname": hypervisor.node, "mapped": 1}
+            node |= {"service_id": sql.select("services", "id", key), "hypervisor_type": "QEMU", "cpu_info": ""}
+            sql.insert("compute_nodes", node | dict.fromkeys(_MEASURED, 0))
 
     def _repair_service(self, cell: Database, service: schema.Service) -> None:
         where = {"host": service.host, "binary": service.binary, "deleted": "0"}
@@ -80,3 +105,16 @@ class Hypervisors:
         elif state == "live" and service.disabled_reason == REASON:
             self.work.change(Topic.LIFTED, f"host {service.host}")
             self.work.writer(cell).update("services", where, {"disabled": 0, "disabled_reason": None})
+
+
+def enable_agents(work: Work) -> None:
+    """neutron tells a disabled DHCP or L3 agent that it has nothing to serve, and the agent removes all that it has."""
+    evidence, neutron = work.evidence, work.databases.one("neutron")
+    serving = {(host, DHCP_AGENT) for servers in evidence.dhcp_servers.values() for host, _ in servers}
+    serving |= {(each["host"], L3_AGENT) for each in evidence.on_routers}
+    serving |= {(evidence.hosts.get(host, Fact())["openstack_host"], kind) for host, kind in serving}
+    for agent in neutron.rows(schema.Agent):
+        if agent.admin_state_up == "0" and (agent.host, agent.agent_type) in serving:
+            work.change(Topic.CORRECTED, f"the {agent.agent_type} on {agent.host} is enabled, since it is at work")
+            key = {"host": agent.host, "agent_type": agent.agent_type}
+            work.writer(neutron).update("agents", key, {"admin_state_up": 1})

@@ -18,7 +18,7 @@ class Images:
 
     def under(self, vm: Fact) -> str:
         """The image that the disk is seen to rest on, if any record or domain names it."""
-        return self._by_file.get(_own_disk(vm).base or "", "") if vm["image"] else ""
+        return self._by_file.get(_own_disk(vm).base, "") if vm["image"] else ""
 
 
 def has_base(vm: Fact) -> bool:
@@ -33,12 +33,6 @@ def is_newer_than(vm: Fact, launched_at: str) -> bool:
 def is_older_than(vm: Fact, launched_at: str) -> bool:
     """Then it is the domain of that launch. If either time is missing, it is neither older nor newer."""
     return bool(vm["created"]) and vm["created"] <= launched_at
-
-
-def may_have_base(vm: Fact) -> bool:
-    """An older agent does not say."""
-    disk = _own_disk(vm)
-    return disk.protocol == "file" and disk.base != ""
 
 
 def _own_disk(vm: Fact) -> Disk:

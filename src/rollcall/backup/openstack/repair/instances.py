@@ -44,7 +44,7 @@ class Disk(msgspec.Struct, frozen=True):
     volume: str = ""
     protocol: str = ""
     unit: str = ""
-    base: str | None = None  # The name of the file that it rests on. An older agent does not say.
+    base: str = ""  # The name of the file that it rests on.
 
 
 def disks(vm: Fact) -> list[Disk]:
@@ -213,7 +213,10 @@ def hardware_of(vm: Fact, ports: list[Fact]) -> dict[str, str]:
 
 def shape_of(vm: Fact, flavor: Flavor, recorded: dict[str, str]) -> dict[str, str]:
     """The video card and the CPU topology, where the flavor and the recorded properties do not give them."""
-    shape = {"image_hw_video_model": vm["video_model"]} if vm["video_model"] else {}
+    # Agents name no model for the usual one, or for a domain with no card.
+    had_another = recorded.get("image_hw_video_model", "none") != "none"
+    video = vm["video_model"] or "virtio" * had_another
+    shape = {"image_hw_video_model": video} if video else {}
     shape |= topology.properties_for(vm["cpu_topology"], flavor.extra_specs, recorded)
     return {key: value for key, value in shape.items() if value != recorded.get(key)}
 

@@ -8,7 +8,8 @@ import shlex
 from collections.abc import Collection
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.dump.conversion import NETWORK_NODE_AGENTS, OVS_AGENT
+from rollcall.backup.openstack.dump.conversion import NETWORK_NODE_AGENTS
+from rollcall.backup.openstack.repair.policy import Driver
 from rollcall.backup.openstack.repair.sql import one_line
 from rollcall.backup.openstack.repair.work import Topic, Work
 from rollcall.model.errors import Refused
@@ -20,20 +21,15 @@ UNRESTORED = "@unrestored"  # For every host with a port or router that the repa
 def require_isolation(work: Work, isolated: Collection[str]) -> None:
     """`isolated` are the hosts whose neutron agents, an operator says, cannot reach the message bus."""
     agents = list(work.databases.one("neutron").rows(schema.Agent))
-    if not any(agent.agent_type == OVS_AGENT for agent in agents):
-        return
-    evidence = work.evidence
-    # A host that answers, and is only unsure of some VM, has shown the ports that run there.
-    unseen = {host: "has not reported" for host in evidence.dark if not evidence.hosts[host].live}
-    unseen |= dict.fromkeys(evidence.left_out, "has no agent")
-    known = {fact["openstack_host"] or host: fact for host, fact in evidence.hosts.items()}
-    for host in (agent.host for agent in agents if agent.agent_type in NETWORK_NODE_AGENTS):
-        if not (fact := known.get(host) or evidence.hosts.get(host)):
-            unseen[host] = "has no agent"
-        elif fact["state"] == "unknown":  # It would remove its newer routers and DHCP servers.
-            unseen[fact["host"]] = "has not reported"
-    if not evidence.hosts_whole:
-        unseen[UNLISTED] = "may exist, since the list of hosts is not proven whole; see `rollcall roster confirm`"
+    evidence, unseen = work.evidence, {}
+    if Driver.OVS in work.drivers:
+        # A host that answers, and is only unsure of some VM, has shown the ports that run there.
+        unseen = {host: "has not reported" for host in evidence.dark if not evidence.hosts[host].live}
+        unseen |= dict.fromkeys(evidence.left_out, "has no agent")
+        if not evidence.hosts_whole:
+            unseen[UNLISTED] = "may exist, since the list of hosts is not proven whole; see `rollcall roster confirm`"
+    # One of these would remove its newer routers and DHCP servers.
+    unseen |= evidence.unseen(agent.host for agent in agents if agent.agent_type in NETWORK_NODE_AGENTS)
     risks = {host: [why] for host, why in unseen.items()}
     if ports := work.findings.get(Topic.KEEP_STOPPED):
         risks[UNRESTORED] = ports

@@ -12,6 +12,7 @@ from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.sql import NOW, Columns, Raw, Writer
 from rollcall.backup.openstack.repair.work import Doubt, Topic, Work, derived_id
+from rollcall.model import dhcp
 from rollcall.model.ids import subnet_id
 
 Range = ipaddress.IPv4Network | ipaddress.IPv6Network
@@ -258,11 +259,12 @@ class Networks:
                 self.work.note(Topic.LOST, f"Range {cidr} of network {space['network']} has no place in the dump.")
                 self._hold_ports_in(range_, ports if overlapping else [])
             elif overlapping:
-                if space.live and f"={cidr} " in as_reported(space, "neutron_subnets") + " ":  # DHCP serves it.
+                if space.live and f"={cidr} " in space.as_reported("neutron_subnets") + " ":  # DHCP serves it.
                     self._correct_subnet(overlapping[0], space)
             else:
                 uuid = ids.get(cidr) or derived_id("subnet", space["network"], cidr)
-                gateway, is_stateless = self._gateway_of(space, range_), self._is_stateless(space, range_, ports)
+                options, is_stateless = options_of(space).get(uuid), self._is_stateless(space, range_, ports)
+                gateway = options.gateway if options else self._gateway_of(space, range_)
                 ipam = derived_id("ipam", uuid)
                 subnet = Subnet(uuid, space["network"], range_, gateway, ipam, is_stateless)
                 self._add_subnet(dataclasses.replace(subnet, segment=self._segment_for(subnet, ports)))
@@ -293,13 +295,13 @@ class Networks:
         return segment
 
     def _gateway_of(self, space: Fact, range_: Range) -> str:
-        """That of a newer subnet."""
+        """That of a newer subnet, from a source that gives no options."""
         if named := _paired_gateway(space, range_):
             return named
         if inside := [ip for ip in space["gateways"].split() if ipaddress.ip_address(ip) in range_]:
             return inside[0]
         ranges = [ipaddress.ip_network(cidr, strict=False) for cidr in space["cidrs"].split()]
-        named_ips = map(ipaddress.ip_address, as_reported(space, "gateways").split())
+        named_ips = map(ipaddress.ip_address, space.as_reported("gateways").split())
         if outside := [str(ip) for ip in named_ips if not any(ip in each for each in ranges)]:
             why = f"the subnet for {range_} gets no gateway, but they may name {' or '.join(outside)}"
             self.work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {space['network']}: {why}")
@@ -311,7 +313,7 @@ class Networks:
             return False
         evidence = self.work.evidence
         own = [ip for _, ip in evidence.dhcp_servers.get(space["network"], ())]
-        own += [each["ip"] for each in (evidence.metadata or {}).get(space["subnet"], ())]
+        own += [each["ip"] for each in evidence.metadata.get(space["subnet"], ())]
         guests = (evidence.addresses_by_port.get(port["port"], ()) for port in ports if port["vm"])
         for ips in (own, [each.ip for held in guests for each in held if each.claimed]):
             if inside := [ip for ip in map(ipaddress.ip_address, ips) if ip in range_]:
@@ -332,9 +334,9 @@ class Networks:
     def _correct_network(self, space: Fact, ports: list[Fact]) -> None:
         """neutron's DHCP agent serves no network that is down, and tells guests the MTU."""
         network = self.by_id.get(space["network"])
-        if not (network and space.live and as_reported(space, "neutron_subnets")):
+        if not (network and space.live and space.as_reported("neutron_subnets")):
             return
-        wanted = {"mtu": as_reported(space, "mtu") or network.row.mtu}
+        wanted = {"mtu": space.as_reported("mtu") or network.row.mtu}
         if any(port["owner"] == "dhcp" for port in ports):
             wanted["admin_state_up"] = "1"
         if changes := {name: int(value) for name, value in wanted.items() if getattr(network.row, name) != value}:
@@ -349,9 +351,9 @@ class Networks:
         is_hearsay = len(self.by_id[subnet.network].segments) > 1 and bool(servers)
         if not is_hearsay:
             self._switch_on(subnet)
-        listed = as_reported(space, "gateways").split()
+        listed = space.as_reported("gateways").split()
         # Among several ranges, a gateway outside this one may be another's, or the router of a single port.
-        is_alone = len(as_reported(space, "cidrs").split()) == 1
+        is_alone = len(space.as_reported("cidrs").split()) == 1
         named = [ip for ip in listed if ip in subnet] or (listed if is_alone and len(listed) == 1 else [])
         # For want of a gateway, DHCP names the next hop of a default route. It names none for IPv6.
         is_a_route = not subnet.gateway and all((subnet.id, ip) in self._next_hops for ip in named)
@@ -384,7 +386,7 @@ class Networks:
         self.subnets[subnet.space].append(subnet)
         self.links[subnet.id] = subnet.ipam
         self.work.change(Topic.ADDED, f"subnet {subnet.id} ({subnet.range})")
-        lost = "has lost its name, pools, DNS servers and routes."
+        lost = "has lost its name and pools."
         if subnet.range.version == 6:
             lost += (
                 " Its IPv6 modes are inferred from its addresses." if subnet.is_stateless else " It has no IPv6 mode."
@@ -410,15 +412,14 @@ class Networks:
             self.sql.insert("ipamallocationpools", {**pool, "ipam_subnet_id": subnet.ipam})
 
 
-def as_reported(space: Fact, column: str) -> str:
-    """An export fills in from the backup what an agent leaves empty."""
-    return "" if column in space["from_backup"].split() else space[column]
+def options_of(space: Fact) -> dict[str, dhcp.Options]:
+    return dhcp.unpack(space.as_reported("dhcp_options"))
 
 
 def _paired_gateway(space: Fact, range_: Range) -> str:
     """Agents list gateways in the order of the ranges, each once. So the lists pair up if they are equally long."""
-    ranges = [ipaddress.ip_network(cidr, strict=False) for cidr in as_reported(space, "cidrs").split()]
-    gateways = as_reported(space, "gateways").split()
+    ranges = [ipaddress.ip_network(cidr, strict=False) for cidr in space.as_reported("cidrs").split()]
+    gateways = space.as_reported("gateways").split()
     if len(ranges) != len(gateways) or range_ not in ranges:
         return ""
     paired = gateways[ranges.index(range_)]

@@ -46,11 +46,7 @@ def order_volumes(work: Work) -> None:
     for vm, found in sorted(several.items()):
         known = {disk.volume: ids[vm, disk.volume] for disk in found if (vm, disk.volume) in ids}
         dumped = sorted(known, key=known.__getitem__)
-        if all(disk.unit for disk in found):
-            seen = [disk.volume for disk in sorted(found, key=lambda disk: int(disk.unit))]
-        else:  # An older agent. nova gives a new volume the next unit, and the first name that is free.
-            by_name = sorted(found, key=lambda disk: (len(disk.device), disk.device))
-            seen = dumped + [disk.volume for disk in by_name if disk.volume not in known]
+        seen = [disk.volume for disk in sorted(found, key=lambda disk: int(disk.unit))]
         if seen != dumped:
             _reorder(work, vm, "SCSI volumes", "block_device_mapping", "volume_id", seen)
 

@@ -31,7 +31,7 @@ class Harmless:
 class Shown:
     """The repair compares it with the machines, and corrects it or holds what differs.
 
-    Under a driver that is not in `read_under`, no agent reads it. It then counts as different.
+    Under a driver that is not in `read_under`, no agent reads it, and `unread` counts it as different.
     """
 
     what: str
@@ -74,6 +74,7 @@ LINKS = Shown("which ports and networks are disabled", (Driver.OVS,))
 PORT_SECURITY = Shown("which ports have port security, and which groups are stateless", (Driver.OVS,))
 DHCP = Shown("which subnets have DHCP, and their gateways", (Driver.OVS,))
 ROUTERS = Shown("routers, and their ports and routes", (Driver.OVS,))
+DHCP_OPTIONS = Shown("subnets' DNS servers and routes", (Driver.OVS,))
 FLOATING = Shown("floating IPs and port forwardings", (Driver.OVS,))
 
 KEEP_VOLUME = Safe(
@@ -231,8 +232,8 @@ _NEUTRON: _Tables = {
         LABEL: "name",
         UNUSED: "in_use",
     },
-    "subnetroutes": {DHCP: "subnet_id destination nexthop"},
-    "dnsnameservers": {DHCP: "subnet_id address order"},
+    "subnetroutes": {DHCP_OPTIONS: "subnet_id destination nexthop"},
+    "dnsnameservers": {DHCP_OPTIONS: "subnet_id address order"},
     "ipallocationpools": {FOR_LATER: "subnet_id first_ip last_ip"},
     "ipamallocationpools": {FOR_LATER: "ipam_subnet_id first_ip last_ip"},
     "ipamsubnets": {FIXED: "neutron_subnet_id"},
@@ -275,6 +276,11 @@ _NEUTRON: _Tables = {
         "internal_port_end external_port_start external_port_end"
     },
     **_whole(ROUTERS, "routerports router_extra_attributes"),
+    **_whole(Shown("ports' own DHCP options", ()), "extradhcpopts"),
+    **_whole(Shown("QoS policies, and what they apply to", ()), "qos_policies"),
+    **_whole(Shown("the VLANs of trunks' subports", ()), "trunks"),
+    **_whole(Shown("routers' conntrack helpers and NDP proxies", ()), "conntrack_helpers ndp_proxies"),
+    **_whole(Shown("local IPs", ()), "local_ips"),
     **_whole(FOR_LATER, "externalnetworks securitygroupdefaultrules"),
     # The scheduler moves a DHCP server or a router whenever it likes.
     **_whole(RENEWED, "networkdhcpagentbindings routerl3agentbindings ml2_vxlan_endpoints provisioningblocks"),
@@ -297,6 +303,14 @@ _CINDER: _Tables = {
         UNUSED: "attach_time detach_time",
     },
     "volume_admin_metadata": {ATTACHMENTS: "volume_id key value deleted"},
+    "snapshots": {
+        VOLUMES: "id volume_id volume_size",
+        FIXED: "project_id user_id volume_type_id encryption_key_id cgsnapshot_id group_snapshot_id use_quota "
+        "provider_location provider_id provider_auth",
+        FOR_LATER: "deleted status",  # One that has gone is only listed.
+        LABEL: "display_name display_description",
+        UNUSED: "progress scheduled_at",
+    },
     "transfers": {
         NO_TRANSFER: "deleted",
         FIXED: "volume_id display_name salt crypt_hash expires_at no_snapshots source_project_id",

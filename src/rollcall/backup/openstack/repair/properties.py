@@ -4,7 +4,6 @@ nova builds the domain from them at a hard reboot. No rebuild may change NUMA or
 """
 
 from rollcall.backup.openstack.repair.evidence import Fact
-from rollcall.backup.openstack.repair.instances import disks
 
 _OFF = ("", "0", "f", "false", "n", "no", "off", "disabled")
 # What each adds to a domain, as agents name it in `features`.
@@ -39,6 +38,7 @@ _EXTRA_SPECS = {
     _QUEUES: "vif_multiqueue_enabled",
 }
 _GUEST_AGENT = "image_hw_qemu_guest_agent"
+_BINDING = (_SCSI, _GUEST_AGENT, "image_hw_tpm_version", "image_hw_mem_encryption", "image_hw_cdrom_bus")
 _ON = ("1", "t", "true", "y", "yes", "on", "reset", "poweroff", "pause", "none")  # The last four are a watchdog's.
 _USUAL = {"image_hw_video_model": "virtio", "image_hw_input_bus": "usb", "image_os_type": "linux"}
 
@@ -50,17 +50,20 @@ def adds_something(key: str, value: str) -> bool:
 def disproved(vm: Fact, ports: list[Fact], recorded: dict[str, str], seen: dict[str, str]) -> list[str]:
     """Those whose effect the domain lacks, or cannot have. `seen` are those that it shows."""
     stale = [key for key, value in recorded.items() if value == "ide" and "q35" in vm["machine_type"]]
-    if names_features(vm):
-        features = {word for fact in (vm, *ports) for word in fact["features"].split()}
-        stale += [key for key in recorded if key == _SCSI or (key in _SHOWN_AS and _SHOWN_AS[key] not in features)]
+    features = {word for fact in (vm, *ports) for word in fact["features"].split()}
+    stale += [key for key in recorded if key == _SCSI or (key in _SHOWN_AS and _SHOWN_AS[key] not in features)]
     may_show_queues = vm["vcpus"] != "1" and any(port["model"] == "virtio" for port in ports)
     return sorted(key for key in stale if key not in seen and (key != _QUEUES or may_show_queues))
 
 
-def unproven(vm: Fact, recorded: dict[str, str]) -> list[str]:
+def prove_a_rebuild(lacking: list[str], recorded: dict[str, str]) -> bool:
+    """Whether nova would have built one of these or failed. A host or a flavor may have overruled any other."""
+    return any(key in _BINDING or recorded[key] == "required" for key in lacking)
+
+
+def unproven(recorded: dict[str, str]) -> list[str]:
     """Those that the new image may have or lack."""
-    unknown = _UNREPORTED if names_features(vm) else (*_UNREPORTED, *_SHOWN_AS)
-    return [f"{key.removeprefix('image_')}={recorded[key]}" for key in unknown if key in recorded]
+    return [f"{key.removeprefix('image_')}={recorded[key]}" for key in _UNREPORTED if key in recorded]
 
 
 def added_to_cards(ports: list[Fact], recorded: dict[str, str]) -> list[str]:
@@ -78,14 +81,7 @@ def differing(vm: Fact, ports: list[Fact], recorded: dict[str, str], of_flavor: 
     features = {word for fact in (vm, *ports) for word in fact["features"].split()}
     keys = [key for key in _EXTRA_SPECS if key not in of_flavor]
     gained = [key for key in (*keys, "image_os_type") if _SHOWN_AS[key] in features]
-    if "q35" in vm["machine_type"]:  # libvirt 9.1 and later list that machine's built-in watchdog.
-        gained = [key for key in gained if key != "image_hw_watchdog_action"]
     gained += [_GUEST_AGENT] * (vm["guest_agent"] == "true")  # SPICE has a channel too.
     asked = [key for key in (*keys, _GUEST_AGENT) if key != _QUEUES and recorded.get(key, "").lower() in _ON]
-    lost = [key for key in asked if _SHOWN_AS[key] not in features and names_features(vm)]
+    lost = [key for key in asked if _SHOWN_AS[key] not in features]
     return [key.removeprefix("image_") for key in (*(key for key in gained if key not in recorded), *lost)]
-
-
-def names_features(vm: Fact) -> bool:
-    """An agent of 0.3.0 reports neither those nor a disk's base."""
-    return any(disk.base is not None for disk in disks(vm))

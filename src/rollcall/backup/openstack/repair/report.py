@@ -31,6 +31,8 @@ def report_lines(work: Work, title: str) -> Iterator[str]:
         if found := work.findings.get(topic):
             yield from ("", f"{topic.value} ({len(found)})")
             yield from (f"  {one_line(text)}" for text in found)
-    yield from ("", "No machine knows these, so they stay as in the dump, and newer ones are lost")
+    yield from ("", "No agent reads these, so they stay as in the dump, and newer ones are lost")
+    unread = {each.what for *_, each in policy.entries() if isinstance(each, policy.Shown) and not each.read_under}
+    yield f"  Any first use of these: {'; '.join(sorted(unread))}"
     harmless = (each for *_, each in policy.entries() if isinstance(each, policy.Harmless))
     yield from sorted({f"  {each.what}" for each in harmless if each.is_missed})

@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair.evidence import Fact
-from rollcall.backup.openstack.repair.properties import names_features
 
 _ALIAS = re.compile(r'"alias_name":\s*"')  # A port's request has none.
 
@@ -22,7 +21,7 @@ class Derived(NamedTuple):
 
     def has_lost_numa(self, vm: Fact) -> bool:
         """Only a resize takes it away."""
-        return self.has_numa and names_features(vm) and "cpu/numa" not in vm["features"].split()
+        return self.has_numa and "cpu/numa" not in vm["features"].split()
 
     def unrestored(self, vm: Fact) -> list[str]:
         """After a resize. The host's devices stay recorded as this VM's, though another may have them now."""

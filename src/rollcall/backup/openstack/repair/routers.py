@@ -99,7 +99,7 @@ class _Dumped:
                 yield f"it would bring back port {port.id}, which no host has, unless that is removed first"
         if not all(each["router_read"] for each in seen):
             yield (
-                "it may change translations or routes that are unread. An agent of this release reads them "
+                "it may change translations or routes that are unread. An agent reads them "
                 "within minutes, with iptables-save: export again then"
             )
             return

@@ -1,12 +1,28 @@
 """What surrounds the repair proper: checks that it fits the database, and counters moved out of harm's way."""
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.repair.evidence import Evidence
 from rollcall.backup.openstack.repair.instances import instance_id
-from rollcall.backup.openstack.repair.sql import Raw, literal
+from rollcall.backup.openstack.repair.sql import Raw, literal, one_line
 from rollcall.backup.openstack.repair.work import Work
+from rollcall.model.errors import Refused
+from rollcall.model.machine import REPORT_FORMAT
 
 # The lost database went on counting after the dump. Domains and daemons on the machines still hold those numbers.
 LEAP = 100_000
+
+
+def require_current_agents(evidence: Evidence) -> None:
+    """The repair takes a row's silence for an answer, which an older agent's is not."""
+    own = (fact for host, fact in evidence.hosts.items() if fact["source"] == f"agent:{host}" and not fact.absent)
+    if old := sorted(fact["host"] for fact in own if fact.as_reported("report_format") != REPORT_FORMAT):
+        raise Refused(
+            "no repair is written, because these hosts were last read by an agent of another release",
+            code="agents-outdated",
+            evidence=list(map(one_line, old)),
+            next_step="Install this release's agent there, and export again. If one of them cannot be reached, "
+            "rebuild into a new store, in which it is only silent.",
+        )
 
 
 def require_the_dumped_database(work: Work) -> None:

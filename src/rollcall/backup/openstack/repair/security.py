@@ -17,6 +17,7 @@ from rollcall.backup.openstack.repair.addresses import Addresses
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.networks import Networks, Range, insert_resource
 from rollcall.backup.openstack.repair.sql import Raw
+from rollcall.backup.openstack.repair.understood import PLAIN_VIFS
 from rollcall.backup.openstack.repair.work import Doubt, Server, Topic, Work, derived_id
 from rollcall.model.members import MARK, unpack
 from rollcall.model.tables import gathered
@@ -268,11 +269,19 @@ class Security:
         return {_admitted(rule).may_have(ip) for rule, ip in asked if rule.version == str(ip.version)}
 
     def _has_left(self, port: str, group: str, addresses: set[str]) -> bool:
-        """An empty group has no list. Then an earlier repair's finding stands, unless the port has been renumbered."""
+        """An empty group has no list. Then an earlier repair's finding stands, unless the port has been renumbered.
+
+        That explains why it was unlisted, and shows no membership. So it returns only if it has the group's rules.
+        """
         if answers := self._answers(group, addresses, port):
             return answers == {False}
         held = {ip for _, ip in self.addresses.of_port.get(port, ())}
-        return (port, group) in self._lifted and bool(held) and held <= addresses
+        return (port, group) in self._lifted and ((bool(held) and held <= addresses) or self._lacks_rules(port, group))
+
+    def _lacks_rules(self, port: str, group: str) -> bool:
+        fact = self.work.evidence.ports.get(port, Fact())
+        server = self.work.servers.get(fact["vm"]) if fact.reported and fact["firewall"] else None
+        return server is not None and bool(self._wider(self._view(fact, server), frozenset([group])))
 
     def _drop_former_members(self) -> None:
         """A port has left a group if hosts enforce rules for that group, and none of those admits the port."""
@@ -380,8 +389,7 @@ class Security:
     def compare(self, stand_ins: list[str]) -> None:
         """Comes when every port has its groups and addresses, since a rule that names a group admits those."""
         self._enlist(stand_ins)
-        unread = self._follow_ovn()
-        unenforced: set[str] = set()  # The groups that have a rule which some member's host lacks.
+        read = self._follow_ovn()
         self._shown |= {port: self._in_use(port) for port, fact in self.work.evidence.ports.items() if fact.reported}
         self._sure_of.clear()
         self._group_of.cache_clear()
@@ -391,7 +399,6 @@ class Security:
             view, own, about = self._view(fact, server), self._groups[port], f"Port {port} of VM {fact['vm']}"
             for group, rule in wider(view, frozenset(own)):
                 why = f"security group {group} has a rule that its host does not enforce ({','.join(rule)})"
-                unenforced |= {group} if view.is_current else set()
                 if not view.is_current:  # The rule may be the newer of the two.
                     self.work.note(Topic.LOST, f"{about} will pass more than it was seen to: {why}.")
                 elif group in self._named:  # Other ports' rules would lose a member.
@@ -414,15 +421,26 @@ class Security:
                 why += ", and no pair for any address" if "/0" in view.firewall else ""
                 self._hold(port, fact, server, why, Doubt.INEXACT)
             elif view.is_current and "+more" in view.firewall:
-                why = "has a rule for a group of which its agent, if old or short of room, lists only the first members"
+                why = "has a rule for a group of which its agent, for want of room, lists only the first members"
                 if is_unsure(view, frozenset(own)):
                     self._hold(port, fact, server, f"{why}, and a newer port may be among the rest")
                 else:
                     self.work.note(Topic.LOST, f"{about} {why}. The rest stay as in the dump.")
-        for port, fact, server, groups in unread:
-            if doubted := sorted(groups & unenforced):
-                why = f"has unread rules, and security group {doubted[0]} has one that another member lacks"
-                self._hold(port, fact, server, why)
+        self._check_dormant(read)
+
+    def _check_dormant(self, read: set[str]) -> None:
+        """A stopped VM gets its groups' rules as it starts. Only a running member, or OVN, shows that they stand."""
+        for port, fact, server in self._filtered:
+            if self.work.evidence.is_in_use(fact) and (unread := frozenset(self._groups[port] - read)):
+                read |= unread - {group for group, _ in self._wider(self._view(fact, server), unread)}
+        for port, fact, server in chain(self._filtered, self._unread):
+            if self.work.evidence.is_in_use(fact):
+                continue
+            for group in sorted(self._groups[port] - read):
+                is_open = any(rule.direction == "ingress" and rule.group != group for rule in self._rules[group])
+                if is_open and (not fact["firewall"] or self._wider(self._view(fact, server), frozenset([group]))):
+                    why = f"would admit what security group {group} does in the dump, which no running port confirms"
+                    self.work.doubt(fact["vm"], Doubt.LEFTOVER, f"port {port} {why}")
 
     def _check_tracking(self, port: str, fact: Fact, server: Server, view: View) -> None:
         """Neutron goes by the rules of a port's groups, so an empty group says nothing."""
@@ -440,23 +458,26 @@ class Security:
             else:
                 self._hold(port, fact, server, why)
 
-    def _follow_ovn(self) -> list[tuple[str, Fact, Server, set[str]]]:
+    def _follow_ovn(self) -> set[str]:
         """It has each group's rules under their ids. A rule is never edited, so the ids show every change.
 
-        Returns the running ports whose rules are still unread, each with those groups.
+        A running port whose rules are still unread is held, since they may differ. Returns the groups that are read.
         """
-        unread = []
         read = _in_ovn(self.work.evidence.acls)
         lacking = {group for group in sorted(read.keys() & self._projects) if not self._rewrite(group, read[group])}
         for port, fact, server in self._unread:
             if groups := sorted(self._groups[port] & lacking):
                 why = f"lacks a rule of security group {groups[0]} that names a newer group, or cannot be read"
                 self._hold(port, fact, server, why, Doubt.INEXACT)
-            elif self.work.evidence.is_in_use(fact) and not self._groups[port] <= read.keys():
-                why = "gets the firewall rules of the dump, which may be older: no agent has read those in force"
-                self.work.note(Topic.LOST, f"Port {port} of VM {fact['vm']} {why}.")
-                unread.append((port, fact, server, self._groups[port] - read.keys()))
-        return unread
+            elif self._is_filtered(fact) and not (fact["security_groups"] and self._groups[port] <= read.keys()):
+                why = "would get the firewall rules of the dump, which may be older: no agent has read those in force"
+                self._hold(port, fact, server, why)
+        return set(read)
+
+    def _is_filtered(self, fact: Fact) -> bool:
+        """Whether a firewall can be in force: the port is on the switch, and is not cut off."""
+        is_on_switch = fact["vif"] in (*PLAIN_VIFS, "vhostuser") and bool(fact["mac"])
+        return is_on_switch and self.work.evidence.is_in_use(fact) and fact["cut_off"] != "true"
 
     def _rewrite(self, group: str, rules: dict[str, Rule | None]) -> bool:
         """Returns whether the group now has all of those rules."""

@@ -1,6 +1,5 @@
 """Decides what becomes of each of nova's VMs: added, corrected, locked, deleted or left alone."""
 
-import re
 from collections import Counter, defaultdict
 
 from rollcall.backup.openstack import schema
@@ -121,9 +120,9 @@ class Servers:
             if images.has_base(fact):
                 self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: its image. {_UNKNOWN_BASE}")
             return fact
-        if images.may_have_base(fact):
-            why = _UNKNOWN_BASE if images.has_base(fact) else "Upgrade its host's agent, which can then tell"
-            self.work.doubt(row.uuid, Doubt.UNKNOWN, f"its image may not be {row.image_ref}, so do not move it. {why}")
+        if images.has_base(fact):
+            why = f"its image may not be {row.image_ref}, so do not move it. {_UNKNOWN_BASE}"
+            self.work.doubt(row.uuid, Doubt.UNKNOWN, why)
         elif images.is_newer_than(fact, row.launched_at) and fact["image"] != self.snapshots.get(row.uuid):
             why = f"If it was rebuilt, set image_ref to {fact['image']}. If it was unshelved, only unlock it"
             self.work.doubt(row.uuid, Doubt.LEFTOVER, f"its image may not be {row.image_ref}. {why}")
@@ -192,7 +191,7 @@ class Servers:
             self.work.note(
                 Topic.LOST, f"{_describe(fact)} keeps the sizes of flavor {flavor.name}, but no extra specs."
             )
-        state = {"host": hypervisor.host, "node": hypervisor.node, **_power(fact, "")}
+        state = {"host": hypervisor.host, "node": hypervisor.node, **_power(fact)}
         ports = self.work.evidence.ports_by_vm.get(fact["vm"], [])
         instances.insert_instance(self.work.writer(server.cell), server, flavor, number, state, ports)
         self._check_features(server)
@@ -204,12 +203,10 @@ class Servers:
         fact, flavor, sql = server.fact, self.flavors.of(server.fact), self.work.writer(server.cell)
         wanted = {"host": hypervisor.host, "node": hypervisor.node, "task_state": ""}
         if _is_certain(fact):
-            wanted |= _power(fact, dumped := self.locks.state_of(row))
-            if dumped in ERASED_IN_TIME:
+            wanted |= _power(fact)
+            if (dumped := self.locks.state_of(row)) in ERASED_IN_TIME:
                 why = f"the dump has it as {dumped}, in which state nova would erase its disk"
                 self.work.note(Topic.LOST, f"{_describe(fact)} is {wanted['vm_state']}: {why}.")
-            elif wanted["vm_state"] == "suspended" and fact["saved"] != "true":
-                self.work.note(Topic.LOST, f"{_describe(fact)} stays suspended, but shows no saved memory.")
         changes: dict[str, object] = {
             name: value or None for name, value in wanted.items() if getattr(row, name) != value
         }
@@ -242,10 +239,12 @@ class Servers:
             changes |= {"image_ref": fact["image"], "kernel_id": "", "ramdisk_id": ""}
             hardware |= instances.image_metadata(fact)
         if is_rebuilt and not is_rescued and (hardware or not self._was_only_unshelved(row)):
-            hardware |= self._former_properties(fact, "image_ref" in changes or "image_hw_machine_type" in hardware)
-        if (is_rebuilt or resized) and not is_rescued:
+            hardware |= self._former_properties(fact, row, "image_ref" in changes, hardware)
+        is_redefined = images.is_newer_than(fact, row.launched_at) and not is_rescued
+        # With NUMA nodes, nova chooses the topology by the host's threads, and no property should fix it.
+        if ((is_rebuilt or resized) and not is_rescued) or (is_redefined and "cpu/numa" not in fact["features"]):
             hardware |= instances.shape_of(fact, flavor, recorded)
-        if not (is_rebuilt or is_rescued) and images.is_newer_than(fact, row.launched_at):
+        if is_redefined and not is_rebuilt:
             self._check_properties(fact, ports, flavor if resized else None)
         if "image_os_type" in hardware:
             changes["os_type"] = None
@@ -296,15 +295,24 @@ class Servers:
         # The record names the new image as soon as a rebuild is asked for.
         return images.is_older_than(fact, row.launched_at) and not row.task_state.startswith("rebuild")
 
-    def _former_properties(self, fact: Fact, is_sure: bool) -> dict[str, str]:
-        """Those to remove, with empty values. Unless `is_sure`, the VM may not have been rebuilt at all."""
-        recorded, ports = self.hardware.get(fact["vm"], {}), self.work.evidence.ports_by_vm.get(fact["vm"], [])
-        if is_sure:
-            doubts = [f"whether its new image has {each}" for each in properties.unproven(fact, recorded)]
+    def _former_properties(
+        self, fact: Fact, row: schema.Instance, has_new_image: bool, hardware: dict[str, str]
+    ) -> dict[str, str]:
+        """Those to remove, with empty values. `hardware` is what the domain is seen to have gained."""
+        recorded, ports = self.hardware.get(row.uuid, {}), self.work.evidence.ports_by_vm.get(row.uuid, [])
+        lacking = properties.disproved(fact, ports, recorded, instances.hardware_of(fact, ports))
+        if has_new_image or "image_hw_machine_type" in hardware:
+            doubts = [f"whether its new image has {each}" for each in properties.unproven(recorded)]
             doubts += properties.added_to_cards(ports, recorded)
             if doubts:
-                self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: {', '.join(doubts)}")
-        return dict.fromkeys(properties.disproved(fact, ports, recorded, instances.hardware_of(fact, ports)), "")
+                self.work.doubt(row.uuid, Doubt.INEXACT, f"not restored: {', '.join(doubts)}")
+        elif lacking and not (
+            hardware or row.task_state.startswith("rebuild") or properties.prove_a_rebuild(lacking, recorded)
+        ):
+            why = f"if it was rebuilt and not unshelved, remove its {', '.join(lacking)} before a hard reboot"
+            self.work.doubt(row.uuid, Doubt.INEXACT, why)
+            return {}
+        return dict.fromkeys(lacking, "")
 
     def _resize_request(self, server: Server) -> None:
         """Keeps the rest of the request, which has the owner's zone and server group."""
@@ -391,11 +399,10 @@ def _is_certain(fact: Fact) -> bool:
     return fact.live and fact["power"] in STATES
 
 
-def _power(fact: Fact, dumped: str) -> dict[str, str]:
+def _power(fact: Fact) -> dict[str, str]:
     """None is left shelved: such a domain looks just like one that was unshelved and stopped since."""
     power_state, vm_state = STATES.get(fact["power"], STATES["running"])
-    # To start a stopped VM, nova discards its saved memory, which an agent of 0.3.0 does not report.
-    if fact["saved"] == "true" or (fact["power"], dumped) == ("stopped", "suspended"):
+    if fact["saved"] == "true":  # To start a stopped VM, nova discards its saved memory.
         vm_state = "suspended"
     elif fact["rescued"] == "true" and fact["power"] == "running":
         vm_state = "rescued"
@@ -407,16 +414,15 @@ def _describe(fact: Fact) -> str:
 
 
 def _cell_ids(work: Work, api: Database) -> dict[Database, int]:
-    """The cells that run VMs. Only the database's name is taken from each URL: the rest holds a password."""
+    """The cells that run VMs."""
     by_name = {cell.name: cell for cell in work.databases.all("nova")}
     cells = {}
     for mapping in api.rows(schema.CellMapping):
         if mapping.uuid == schema.CELL0:
             continue
-        named = re.search(r"/([\w$-]+)(?:\?[^@]*)?$", mapping.database_connection)
         # With a template such as {path} in the URL, the cell is the one database that has hypervisors.
         used = [cell for cell in by_name.values() if any(cell.rows(schema.ComputeNode))]
-        cell = by_name.get(named[1]) if named else used[0] if len(used) == 1 else None
+        cell = by_name.get(mapping.database) if mapping.database else used[0] if len(used) == 1 else None
         if cell is None or cell in cells:
             raise BadInput(f"the dumps lack the database of cell {mapping.uuid}", next_step="Give a dump of each cell.")
         cells[cell] = int(mapping.id)

@@ -10,12 +10,13 @@ import msgspec
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.openstack.dump.releases import release_of
-from rollcall.backup.openstack.repair import safeguards, sql
+from rollcall.backup.openstack.repair import ovn, safeguards, sql, unread
 from rollcall.backup.openstack.repair.addresses import Addresses
 from rollcall.backup.openstack.repair.dhcp import compare_dhcp
+from rollcall.backup.openstack.repair.dhcp_options import repair_options
 from rollcall.backup.openstack.repair.evidence import Evidence
 from rollcall.backup.openstack.repair.gone import Gone
-from rollcall.backup.openstack.repair.hosts import Hypervisors
+from rollcall.backup.openstack.repair.hosts import Hypervisors, enable_agents
 from rollcall.backup.openstack.repair.isolation import require_isolation
 from rollcall.backup.openstack.repair.locks import Locks
 from rollcall.backup.openstack.repair.network_cache import repair_caches
@@ -60,8 +61,11 @@ def write_repair(
             next_step="See `rollcall queue`. Once every host is listed, `rollcall roster confirm` says so.",
         )
     gone = Gone(delete)
-    work = Work(evidence, Databases(dumps, schema.TABLES), gone)
+    work = Work(evidence, Databases(dumps, [*schema.TABLES, *unread.FEATURES]), gone)
     release = release_of(work.databases)
+    work.findings[Topic.LOST] += work.databases.notes
+    safeguards.require_current_agents(evidence)
+    ovn.require_held_servers(work, isolated)
     safeguards.require_the_dumped_database(work)
     safeguards.advance_row_ids(work)
     hypervisors = Hypervisors(work)  # First, since it completes the list of what nobody sees.
@@ -73,6 +77,8 @@ def write_repair(
         undo = _repair(work, hypervisors, segments, Locks(work, lock_all=lock_all))
     except (ValueError, msgspec.DecodeError) as error:
         raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
+    unread.note_unread(work)
+    ovn.require_stopped_servers(work, isolated)
     require_isolation(work, isolated)
     work.findings[Topic.GONE] = gone.waiting
     for entry in gone.unused():
@@ -105,6 +111,8 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Loc
     segments.lift()
     networks.repair()
     compare_dhcp(work, networks)
+    repair_options(work, networks)
+    enable_agents(work)
     segments.withhold()
     addresses = Addresses(work, networks)
     addresses.lift()
@@ -118,7 +126,7 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Loc
     Volumes(work).repair()
     order_volumes(work)
     locks.repair(servers.rows)
-    hypervisors.repair()
+    hypervisors.repair(servers.cell_ids)
     return undo
 
 

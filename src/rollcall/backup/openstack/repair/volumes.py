@@ -12,6 +12,7 @@ from rollcall.backup.openstack.repair.instances import NEW
 from rollcall.backup.openstack.repair.sql import NOW
 from rollcall.backup.openstack.repair.work import MARK, Doubt, Server, Topic, Work, is_derived
 from rollcall.model.ids import UUID
+from rollcall.model.tables import gathered
 
 # Work on a volume that nobody will now finish, and after which its contents are sound.
 ABANDONED = ("deleting", "attaching", "detaching", "extending", "retyping", "uploading", "backing-up")
@@ -46,6 +47,9 @@ class Volumes:
             if not row.project_id and (owner := self._owner(row.id)):  # An earlier repair could not see its VM.
                 self.work.change(Topic.CORRECTED, f"volume {row.id} belongs to project {owner.project}")
                 self.sql.update("volumes", {"id": row.id}, {"project_id": owner.project, "user_id": owner.user})
+        known = set(self.cinder.column(schema.Snapshot, "id"))
+        for row in self.rows.values():
+            self._add_snapshots(row, known)
         attachments = Attachments(self.work, self.rows, self._misplaced)
         attachments.repair()
         unread = self._backends.unread
@@ -128,10 +132,26 @@ class Volumes:
         row: dict[str, object] = {**NEW, "id": volume, "host": backend, "size": size}
         row |= {"project_id": project or None, "user_id": user or None, "volume_type_id": volume_type}
         row |= {"service_uuid": service and service.uuid, "availability_zone": service and service.availability_zone}
+        if service and service.cluster_name:  # Any of the cluster's hosts can then serve it.
+            row["cluster_name"] = f"{service.cluster_name}#{backend.partition('#')[2]}"
         row |= {"status": "available", "attach_status": "detached", "display_name": f"recovered-{volume[:8]}"}
         row |= {"multiattach": shared, "bootable": boots, "shared_targets": 0, "use_quota": 1, "launched_at": NOW}
         self.sql.insert("volumes", row)
         self.rows[volume] = schema.Volume("0", volume, backend, str(size), "detached", "available", project)
+
+    def _add_snapshots(self, row: schema.Volume, known: set[str]) -> None:
+        """cinder refuses to delete a volume only for the snapshots that it knows."""
+        for snapshot, _, size in (word.partition(",") for word in gathered(self._fact(row), "snapshots")):
+            if snapshot in known or not self._fact(row).live:
+                continue
+            known.add(snapshot)
+            self.work.change(Topic.ADDED, f"snapshot {snapshot} of volume {row.id}")
+            of_volume = ("project_id", "user_id", "volume_type_id")
+            columns: dict[str, object] = {name: self.sql.select("volumes", name, {"id": row.id}) for name in of_volume}
+            columns |= {"id": snapshot, "volume_id": row.id, "volume_size": max(int(size) >> 30, 1), "use_quota": 1}
+            # An encrypted one has a key of its own, which is lost. In `error`, no volume is made from it.
+            columns |= {"status": "error" if row.encryption_key_id else "available", "progress": "100%"}
+            self.sql.insert("snapshots", {**NEW, **columns, "display_name": f"recovered-{snapshot[:8]}"})
 
     def _owner(self, volume: str) -> Server | None:
         holders = self.work.evidence.attachments_by_volume.get(volume, ())

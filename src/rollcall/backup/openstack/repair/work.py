@@ -5,10 +5,14 @@ import uuid
 from collections import defaultdict
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from functools import cached_property
 
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.conversion import OVS_AGENT, uses_ovn
 from rollcall.backup.openstack.dump.databases import Database, Databases
 from rollcall.backup.openstack.repair.evidence import Evidence, Fact
 from rollcall.backup.openstack.repair.gone import Gone
+from rollcall.backup.openstack.repair.policy import Driver
 from rollcall.backup.openstack.repair.sql import Script, Writer
 from rollcall.model.ids import UUID
 
@@ -22,6 +26,7 @@ class Topic(Enum):
 
     ISOLATED = "Keep these hosts from the message bus, as you have said, until they have reported for a later repair"
     KEEP_STOPPED = "Keep neutron's agent stopped on these hosts until you have mended these ports, or it cuts them off"
+    OVN = "Keep neutron's servers stopped, as you have said, until its records agree with OVN's northbound database"
     LOCKED = "VMs locked, because something about them is unknown, seems gone or could not be restored"
     GONE = "Seemingly gone, but kept and held (gone.txt has this list, for `--delete`)"
     DISABLED = "Hosts disabled, because they have not reported or have less room than nova knows"
@@ -61,7 +66,7 @@ class Server:
     was_locked: bool = False  # By an earlier repair. Its host may have been isolated since, and be behind the dump.
 
 
-@dataclass(slots=True)
+@dataclass
 class Work:
     evidence: Evidence
     databases: Databases
@@ -73,6 +78,13 @@ class Work:
     restored: set[str] = field(default_factory=set)  # Those that the dump has as deleted, and that are no more.
     doubts: dict[str, dict[str, Doubt]] = field(default_factory=dict)  # By VM, then by reason.
     crowded: dict[str, str] = field(default_factory=dict)  # Hosts on which a VM takes more than its record says.
+
+    @cached_property
+    def drivers(self) -> set[Driver]:
+        """Those of neutron's that the repair knows, and that the cloud uses."""
+        neutron = self.databases.one("neutron")
+        has_ovs = OVS_AGENT in neutron.column(schema.Agent, "agent_type")
+        return {driver for driver, is_used in ((Driver.OVS, has_ovs), (Driver.OVN, uses_ovn(neutron))) if is_used}
 
     def doubt(self, vm: str, doubt: Doubt, why: str) -> None:
         self.doubts.setdefault(vm, {})[why] = doubt
