@@ -27,7 +27,7 @@ class Witness(dict):
 @pytest.mark.parametrize(("has_sibling", "has_router"), [(False, True), (True, False), (True, True)])
 def test_an_unchanged_subnet_keeps_its_gateway(complete, repair, has_sibling, has_router):
     ranges = [Range(CIDR, V4_ID, GATEWAY), *[Range(CIDR, V4_ID, OTHER)] * has_router, *[SIBLING] * has_sibling]
-    add_subnets(told := Witness(), told, NETWORK, set(ranges), "1450")
+    add_subnets(told := Witness(), told, NETWORK, set(ranges), "1450", set())
     complete.change("subnets", BLUE, **{name: told[name] for name in ("cidrs", "gateways", "neutron_subnets")})
     script, _ = repair(complete, changed(dump_text(), "'198.51.100.1',1,", f"'{GATEWAY}',1,"))
     assert not statements(script, V4_ID, "`gateway_ip` =")
