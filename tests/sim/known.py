@@ -9,6 +9,7 @@ from math import inf
 from tests.sim.grounds import Grounds
 from tests.sim.lookalikes import Lookalikes
 from tests.sim.owed import Violation
+from tests.sim.truth import names_in
 
 # Those of `Grounds` that are known issues. The others are what the fourth rule means to cost.
 DOUBTS = {"events lost": "evidence-lost", "an aborted copy": "deleted-after-an-abort"}
@@ -23,6 +24,7 @@ class Known:
         # By history: when the store read `rolled-back`, when its epoch was advanced, and when it first heard each host.
         self._objected_at, self._advanced_at, self._heard_at = {}, {}, {}
         self._earlier = {}  # By life or request id: the breaches that had a cause.
+        self._made_twice = {}  # By the id of a VM that was made while another had it: the cause.
         self._reported_at = {}  # By history and VM.
         self._advanced_early = set()  # Histories whose epoch was advanced before every agent had reported.
         self._held, self._generation = {}, 0
@@ -56,17 +58,14 @@ class Known:
         if cause := getattr(self, f"_of_{breach.promise}", lambda _: "")(breach):
             found = cause, breach.promise, self.sim.promises.history, self.sim.clock.now
             self._earlier.setdefault(subject, []).append(found)
+            if breach.promise == "double" and breach.thing[0] == "vms" and subject:
+                self._made_twice[breach.request.vm] = cause
         return cause or self._follows_from(breach, subject)
 
     def is_beyond_repair(self, violation):
         """One VM id was made in two subnets, which is a breach already. The store takes them for one network."""
         receipts = self.sim.promises.receipts
-        doubled = (
-            life.first[0]
-            for life, found in self._earlier.items()
-            if life and any(each[1] == "double" for each in found)
-        )
-        joined = any(len({made.rows["ips"][0][0] for made in receipts.makings_of(vm)}) > 1 for vm in doubled)
+        joined = any(len({made.rows["ips"][0][0] for made in receipts.makings_of(vm)}) > 1 for vm in self._made_twice)
         return joined and violation.promise == "progress" and "reads unknown conflict" in str(violation)
 
     def _subject(self, breach):
@@ -78,6 +77,10 @@ class Known:
         for cause, promise, history, at in self._earlier.get(subject, ()) if subject else ():
             is_kept = promise == breach.promise and not now.has_lost(history, at)
             if promise == "double" or (is_kept and (promise in ANSWERS or (lapse and lapse.until == inf))):
+                return cause
+        makings_of = self.sim.promises.receipts.makings_of
+        for vm, cause in self._made_twice.items() if breach.promise in ("absence", "double") else ():
+            if any(breach.thing in names_in(made.rows) for made in makings_of(vm)):
                 return cause
         return ""
 
