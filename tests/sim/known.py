@@ -79,7 +79,7 @@ class Known:
             if promise == "double" or (is_kept and (promise in ANSWERS or (lapse and lapse.until == inf))):
                 return cause
         makings_of = self.sim.promises.receipts.makings_of
-        for vm, cause in self._made_twice.items() if breach.promise in ("absence", "double") else ():
+        for vm, cause in self._made_twice.items() if breach.promise in ("absence", "complete", "double") else ():
             if any(breach.thing in names_in(made.rows) for made in makings_of(vm)):
                 return cause
         return ""

@@ -9,22 +9,22 @@ from rollcall.replica import rules
 from tests.sim import chaos
 from tests.sim.reader import Witness
 
-# The first seed that showed it. A change to the product shifts the timing of every seed, so later ones are tried too.
+# Seeds that have shown it. A change to the product shifts the timing of every seed, so others are tried too.
 SEEDS = {
     "requests-outlive-their-era": ("restores", 0),
     "restore-loses-a-departure": ("restores", 0),
     "address-of-a-lost-flight": ("restores", 1),
     "refusal-lost-in-a-restore": ("restores", 7),
     "unnoticed-restore": ("restores", 15),
-    "restore-refuses-made-vm": ("restores", 48),
-    "wiped-host-hides-a-restore": ("restores", 10),
-    "vm-made-again-beside-a-registrar": ("restores", 153),
+    "restore-refuses-made-vm": ("restores", 48, 57, 923373753148),
+    "wiped-host-hides-a-restore": ("restores", 10, 55, 923373753218, 923373753231),
+    "vm-made-again-beside-a-registrar": ("restores", 153, 923373753326, 923373753339),
     "evidence-lost": ("restores", 4),
     "passes-for-a-deletion": ("aborts", 6),
     "deleted-after-an-abort": ("aborts", 0),
     "change-shows-late": ("stalls", 24),
     "named-host-shows-late": ("stalls", 0),
-    "unsaved-change-shows-late": ("stalls", 58),
+    "unsaved-change-shows-late": ("stalls", 58, 86, 51),
 }
 TRIES = 150
 
@@ -39,8 +39,8 @@ def expected(cause):
 
 @pytest.mark.parametrize("cause", [pytest.param(cause, marks=expected(cause)) for cause in SEEDS])
 def test_no_seed_breaks_a_promise_by(cause):
-    profile, first = SEEDS[cause]
-    for seed in range(first, first + TRIES):
+    profile, *pinned = SEEDS[cause]
+    for seed in (*pinned, *range(TRIES)):
         if violation := chaos.run(seed, profile).breaches.get(cause):
             raise KnownIssue(f"{profile} {seed}: {violation}")
 
