@@ -50,3 +50,11 @@ The `small` preset with seed 1 and the `quiet` script has 4,562 volumes, and one
 | Kept volumes | 117 volumes wait for `volume release --all`, which took 0.4 s. The queue has one more item, which blocks no scope |
 | The kind | None: its storage nodes state it. On RBD or tgt, one command before an idle volume is shared, and one before `resolve volume` if the disks were defined by hand |
 | Any host may have a volume | None here, as the dark rack has a storage node. Where only a hypervisor or switch is silent, every deleted volume (72 here) reads `unknown` until it answers or is retired. None of those could be given out anyway |
+
+One script of an independent tester (a model) had a second VM get an RBD volume because the backup had it as multi-attach and listed its attachment.
+That is now refused. With `volume kind multi` added before its request, the script passes.
+
+## What went wrong on the way
+
+The first version took the departure that was told last for the VM's last. A host that was cut off then told of an old migration after the VM's deletion,
+and the volume stayed reserved. The trap `round_trip` showed it. The rule now asks the VM's itinerary.

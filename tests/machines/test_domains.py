@@ -43,6 +43,14 @@ def test_novas_metadata_and_disks(version):
     assert one(tables, "ports", port=A.port, network=NETWORK, mtu="1450")
 
 
+@pytest.mark.parametrize(
+    ("version", "mark", "said"), [("1.1", "", "false"), ("1.1", "<readonly/>", None), (None, "", None)]
+)
+def test_only_a_writable_disk_of_novas_is_exclusive_for_lack_of_the_mark(version, mark, said):
+    tables = describe(A.xml(version=version, disks=RBD_DISK.replace("<shareable/>", mark)), switch())
+    assert one(tables, "attachments", volume=VOLUME).get("shareable") == said
+
+
 def test_a_volume_attached_by_hand_is_known_by_its_name():
     disk = RBD_DISK.replace(f"<serial>{VOLUME}</serial>", "")
     assert one(describe(A.xml(version=None, disks=disk)), "attachments", volume=VOLUME)

@@ -47,7 +47,7 @@ def test_a_node_that_cannot_see_the_kind_leaves_the_detach_to_the_operator(tmp_p
             cloud.cli(*command.split(), "--out", "plan.json", codes=(0, 3))
             assert not (tmp_path / "plan.json").exists()
         (item,) = [item for item in cloud.get(0, "queue")[1] if item["cause"] == "conflict"]
-        cloud.cli(*shlex.split(item["commands"][-1])[1:])
+        cloud.cli(*shlex.split([line for line in item["commands"] if "plan detach" in line][-1])[1:])
         cloud.cli("approve", "plan.json", "--yes")
         cloud.cli("apply", "plan.json")
         assert cloud.tables("a")["attachments"] == ONE["attachments"] and not cloud.tables("b").get("attachments")

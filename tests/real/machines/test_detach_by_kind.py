@@ -14,8 +14,8 @@ from tests.real.machines.test_plain_libvirt import roll_call, state
 A, B = Guest(11), Guest(12)
 
 
-@pytest.mark.parametrize("mark", ["", "<shareable/>"], ids=["exclusive", "one is shareable"])
-def test_a_double_attachment_is_resolved_only_if_no_disk_is_shareable(hv1, bare, mark):
+@pytest.mark.parametrize("mark", ["", "<shareable/>"], ids=["unmarked", "one is shareable"])
+def test_a_double_attachment_is_resolved_only_on_the_operators_word(hv1, bare, mark):
     folder = tempfile.mkdtemp()
     hv1.run("truncate", "-s", "1G", volume := f"{folder}/volume-{DATA}")
     disk = file_disk(volume, "raw")
@@ -24,11 +24,12 @@ def test_a_double_attachment_is_resolved_only_if_no_disk_is_shareable(hv1, bare,
     with with_volumes_at(hv1, bare, f"{folder}/volume-{{volume}}", unseen="multiattach") as site:
         roll_call(site)
         assert state(site, "volume", DATA) == "unknown"
+        with pytest.raises(CommandFailed, match="single-attach"):
+            site.carry_out("resolve", "volume", DATA, "--keep", A.vm)
         if mark:
-            with pytest.raises(CommandFailed, match="single-attach"):
-                site.carry_out("resolve", "volume", DATA, "--keep", A.vm)
             site.carry_out("plan", "detach", B.vm, "--volume", DATA)
         else:
+            site.ask("volume", "kind", "single", DATA)
             site.carry_out("resolve", "volume", DATA, "--keep", A.vm)
         roll_call(site)
         assert state(site, "volume", DATA) == "live"

@@ -309,8 +309,8 @@ class Rules:
         allowed, (volume, vm) = self.allowed("attachments", attachment, view), attachment
         if not allowed.backup or self.truth.lives("vms", (vm,)) or self.truth.attachments(volume):
             return False
-        given_up = any(act.args[:2] == ["volume", "release"] and act.at <= view.done for act in self.fleet.acts)
-        given_up = given_up or self.fleet.acted("abandon", view.done)
+        releases = (act for act in self.fleet.acts if act.args[:2] == ["volume", "release"] and act.at <= view.done)
+        given_up = any({volume, "--all"} & {*act.args} for act in releases) or self.fleet.acted("abandon", view.done)
         written_off = any(host.retired for host in self._homes("attachments", allowed))
         return bool(self.allowed("volumes", (volume,), view).sure) and not (given_up or written_off)
 
