@@ -14,6 +14,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [unheard-witnesses](unheard-witnesses.md) | What if the host that would have a VM's trace has never answered? |
 | [copies-and-counts](copies-and-counts.md) | When may a VM that seems to have ended read `absent`? |
 | [off-is-not-empty](off-is-not-empty.md) | What may `attest` free, and how is a proof of absence remembered? |
+| [whose-volume](whose-volume.md) | When may a volume be given out, shared or detached, if no machine can tell? |
 | [one-request-one-outcome](one-request-one-outcome.md) | What does a repeated request id mean? |
 | [closing-limits](closing-limits.md) | Which documented limits were wrong answers, and how is each closed? |
 | [cost-of-each-rule](cost-of-each-rule.md) | What does each rule cost in availability on Larkspur? |
