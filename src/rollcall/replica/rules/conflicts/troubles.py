@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
+from rollcall.model.made_up import has_true_port
 from rollcall.model.rows import AttachmentRow, IpRow, VmRow
 from rollcall.model.tables import COLUMNS, Key, Row, unpack_attributes
 from rollcall.replica.columns.column import Numbers
@@ -220,7 +221,8 @@ class Troubles:
         claims = [claim for claim in rows if not claim.ending]
         bindings = [claim for claim in everything if claim.role == "binding"]
         ports = {claim.row.port for claim in claims}
-        named = ports | {binding.row.port for binding in bindings if binding.row.port and not binding.ending}
+        bound = {binding.row.port for binding in bindings if binding.row.port and not binding.ending}
+        named = ports | bound if not claims or any(has_true_port(claim.row) for claim in claims) else ports
         several = len(named) > 1 or bool(cards.strange(self._claims, everything))
         listed = self._listed_holders(key, everything)
         shared = all(is_shared(claim.row, listed) for claim in claims)
