@@ -5,15 +5,28 @@ which those are, and notes each id that it replaced in `reported_COLUMN`. So the
 """
 
 from collections.abc import Mapping
+from itertools import chain
 
-from rollcall.model.tables import ATTRIBUTE_SEPARATOR, COLUMNS, VALUE_SEPARATOR, Row, Tables
+from rollcall.model.tables import (
+    ATTRIBUTE_SEPARATOR,
+    COLUMNS,
+    VALUE_SEPARATOR,
+    Row,
+    Tables,
+    pack_attributes,
+    unpack_attributes,
+)
 
 MADE_UP = "made_up"
 CARD = "card"  # The `card_id` of the row's port, if the port's own id is not that.
+# Quoted paths. The row is unsure of attachments only because nothing tells which volumes these are.
+UNNAMED_DISKS = "unnamed_disks"
+_DOUBTS = ("unsure", "unsure_why")
 # The columns that may be made up, each with its place.
 ID_COLUMNS = {
     table: {column: COLUMNS[table].index(column) for column in columns}
     for table, columns in {
+        "hosts": (),
         "vms": ("vm",),
         "ports": ("port", "vm"),
         "ips": ("subnet", "port"),
@@ -22,7 +35,8 @@ ID_COLUMNS = {
 }
 _REPORTED = "reported_"
 _PUNCTUATION = str.maketrans("", "", "-:.{} ")
-MARKS = frozenset({MADE_UP, CARD, *(_REPORTED + column for columns in ID_COLUMNS.values() for column in columns)})
+_NOTES = {_REPORTED + name for name in chain(_DOUBTS, *ID_COLUMNS.values())}
+MARKS = frozenset({MADE_UP, CARD, UNNAMED_DISKS, *_NOTES})
 
 
 def digits(text: str) -> str:
@@ -69,20 +83,25 @@ def renamed(table: str, row: Row, ids: Mapping[str, str]) -> Row:
     return tuple(cells)
 
 
+def sure_of_disks(row: Row) -> Row:
+    """A row of hosts or vms, once each of its `UNNAMED_DISKS` is known."""
+    about = unpack_attributes(row[-1])
+    about |= {_REPORTED + name: about[name] for name in _DOUBTS if name in about}
+    about["unsure"] = " ".join(word for word in about["unsure"].split() if word != "attachments")
+    return (*row[:-1], pack_attributes(about if about["unsure"] else about | {"unsure_why": ""}))
+
+
 def as_reported(table: str, row: Row) -> Row:
-    """The inverse of `renamed`."""
+    """The inverse of `renamed` and `sure_of_disks`."""
     if _REPORTED not in row[-1] or MADE_UP not in row[-1]:
         return row
-    cells, pairs = list(row), []
-    places = {_REPORTED + column: at for column, at in ID_COLUMNS.get(table, {}).items()}
-    for pair in row[-1].split(ATTRIBUTE_SEPARATOR):
-        name, _, value = pair.partition(VALUE_SEPARATOR)
-        if name in places:
-            cells[places[name]] = value
-        else:
-            pairs.append(pair)
-    cells[-1] = ATTRIBUTE_SEPARATOR.join(pairs)
-    return tuple(cells)
+    cells, about, places = list(row), unpack_attributes(row[-1]), ID_COLUMNS.get(table, {})
+    for note in _NOTES.intersection(about):
+        if (name := note.removeprefix(_REPORTED)) in places:
+            cells[places[name]] = about.pop(note)
+        elif name in _DOUBTS:
+            about[name] = about.pop(note)
+    return (*cells[:-1], pack_attributes(about))
 
 
 def all_as_reported(tables: Tables) -> Tables:

@@ -60,6 +60,14 @@ def define(node, number):
         virsh(node, "start", f"kvm{number}")
 
 
+def write(site, backup):
+    for table, rows in backup.items():
+        with (site.folder / "backup" / f"{table}.csv").open("w", newline="") as file:
+            writer = csv.DictWriter(file, list(rows[0]))
+            writer.writeheader()
+            writer.writerows(rows)
+
+
 @pytest.fixture
 def site(hv1, hv2):
     hv1.run("ip", "link", "add", "br-front", "up", "type", "bridge")
@@ -73,11 +81,7 @@ def site(hv1, hv2):
         "hosts": [{"host": name, "kind": "hypervisor", "rack": "r1", "vcpus": "512"} for name in ("hv1", "hv2")],
         "subnets": [{"subnet": SUBNET, "network": NETWORK, "cidr": "10.1.0.0/24"}],
     }
-    for table, rows in backup.items():
-        with (site.folder / "backup" / f"{table}.csv").open("w", newline="") as file:
-            writer = csv.DictWriter(file, list(rows[0]))
-            writer.writeheader()
-            writer.writerows(rows)
+    write(site, backup)
     with site:  # `rebuild`, and `roster confirm`.
         yield site
 
@@ -130,3 +134,17 @@ def test_from_a_csv_backup_to_the_lost_database(site, hv2):
     for table in ("vms", "ports"):
         assert sorted(row[table[:-1]] for row in after[table]) == sorted(row[table[:-1]] for row in before[table])
     assert "lookalikes" not in site.run("queue", "--json")
+
+
+def test_a_disk_is_the_backups_volume_with_its_path_and_can_be_detached(hv1):
+    path = "/dev/shared/shop data"
+    disk = f"<disk type='block'><driver type='raw'/><source dev='{path}'/><target dev='vdb'/></disk>"
+    xml = DOMAIN.format(engine="qemu", name="kvm2", vm=domain(2), metadata="", devices=disk)
+    virsh(hv1, "define", "/dev/stdin", input=xml)
+    site = Site({hv1: {"kind": "hypervisor", "sources": [{"type": "libvirt"}]}})
+    write(site, {"vms": database([2])["vms"], "volumes": [{"volume": "disk-7", "host": "", "path": path}]})
+    with site:
+        assert site.ask("get", "attachment", "102", "--volume", "disk-7")["state"] == "live"
+        assert "unsure" not in site.run("queue", "--json")
+        site.carry_out("plan", "detach", "102", "--volume", "disk-7")
+        assert path not in virsh(hv1, "dumpxml", "kvm2")

@@ -8,7 +8,7 @@ from rollcall.agent.machines import programs, settings
 from rollcall.agent.machines.deltas import Deltas, Parts
 from rollcall.agent.machines.hypervisor import qemu
 from rollcall.agent.machines.legacy import DAEMONS, Legacy
-from rollcall.agent.machines.source import Reading, Source, fields_of
+from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_disks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import REPORT_FORMAT, ActionFailed, Blind, Change, Scan
 from rollcall.model.signed import Action
@@ -144,7 +144,7 @@ class Machine:
             fields[name] = " ".join(
                 sorted({*own, *(w for each in readings for w in each.about_host.get(name, "").split())})
             )
-        fields |= {"unheld": " ".join(active), "report_format": REPORT_FORMAT}
+        fields |= {"unheld": " ".join(active), "report_format": REPORT_FORMAT} | unnamed_disks(readings)
         fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)
         able = {action for source in self._sources for action in source.actions}
         fields["cannot"] = " ".join(action for action in _PLANNED[described.kind] if action not in able)

@@ -1,12 +1,13 @@
 """One system that a machine's agent reads."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
 from rollcall.model.machine import ActionFailed, Change
+from rollcall.model.made_up import MADE_UP, UNNAMED_DISKS
 from rollcall.model.signed import Action
-from rollcall.model.tables import COLUMNS, Tables, make_row, row_fields
+from rollcall.model.tables import COLUMNS, Tables, make_row, row_fields, spread
 
 Fields = dict[str, str]
 
@@ -22,6 +23,7 @@ class Reading:
     legacy: list[str] = field(default_factory=list)
     about_host: Fields = field(default_factory=dict)  # Goes into the machine's `hosts` row.
     subnets: set[str] = field(default_factory=set)  # Those that it has a row for.
+    unnamed: set[str] = field(default_factory=set)  # Why it is unsure of attachments: quoted paths, or "" for more.
 
     def add(self, table: str, fields: Fields) -> None:
         own = {"host": self.host} if "host" in COLUMNS[table] else {}
@@ -37,10 +39,19 @@ class Reading:
         """Add to one of the lists in the machine's `hosts` row."""
         self.about_host[attribute] = " ".join(sorted({*self.about_host.get(attribute, "").split(), *words}))
 
-    def doubt(self, table: str, why: str) -> None:
+    def doubt(self, table: str, why: str, paths: Collection[str] = ()) -> None:
         """The machine may hold more of this table than is reported. The first reason is the one shown."""
         self.say("unsure", table)
         self.about_host.setdefault("unsure_why", why)
+        if table == "attachments":
+            self.unnamed.update(paths or [""])
+
+
+def unnamed_disks(readings: Iterable[Reading]) -> Fields:
+    """For the machine's `hosts` row, if it would be sure of its attachments but for these paths."""
+    unsure = (each for each in readings if "attachments" in each.about_host.get("unsure", "").split())
+    paths = {path for each in unsure for path in each.unnamed or [""]}
+    return spread(UNNAMED_DISKS, " ".join(sorted(paths))) | {MADE_UP: "disks"} if paths and all(paths) else {}
 
 
 class Source(ABC):

@@ -21,6 +21,7 @@ from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.source import Fields, fields_of
 from rollcall.model.ids import as_uuid, mac_for
 from rollcall.model.machine import ActionFailed, Blind
+from rollcall.model.made_up import MADE_UP
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables
 
@@ -185,7 +186,9 @@ def _delete(handle: libvirt.virDomain) -> None:
 def _detaching(connection: libvirt.virConnect, attachment: Fields, naming: Naming) -> Callable[[], None]:
     """Checks now, and returns what makes the change."""
     handle, volume = _existing(connection, attachment["vm"]), attachment["volume"]
-    what, disk_in = f"volume {volume}", partial(_disk_xml, volume, naming)
+    path = attachment["source"] if "volume" in attachment.get(MADE_UP, "").split() else ""
+    is_it = (lambda disk: (disk.path or disk.source) == path) if path else partial(_is_volume, volume=volume)
+    what, disk_in = f"volume {path or volume}", partial(_disk_xml, is_it, naming)
     _check_removable(handle, what, disk_in)
     return partial(_remove, handle, what, disk_in)
 
@@ -243,8 +246,8 @@ def _is_volume(disk: Disk, volume: str) -> bool:
     return bool(names) and all(volume in (each.volume, each.stored_as) for each in names)
 
 
-def _disk_xml(volume: str, naming: Naming, xml: str) -> str:
-    device = next((disk.device for disk in naming.mark(parse(xml, "")).disks if _is_volume(disk, volume)), None)
+def _disk_xml(is_it: Callable[[Disk], bool], naming: Naming, xml: str) -> str:
+    device = next((disk.device for disk in naming.mark(parse(xml, "")).disks if is_it(disk)), None)
     for disk in fromstring(xml).iterfind("devices/disk"):
         if any(target.get("dev", "") == device for target in disk.iterfind("target")):
             return tostring(disk, encoding="unicode")

@@ -1,10 +1,13 @@
 """What a guest's XML says of the cloud's own names for it, and which of its rows' ids are only made up."""
 
+import os
 import re
 from collections.abc import Iterator, Mapping
+from urllib.parse import quote
 from xml.etree.ElementTree import Element
 
 from rollcall.agent.machines import settings
+from rollcall.agent.machines.hypervisor import disks
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.source import Fields, Reading
 from rollcall.model.ids import UUID
@@ -42,6 +45,20 @@ def of_plain_guest(domain: Domain) -> Fields:
     uuids = [uuid for uuid in dict.fromkeys(_uuids(domain)) if uuid != domain.uuid]
     unseen = {*domain.fields.get("unseen", "").split(), *{"name"} - domain.from_site.keys()}
     return domain.from_site | {"unseen": " ".join(sorted(unseen)), "other_uuids": " ".join(uuids[:_MOST_UUIDS])}
+
+
+def add_unnamed_disks(reading: Reading, domain: Domain) -> list[str]:
+    """A plain guest's own disks that may be volumes, as attachments of made-up ones. Returns their paths, quoted."""
+    paths = []
+    for disk in disks.unmatched(domain.disks, is_novas=False) if domain.manager == "none" else ():
+        path = disk.path or disk.source
+        is_by_order = os.path.dirname(path) == "/dev"  # Such as /dev/sdb, which may be another disk after a boot.
+        if disk.device and path and disk.protocol != disks.UNREAD and not is_by_order:
+            ids = {"volume": f"{domain.vm}-{disk.device}", "vm": domain.vm, MADE_UP: "volume"}
+            about = {"device": disk.device, "bus": disk.bus, "protocol": disk.protocol, "source": path}
+            reading.add("attachments", ids | about | {"backend_id": path} | disk.access)
+            paths.append(quote(path))
+    return paths
 
 
 def _uuids(domain: Domain) -> Iterator[str]:

@@ -12,7 +12,7 @@ from rollcall.agent.machines.network.ovs import DEAD_VLAN, TRUNK_BRIDGE, Plug, S
 from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Fields, Reading, flag
 from rollcall.model.ids import as_uuid, subnet_id
-from rollcall.model.made_up import card_id
+from rollcall.model.made_up import UNNAMED_DISKS, card_id
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET, spread
 
 _PORT_IN_DEVICE = slice(3, 14)  # `tap`, `qvo` or `vhu`, then the first 11 characters of the port's UUID.
@@ -123,13 +123,13 @@ class Describer:
     def describe(self, domain: Domain, around: Surroundings) -> Reading:
         reading = Reading(self._host)
         own_ids.read_site_metadata(domain, self._metadata)
-        of_ports, of_disks = self._add_ports(reading, domain, around), _doubts_of_disks(reading, domain)
+        of_ports, (of_disks, paths) = self._add_ports(reading, domain, around), _doubts_of_disks(reading, domain)
         doubts = of_disks | _doubts_of_cards(reading, domain)
         self._hold_for_next_boot(reading, domain)
         if domain.created:
             _add_created_vm(reading, domain, _as_attributes(doubts))
         else:
-            _add_vm(reading, domain, _as_attributes(of_ports | doubts))
+            _add_vm(reading, domain, _as_attributes(of_ports | doubts) | {UNNAMED_DISKS: " ".join(paths)})
         _add_attachments(reading, domain)
         _add_further_disks(reading, domain)
         own_ids.mark(reading, domain, _made_up_ports(domain, around))
@@ -290,8 +290,9 @@ def _add_listed(reading: Reading, domain: Domain, ports: list[str], cards: list[
             reading.hold(ANY_SUBNET, ip, port=port, seen="metadata")
 
 
-def _doubts_of_disks(reading: Reading, domain: Domain) -> Fields:
-    """Some storage shows who has a volume open. Any other disk could be any volume, so the whole host is unsure."""
+def _doubts_of_disks(reading: Reading, domain: Domain) -> tuple[Fields, list[str]]:
+    """Some storage shows who has a volume open. Any other disk could be any volume, so the whole host is unsure.
+    Also returns the paths that would end the doubt if the backup knew them."""
     is_novas = domain.manager == "nova"
     further = disks.unmatched(domain.further_disks, is_novas)
     dormant = disks.unmatched(domain.dormant or (), is_novas) + [disk for disk in further if disk.role == "next-boot"]
@@ -301,13 +302,15 @@ def _doubts_of_disks(reading: Reading, domain: Domain) -> Fields:
     elif dormant or present:
         why = (
             f"nothing tells which volume, if any, its disk {(dormant or present)[0].source} is; say so with "
-            "its agent's `volumes.source`, or with `plain_disks`"
+            "its agent's `volumes.source` or `plain_disks`, or with a `path` in the backup's volumes.csv"
         )
     else:
-        return {}
+        return {}, []
+    paths = own_ids.add_unnamed_disks(reading, domain)
+    paths = [] if is_hidden or dormant or len(paths) < len(present) else paths
     if is_hidden or dormant or not (domain.has_disks_open and all(disk.shows_at_storage for disk in present)):
-        reading.doubt("attachments", f"VM {domain.vm} may have any volume: {why}.")
-    return {"attachments": why}
+        reading.doubt("attachments", f"VM {domain.vm} may have any volume: {why}.", paths)
+    return {"attachments": why}, paths
 
 
 def _add_vm(reading: Reading, domain: Domain, doubts: Fields) -> None:

@@ -74,7 +74,7 @@ class Hypervisor(Source):
             rows = seen.tables
             self._check_addresses(reading, domain, rows)
             for table in seen.about_host.get("unsure", "").split():
-                reading.doubt(table, seen.about_host["unsure_why"])
+                reading.doubt(table, seen.about_host["unsure_why"], seen.unnamed)
             if (port := seen.about_host.get("needs_witness")) and self._described.unlisted_addresses == "blind":
                 reading.about_host.setdefault("needs_witness", port)
             if domain.manager != "nova" or self._described.unlisted_addresses == "blind":

@@ -9,11 +9,23 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import cached_property, lru_cache
+from urllib.parse import unquote
 
 from rollcall.model.ids import subnet_id
-from rollcall.model.made_up import CARD, ID_COLUMNS, attribute, card_id, digits, made_up_columns, renamed
+from rollcall.model.made_up import (
+    CARD,
+    ID_COLUMNS,
+    MADE_UP,
+    UNNAMED_DISKS,
+    attribute,
+    card_id,
+    digits,
+    made_up_columns,
+    renamed,
+    sure_of_disks,
+)
 from rollcall.model.rows import SubnetRow
-from rollcall.model.tables import ANY_SUBNET, COLUMNS, Row, unpack_attributes
+from rollcall.model.tables import ANY_SUBNET, COLUMNS, Row, gathered, unpack_attributes
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.fleet import ranges
 
@@ -56,7 +68,7 @@ class Joins:
         self.vm, self.port = lru_cache(_RECENT)(self._vm), lru_cache(_RECENT)(self._port)
 
     def has(self, column: str, id: str) -> bool:
-        """Whether the backup has a VM, port, volume or subnet with this id."""
+        """Whether the backup has a VM, port or subnet with this id."""
         if column not in self._ids:
             self._ids[column] = set(self.backup.values(f"{column}s", 0)[0])
         return id in self._ids[column]
@@ -72,9 +84,6 @@ class Joins:
     def _port(self, id: str, card: str = "") -> str:
         vm, _, mac = (card := card or id).rpartition("-")
         return self._joined("port", id, card) or self._by_card.get(f"{self.vm(vm)}-{mac}") or id
-
-    def volume(self, id: str) -> str:
-        return self._joined("volume", id, id) or self._by_path.get(id) or id
 
     def subnet(self, id: str, ip: str) -> str:
         """An address that fits only other networks' ranges is on one that its host cannot name."""
@@ -96,6 +105,9 @@ class Joins:
         for column in made_up_columns(row):
             if column in places and (id := row[places[column]]) and (joined := self._id(column, id, row)) != id:
                 ids[column] = joined
+        if UNNAMED_DISKS in row[-1] and MADE_UP in row[-1] and "attachments" in attribute(row, "unsure").split():
+            paths = gathered(unpack_attributes(row[-1]), UNNAMED_DISKS)
+            row = sure_of_disks(row) if paths and all(self._by_path.get(unquote(path)) for path in paths) else row
         return renamed(table, row, ids) if ids else row
 
     def _id(self, column: str, id: str, row: Row) -> str:
@@ -103,7 +115,7 @@ class Joins:
             return self.port(id, attribute(row, CARD))
         if column == "subnet":
             return self.subnet(id, row[COLUMNS["ips"].index("ip")])
-        return self.vm(id) if column == "vm" else self.volume(id)
+        return self.vm(id) if column == "vm" else self._by_path.get(attribute(row, "source")) or id
 
     @cached_property
     def _by_uuid(self) -> dict[str, str]:
