@@ -10,6 +10,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [claims-and-verdicts](claims-and-verdicts.md) | How can an answer not depend on the order of reports? **Partly replaced** by the entries below |
 | [moved-hosts](moved-hosts.md) | Which hosts exist, and where may a silent one be? |
 | [address-spaces](address-spaces.md) | What makes two addresses the same one? |
+| [made-up-ids](made-up-ids.md) | How are ids that a machine made up joined to the backup's, and what does a blank mean? |
 | [flights](flights.md) | When is a VM that is on no host gone, and how do reads avoid going back? |
 | [unheard-witnesses](unheard-witnesses.md) | What if the host that would have a VM's trace has never answered? |
 | [copies-and-counts](copies-and-counts.md) | When may a VM that seems to have ended read `absent`? |
