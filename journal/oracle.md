@@ -87,9 +87,9 @@ and say nothing of a real cloud. The ceilings hold for 24 `restores` seeds toget
 
 Seeds catch 41 of the 77 mutations, and `test_gate.py` requires that they go on doing so. `catches.py` lists them. All seven rules for restores are caught within the first 12 `restores` seeds.
 
-The other 36 rest on their scripted incidents. Each was tried on only 8 to 60 seeds, and two on none. Some need what no seed draws: a forged message, a wrong clock in the leader,
+The other 36 rest on their scripted incidents. Each was tried on only 8 to 60 seeds, and one on none. Some need what no seed draws: a forged message, a wrong clock in the leader,
 an idle store, or an address that bypasses its registrar from the start. Most are fixes to faults that showed once in thousands of seeds. Four that `medium` once caught within
-8 seeds no longer are, by the old checks either.
+8 seeds now pass those seeds, under the old checks too. `dense` catches two of them.
 
 ## What it found
 

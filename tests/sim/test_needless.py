@@ -1,4 +1,4 @@
-"""Safe answers can be useless. These ceilings are a little above today's figures, and a better rule may lower them."""
+"""Safe answers can be useless. These ceilings leave room for chance, and a better rule may lower them."""
 
 from collections import Counter
 from unittest.mock import patch
