@@ -16,6 +16,7 @@ import structlog
 
 from rollcall.client.aio import AsyncClient
 from rollcall.model import requests
+from rollcall.model.errors import RollcallError
 from tests.cli.test_changing_members import Cluster
 
 SETTLE_S = 3
@@ -40,10 +41,16 @@ class Load:
         self.outcomes[f"read {(await self.client.read(requests.Ref(kind='vm', id='web'))).state}"] += 1
         self.succeeded_at["read"].append(time.monotonic())
 
+    async def count_failure(self, request):
+        try:
+            await request()
+        except RollcallError as error:
+            self.outcomes[f"{request.__name__} failed: {error.code}"] += 1
+
     async def keep_up(self, request, per_s):
         for due in itertools.count(time.monotonic(), 1 / per_s):
             await asyncio.sleep(due - time.monotonic())
-            self.tasks.add(task := asyncio.create_task(request()))
+            self.tasks.add(task := asyncio.create_task(self.count_failure(request)))
             task.add_done_callback(self.tasks.discard)
 
     async def measure(self, title, step):

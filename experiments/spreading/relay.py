@@ -15,7 +15,7 @@ def flush_knowing_the_leader(self):
 
 def is_next_in_the_chain(self, number):
     member = self._member
-    behind = ((member.id - step) % member.size for step in range(1, member.size))
+    behind = ((member.id - step) % member.state.size for step in range(1, member.state.size))
     before = next((other for other in behind if is_lively(self, other)), None)
     return is_lively(self, number) if self._pool.leading else number == before
 
