@@ -70,8 +70,8 @@ class Cluster(simulation.Cluster):
             if self.lost and member.current:
                 self.lost.discard(machine.number)
             now, before = member.configuration, self._led_under.get(member.boot)
-            if leading and before and before.stamp == now.stamp and before.number < now.number:
-                self._note_installed(before)  # In the same step that issued the next.
+            if before and before.stamp == now.stamp and before.number < now.number:
+                self._note_installed(before)  # In the same step that issued the next, and perhaps resigned.
             if leading and now.version > self.in_force.version and leading.changes._is_installed():
                 self._note_installed(now)
             self._led_under[member.boot] = now if leading else None

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from rollcall.replica.log import members_file
 from rollcall.replica.log.core.configuration import Configuration, Invalid
 from rollcall.replica.log.core.disk import Save, State
-from rollcall.replica.log.core.messages import STAMP_BITS
+from rollcall.replica.log.core.messages import STAMP_BITS, Beat
 from rollcall.replica.log.core.overrides import NoOverride
 from rollcall.replica.log.storage import Storage
 from tests.log import simulation
@@ -125,6 +125,17 @@ def test_the_leader_is_replaced_and_says_so():
     assert cluster.settle(change(add=[3], remove=[leader.number])).members.removed == [leader.number]
     assert cluster.commit(cluster.machines[3]) and cluster.leader() is not leader
     assert not leader.store.status.serving and "was removed" in leader.store.status.waiting_for
+
+
+def test_a_removed_replica_follows_no_late_message_of_the_leader():
+    cluster = running(5)
+    leader = cluster.leader()
+    removed, late = next(machine for machine in cluster.machines if machine is not leader), []
+    deliver = removed.from_peer
+    removed.from_peer = lambda envelope: (late.append(envelope), deliver(envelope))
+    assert cluster.settle(change(remove=[removed.number]))
+    deliver(next(envelope for envelope in late if isinstance(envelope.body, Beat)))
+    assert not cluster.clock.run(1, lambda: removed.node.status().serving)
 
 
 def test_once_a_dead_machine_is_replaced_a_power_cut_needs_no_operator():

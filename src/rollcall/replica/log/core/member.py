@@ -110,6 +110,11 @@ class Member:
         return self.standing is Standing.CURRENT
 
     @property
+    def belongs(self) -> bool:
+        """False once it is removed, and for a newcomer that has yet to hear of its admission."""
+        return len(self.peers) < len(self.configuration.replicas)
+
+    @property
     def votes(self) -> bool:
         return self.id in self.configuration.voting
 

@@ -139,7 +139,7 @@ class Raft:
             if envelope.term == member.term and self.following and self.leader == sender:
                 self.following.resigned = True
                 self._succeed(self.following)
-        elif envelope.term == member.term and isinstance(body, Beat | Append | Chunk):
+        elif envelope.term == member.term and isinstance(body, Beat | Append | Chunk) and member.belongs:
             self._from_leader(envelope, body)
         elif envelope.term == member.term and self.leading:
             self._from_follower(self.leading, sender, body)
@@ -202,7 +202,7 @@ class Raft:
     def _pass_configuration_on(self) -> None:
         member = self.member
         for number, peer in member.peers.items() if member.state.changed else ():
-            if member.id in member.configuration.numbers or member.hears(number):
+            if member.belongs or member.hears(number):
                 self._configure_if_behind(number, peer.hello)
 
     def _configure_if_behind(self, number: int, hello: Hello | None) -> None:
