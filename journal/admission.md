@@ -35,8 +35,12 @@ taken, so a client ends a call on `queue-full` only if no attempt is out and non
 **A request that cannot have orders takes no place at an agent:** one whose host is silent, or that has waited 2 s for something else. Otherwise a
 flood for one dark host would fill its registrar's queue.
 
+**Admission alone was not enough.** With one slow hypervisor of two, the quick one always had room, and placement, which is random, still gave the slow one half:
+73 orders waited there after 8 s at 20 a second, or 86 if it hung. Placement now tries hosts with room first, and at most 16 wait.
+
 **The client** used to take a 429 to the next replica at once, which would be 3,000 requests a second for this flood's 600 callers. On `queue-full`
-it now waits 1 to 3 s before it asks any, and does not ask in the last quarter of its time.
+it now waits 1 to 3 s before it asks any, and does not ask in the last quarter of its time. My first version counted those answers as an outage, which put
+the same client's provisions for other subnets to sleep.
 
 ## Costs and limits
 
@@ -44,4 +48,3 @@ it now waits 1 to 3 s before it asks any, and does not ask in the last quarter o
 - A burst that reaches five replicas within one commit can get five times the places.
 - Before the rebuild has settled, or while a request waits over 2 s for a busy store, only the replica's 256 places bound it.
 - A subnet that shares a slow agent with a flooded one is admitted, but waits behind what is queued there.
-- Placement does not prefer the hypervisors that have room.

@@ -12,6 +12,7 @@ from rollcall.model.errors import QueueFull, Unavailable
 from rollcall.model.protocol import agent, log
 from rollcall.replica.control import admission
 from rollcall.replica.control.node import Node
+from rollcall.replica.decide.planner import Planner
 from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
 from rollcall.replica.store.service import StoreService
@@ -41,6 +42,7 @@ class Replica:
         desk.settle()
         self.writes, self.count = {}, 0
         self.admission = admission.Admission(self.writes)
+        desk._planner = Planner(Random(1), desk.now, self.admission.is_busy)
         self.shed, self.took = Counter(), defaultdict(list)
 
     def request(self, subnet, **terms):
@@ -94,6 +96,18 @@ def test_a_flood_is_served_at_its_agents_pace_and_holds_up_no_other_subnet(slow)
     assert replica.shed.keys() == {"hot"} and max(replica.took["cold", "created"]) < 0.5
     replica.run(6)
     assert not replica.desk.state.requests.jobs and max(replica.took["hot", "created"]) < 10
+
+
+@pytest.mark.parametrize("takes_s", [0.6, 1e9], ids=["slow", "hung"])
+def test_one_slow_hypervisor_is_left_little_of_a_flood_that_another_can_serve(takes_s):
+    replica = Replica(a=takes_s).run(8, ("hot", 20, {}))
+    assert len(replica.desk.source("a").tasks) <= admission.FIRST_PLACES and not replica.shed
+
+
+def test_a_replica_proposes_no_host_that_has_work_enough():
+    replica, node = Replica(a=1e9), Node(0, Random(1))
+    node.world, node.admission = replica.run(3, ("hot", 20, {"host": "a"})).desk.world, replica.admission
+    assert {node.ask(replica.request("hot"), "me").choice.host for _ in range(20)} == {"b"}
 
 
 def test_a_hung_registrar_is_left_few_orders():

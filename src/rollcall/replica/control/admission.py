@@ -1,7 +1,7 @@
 """Which new provisions a replica takes: as many as the agents that they need can carry out in a few seconds.
 
 The rest are shed before they are proposed, so the ledger never hears of them. Each replica times the agents by itself,
-and none of this is stored. It decides only who waits, never an outcome.
+and none of this is stored. It decides only who waits and which host is tried first.
 """
 
 from collections import Counter, defaultdict
@@ -74,7 +74,7 @@ class Admission:
         self._paces: defaultdict[str, _Pace] = defaultdict(_Pace)
         self._working: set[str] = set()
         self._first_seen: dict[str, float] = {}  # By VM, of requests that have no orders.
-        self._look_at = 0.0
+        self._looked_at = self._look_at = 0.0
         # Each counts requests by subnet:
         self._here: Counter[str] = Counter()  # those that wait at this replica,
         self._queues: defaultdict[str, Counter[str]] = defaultdict(Counter)  # those that each agent has yet to serve,
@@ -85,7 +85,7 @@ class Admission:
         open_jobs = world.state.requests.jobs
         if now < self._look_at or not (open_jobs or self._admitted or self._queues or self._unplaced):
             return
-        self._look_at = now + max(LOOK_EVERY_S, PAUSE_PER_JOB_S * len(open_jobs))
+        self._looked_at, self._look_at = now, now + max(LOOK_EVERY_S, PAUSE_PER_JOB_S * len(open_jobs))
         self._admitted = {id: request for id, request in self._admitted.items() if id in self._writes}
         self._here = Counter(self._subnet(world, request) for request in self._admitted.values())
         self._queues, self._unplaced = defaultdict(Counter), Counter()
@@ -123,6 +123,10 @@ class Admission:
             self._enqueue(request, agents)
         self._admitted[request.request] = request
         self._here[subnet] += 1
+
+    def is_busy(self, host: str, subnet: str) -> bool:
+        """For placement, which tries the other hosts first."""
+        return not self._room_at(host, subnet, self._looked_at)
 
     @staticmethod
     def _subnet(world: World, request: Provision) -> str:

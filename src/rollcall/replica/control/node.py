@@ -143,7 +143,7 @@ class Node:
 
     def ask(self, request: Provision, who: str) -> entries.Ask:
         """The entry to `write` for a provision."""
-        choice = Placement(self._random).choose(self.world, request)
+        choice = Placement(self._random, self.admission.is_busy).choose(self.world, request)
         index = self.world.state.index
         return entries.Ask(request, who, choice, index)
 
@@ -204,7 +204,7 @@ class Node:
             if last_part and is_indexed and now > self._last_part_at + PROPOSE_AGAIN_S:
                 self._last_part_at = now
                 self.propose(last_part, wall, urgent=True)
-            self._planner = self._planner or Planner(self._random, now)
+            self._planner = self._planner or Planner(self._random, now, self.admission.is_busy)
             for entry in self._planner.plan(self.world, now):
                 self.propose(entry, wall, urgent=True)
 

@@ -13,7 +13,7 @@ from rollcall.replica.decide.calls import regulars
 from rollcall.replica.decide.calls.laggards import Laggards
 from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.provision import inherited, jobs
-from rollcall.replica.decide.provision.placement import PATIENCE_S, RETRY_S, Calls, Placement
+from rollcall.replica.decide.provision.placement import PATIENCE_S, RETRY_S, Calls, IsBusy, Placement
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.rules.grants import made
@@ -61,8 +61,8 @@ class _Wanted:
 class Planner:
     """Lives for one term of leadership."""
 
-    def __init__(self, random: Random, now: float) -> None:
-        self._placement = Placement(random)
+    def __init__(self, random: Random, now: float, is_busy: IsBusy = lambda host, subnet: False) -> None:
+        self._placement = Placement(random, is_busy)
         self._laggards = Laggards(now)
         self._began_at = self._chores_at = now
         self._generation, self._generation_at = 0, now

@@ -1,6 +1,6 @@
 """The leader's choices for each waiting job: whom to call, where to place it, which address, and when to give up."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain
 from random import Random
@@ -31,6 +31,9 @@ STALE_S = 30.0  # A job that has been interrupted for this long is refused, sinc
 MOST_CHOICES = 32  # With more under way, requests do better to share the planner's calls.
 _RANDOM_TRIES = 200
 _SWEEP_STEP = 1000
+_READY, _BUSY, _REFUSES, _NONE = range(4)  # Hosts, from best to worst. One that refuses at least says what to change.
+
+IsBusy = Callable[[str, str], bool]  # Whether this host has work enough, for a request in this subnet.
 
 
 @dataclass(slots=True)
@@ -111,8 +114,8 @@ def _new_draft(world: World, vm: str, now: float) -> Draft:
 
 
 class Placement:
-    def __init__(self, random: Random) -> None:
-        self._random = random
+    def __init__(self, random: Random, is_busy: IsBusy = lambda host, subnet: False) -> None:
+        self._random, self._is_busy = random, is_busy
         self._drafts: dict[str, Draft] = {}
         self._sweeps: dict[str, _Sweep] = {}  # By subnet, if it is large.
         self._silent_since: dict[str, float] = {}
@@ -268,20 +271,20 @@ class Placement:
 
     def _choose_host(self, world: World, subnet: Subnet, job: Job, tried: list[str]) -> list[str]:
         """Random choices spread the load, and keep requests that are planned together apart."""
-        racks, last_resort = list(subnet.racks or world.topology.racks), list[str]()
+        racks, found, best = list(subnet.racks or world.topology.racks), list[str](), _REFUSES if tried else _NONE
         at = self._random.randrange(len(racks)) if racks else 0
         for rack in racks[at:] + racks[:at]:
             hosts = list(world.topology.racks.get(rack, ()))
             while hosts:  # A shuffle that stops at the first to fit.
                 host, hosts[place] = hosts[place := self._random.randrange(len(hosts))], hosts[-1]
                 hosts.pop()
-                if host in tried or ((refuses := _would_refuse(world, host, subnet)) and (last_resort or tried)):
-                    continue
-                if not proofs.check_host(world, subnet, host, job):
-                    if not refuses:
+                rank = _BUSY if self._is_busy(host, subnet.name) else _READY
+                rank = _REFUSES if _would_refuse(world, host, subnet) else rank
+                if rank < best and host not in tried and not proofs.check_host(world, subnet, host, job):
+                    if rank == _READY:
                         return [host]
-                    last_resort = [host]  # Its refusal says what to change.
-        return last_resort
+                    found, best = [host], rank
+        return found
 
     def _address(self, world: World, grant: proofs.Grant, job: Job, draft: Draft) -> str | Obstacle:
         if job.request.ip:
