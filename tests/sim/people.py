@@ -171,6 +171,7 @@ class Operator(Caller):
     def __init__(self, sim):
         super().__init__(sim)
         self.generation = 0
+        self.given_up = set()  # The hosts that it has asked to retire, and the VMs to abandon.
         self.ordered = False  # And the backup is saved.
         self.results = {}
 
@@ -207,6 +208,8 @@ class Operator(Caller):
 
     def decide(self, what, then=lambda decided: None):
         id = f"d{next(self.sim.ids)}"
+        if isinstance(what, requests.Retire | requests.Abandon):
+            self.given_up.update(what.hosts if isinstance(what, requests.Retire) else [what.vm])
 
         def answered(world):
             if id not in self.results:

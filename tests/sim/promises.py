@@ -147,6 +147,10 @@ class Promises:
             self.sim.breach(
                 "double", f"{each} goes to {vm}, but {self.truth.lives[each].first} has it", thing=each, **facts
             )
+        for volume in {row[0] for row in tables.get("attachments", ())} - self.truth.multiattach:
+            if owner := self._put_away(volume):
+                detail = f"{volume} goes to {vm}, but nobody saw {owner} deleted, or has released it"
+                self.sim.breach("reserved", detail, thing=("attachments", (volume, owner)), **facts)
         for row in tables["ips"]:
             thing = "ips", row[:2]
             late = self.owed.is_attested_away(thing, asked_at, issue.at)
@@ -156,6 +160,14 @@ class Promises:
                 self.sim.breach("reserved", detail, thing=thing, **facts)
         if box.host not in self.owed.cloned and self._used(box, asked_at) + int(vcpus) > self.truth.capacity[box.host]:
             raise Violation("room", f"{box.host} has no room for {vm}")
+
+    def _put_away(self, volume):
+        """The backup's VM of this volume, if no machine has ever had it and the operator has not given it up."""
+        for listed, vm, host, *_ in self.sim.backup.get("attachments", ()):
+            is_unseen = listed == volume and not self.truth.known.get(("vms", (vm,)))
+            if is_unseen and self.sim.operator.given_up.isdisjoint((vm, host)):
+                return vm
+        return ""
 
     def _check_address(self, box, subnet, ip, port, asked_at):
         truth = self.truth
