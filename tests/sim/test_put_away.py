@@ -19,5 +19,8 @@ def test_it_is_refused():
 
 
 def test_a_store_that_gives_it_out_breaks_a_promise():
-    with patch.object(put_away, "keeps", lambda *_: False), pytest.raises(Violation, match="nobody saw shelved deleted"):
+    with (
+        patch.object(put_away, "keeps", lambda *_: False),
+        pytest.raises(Violation, match="nobody saw shelved deleted"),
+    ):
         ask_for_it()
