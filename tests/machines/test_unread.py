@@ -10,7 +10,7 @@ from rollcall.agent.machines.hypervisor.rows import Describer
 from rollcall.agent.machines.network import dnsmasq
 from rollcall.agent.machines.processes import Process
 from rollcall.agent.machines.storage.tgt import Targets
-from rollcall.model.requests import AddSubnet
+from rollcall.model.requests import AddSubnet, ReleaseVolumes
 from tests.ledger.desk import Desk, host_row, rows
 from tests.machines.samples import NETWORK, PORTS, SUBNET, Guest, addresses, find, one
 from tests.machines.test_unseen import IMAGE, VOLUME, A, B, cloud, is_given, plug, rbd, read, switch
@@ -167,6 +167,8 @@ def test_a_volume_that_tgtd_has_forgotten_is_not_free_while_a_hypervisor_is_sile
     assert desk.provision("new", subnet=SUBNET, volume=VOLUME).problem.code in ("volume-taken", "volume-unknown")
     desk.join("hv2", rack="r2")
     desk.roll_call()
+    if is_listed:  # Nobody saw its VM deleted.
+        desk.decide(ReleaseVolumes(volumes=[VOLUME]))
     assert desk.provision("later", subnet=SUBNET, volume=VOLUME).outcome == "created"
 
 

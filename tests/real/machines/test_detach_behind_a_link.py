@@ -21,6 +21,7 @@ def test_a_plan_can_end_the_double_attachment_of_a_volume_behind_a_link(hv1, bar
         with setting_up():
             roll_call(site)
             assert state(site, "volume", DATA) == "unknown"
+            site.run("volume", "kind", "single", DATA)
         for keep in (B, A):
             with contextlib.suppress(CommandFailed):
                 site.carry_out("resolve", "volume", DATA, "--keep", keep.vm)
