@@ -15,7 +15,7 @@ import sys, time
 from rollcall.backup import openstack
 from rollcall.cli.main import main
 
-def convert(dumps, folder):
+def convert(dumps, folder, unchecked):
     (folder / "vms.csv").write_text("vm")
     print("converting", flush=True)
     for _ in range(6000):  # A signal that came just before one long sleep would wait for its end.

@@ -42,7 +42,7 @@ def test_nor_does_a_repeat_to_a_new_store(tmp_path):
         if not CONTROL:
             rows = {table: cloud.tables(first["host"])[table] for table in ("vms", "ports", "ips")}
             change(cloud, first["host"], {}, {"remove": rows, "why": "migrated", "migration": "m-1"})
-            until(lambda: not cloud.tables(first["host"]))
+            until(lambda: not any(cloud.tables(first["host"]).values()))
         machines = {host: (kind, cloud.tables(host)) for host, (kind, _) in MACHINES.items()}
         assert [cells["port"] for cells in machines["sw"][1]["ips"]] == [first["port"]]
     with rebuilt(tmp_path / "new", machines, {"subnets": [SUBNET]}) as cloud:

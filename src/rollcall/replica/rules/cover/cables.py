@@ -132,6 +132,8 @@ class Cables:
             return {}
         if rostered and not any(self._serving[host.rack][switch] > 1 for switch in self._own_switches(host.rack)):
             return {}
+        if host.kind == "switch":  # Its uplink to a core switch places it nowhere.
+            racks = {rack: switch for rack, switch in racks.items() if self._serving[rack or ""].get(switch, 0) > 1}
         return {rack: f"its cable to {switch}" for rack, switch in racks.items() if rack}
 
     def absentees(self, rack: str) -> dict[str, list[str]]:
