@@ -22,6 +22,7 @@ def test_a_vm_that_is_gone_can_be_made_again_with_its_volume_and_its_released_ad
     with rebuilt(tmp_path, MACHINES, BACKUP) as cloud:
         with setting_up():
             decide(cloud, "release")
+            cloud.cli("volume", "release", "--all")
             assert state(cloud, "vm", "old") == state(cloud, "ip", "10.1.0.5", "s") == "absent"
             assert state(cloud, "scope", "cloud") == "complete"
         answer = provision(cloud, ip="10.1.0.5", volume="v")
@@ -31,6 +32,7 @@ def test_a_vm_that_is_gone_can_be_made_again_with_its_volume_and_its_released_ad
 def test_a_vm_stays_absent_when_a_later_user_of_its_volume_is_deleted(tmp_path):
     with rebuilt(tmp_path, MACHINES, BACKUP) as cloud:
         with setting_up():
+            cloud.cli("volume", "release", "--all")
             made = provision(cloud, volume="v")
             assert (made["outcome"], state(cloud, "vm", "old")) == ("created", "absent")
             with cloud.editing("hv") as tables:
