@@ -8,7 +8,7 @@ import gzip
 import pytest
 
 from rollcall.backup.openstack import schema
-from rollcall.model.errors import Refused
+from rollcall.model.errors import BadInput, Refused
 from tests.openstack.samples import DATA, Export, section
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import statements
@@ -36,6 +36,12 @@ def refusal(repair, export, *isolated, text=TEXT):
     with pytest.raises(Refused) as error:
         repair(export, text, isolated=isolated)
     return error.value.code, list(error.value.evidence)
+
+
+def test_an_unknown_schema_is_set_against_the_known_one_once_for_each_service(tmp_path, repair):
+    with pytest.raises(BadInput, match="nova is at 2903cd72dc14; nova_cell0 is at") as error:
+        repair(Export("ovn", tmp_path / "export"), TEXT)
+    assert [line.split()[2] for line in error.value.evidence] == list(HEADS)
 
 
 @pytest.mark.parametrize("host", ["controller", "hv1"])

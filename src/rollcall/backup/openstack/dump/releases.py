@@ -29,9 +29,7 @@ def release_of(databases: Databases) -> str:
         raise BadInput(
             f"unknown schema version: {'; '.join(named)}",
             code="unknown-schema",
-            evidence=[
-                f"{release} has {service} at {', '.join(sorted(heads[service]))}" for service, _ in misfits[release]
-            ],
+            evidence=[f"{release} has {each} at {', '.join(sorted(heads[each]))}" for each in dict(misfits[release])],
             next_step="SQL for another schema could do harm. `export --format csv` has the same facts.",
         )
     return release
