@@ -6,7 +6,7 @@ WORKERS ?= $(shell nproc)
 # Tests start thousands of processes, and each would compile the source again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: drill test lint test-real
+.PHONY: drill test lint test-real test-releases
 
 drill: .venv/installed
 	$(BIN)/rollcall drill --out out/drill
@@ -22,6 +22,9 @@ lint: .venv/installed-dev
 
 test-real: .venv/installed-dev
 	tests/real/run.sh
+
+test-releases: .venv/installed-dev
+	bash -c 'tests/real/run.sh --clouds "$$(echo {zed,2025.1,2026.2}-{ovs,ovn}-cells)" tests/real/cloud/test_any_release.py'
 
 .venv/installed: pyproject.toml hatch_build.py $(shell find src -name '*.c')
 	$(PYTHON) -m venv .venv

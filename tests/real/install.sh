@@ -1,11 +1,13 @@
 #!/bin/bash
 # Installs what the tests on real systems need: Debian 12 packages, and libvirt's binding in the virtual environment.
+#   tests/real/install.sh [RELEASE...]
+# Zed is among the packages. Each other release of OpenStack that is named gets a virtual environment of its own.
 # Safe to repeat. Starts no service.
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
 python=${PYTHON:-$root/.venv/bin/python}
-share=/var/cache/rollcall-lab  # Files unpacked from packages that must not be installed.
+share=/var/cache/rollcall-lab  # Those environments, and files unpacked from packages that must not be installed.
 
 packages=(
     libvirt-daemon libvirt-daemon-driver-qemu libvirt-clients libvirt-dev pkg-config gcc
@@ -13,7 +15,7 @@ packages=(
     openvswitch-switch ovn-central ovn-host dnsmasq-base dnsmasq-utils
     iproute2 iptables nftables procps util-linux bindfs
     lvm2 tgt libiscsi-bin ceph-mon ceph-osd ceph-mgr ceph-common python3-rbd
-    mariadb-server rabbitmq-server python3-pymysql python3-libvirt python3-openstackclient
+    mariadb-server rabbitmq-server python3-pymysql python3-libvirt python3-openstackclient python3-venv python3-dev
     python3-nova python3-neutron python3-cinder python3-placement python3-keystone python3-glance
 )
 # Only their paste files are wanted: installing them would create users, databases and services.
@@ -52,3 +54,18 @@ getent passwd libvirt-qemu >/dev/null || useradd --system --gid libvirt-qemu --s
 mkdir -p /etc/libvirt /etc/ceph /var/{lib,cache,log}/libvirt /var/lib/{nova,neutron}
 
 "$python" -c 'import libvirt' 2>/dev/null || "$python" -m pip install --quiet 'libvirt-python>=9'
+
+install_release() {
+    local pins=$root/tests/real/lab/pins/$1.txt home=$share/openstack/$1
+    [ -e "$pins" ] || { echo "There is no OpenStack $1 in tests/real/lab/pins." >&2; exit 1; }
+    mkdir -p $share/openstack
+    exec 9>"$home.lock"
+    flock 9
+    if cmp -s "$pins" "$home/installed.txt"; then return; fi
+    rm -rf "$home"
+    /usr/bin/python3 -m venv "$home"  # Debian's Python, for which Ceph's bindings are built.
+    "$home/bin/pip" install --quiet --no-deps --requirement "$pins"
+    ln -s /usr/lib/python3/dist-packages/{rados,rbd}.cpython-*.so "$home"/lib/python*/site-packages
+    cp "$pins" "$home/installed.txt"
+}
+for release in "$@"; do [ "$release" = zed ] || (install_release "$release"); done

@@ -8,7 +8,6 @@ from pathlib import Path
 import tomli_w
 
 from tests.real.lab.nodes import lab_folder, wait_for
-from tests.real.lab.openstack import LOST_DATABASES
 from tests.real.machines.cluster import seal_if_asked
 
 ROLLCALL = Path(sys.executable).with_name("rollcall")
@@ -26,6 +25,11 @@ class Operator:
             cloud.network: ("switch", [{"type": "dnsmasq"}, {"type": "ovs"}]),
             cloud.storage: ("storage", [{"type": "rbd", "pool": "volumes", "clients": clients}]),
         }
+        if cloud.driver.name == "ovn":
+            libvirt = {"type": "libvirt", "ovs": {"southbound": {"database": cloud.driver.southbound}}}
+            self.machines |= dict.fromkeys(cloud.hypervisors.values(), ("hypervisor", [libvirt]))
+            self.machines[cloud.network] = ("switch", [{"type": "ovn"}])
+            self.machines[cloud.controller] = ("switch", [{"type": "daemons"}])
 
     def run(self, *arguments):
         env = {"ROLLCALL_SITE": str(self.site), "ROLLCALL_CONFIG": str(self.site / "clients/operate/client.toml")}
@@ -79,12 +83,15 @@ class Operator:
 
         wait_for("the cloud to be complete", is_complete)
 
-    def hold(self, silent=()):
+    def request_hold(self):
         plan = self.folder / "hold.json"
         plan.unlink(missing_ok=True)
         self.run("plan", "hold", "--out", plan)
         self.run("approve", plan, "--yes")
         self.run("apply", plan, "--why", "the database is being repaired")
+
+    def hold(self, silent=()):
+        self.request_hold()
         reachable = {node.name for node in self.machines if node not in silent}
         wait_for(
             "the hosts to be fenced",
@@ -108,4 +115,4 @@ class Operator:
         self.cloud.database.execute((repair / "repair.sql").read_text())
 
     def dump_again(self):
-        return self.cloud.database.dump(self.folder / "in-use.sql", *LOST_DATABASES)
+        return self.cloud.database.dump(self.folder / "in-use.sql", *self.cloud.lost_databases)

@@ -4,7 +4,7 @@ import re
 from xml.etree import ElementTree
 
 from tests.real.lab.nodes import CommandFailed, lab_folder, wait_for
-from tests.real.lab.openstack import LOST_DATABASES, together
+from tests.real.lab.openstack import together
 
 AWKWARD_NAME = "o'brien\\'); DROP TABLE x; -- é"
 
@@ -17,7 +17,7 @@ class Scene:
 
     def play(self):
         self.before_the_backup()
-        self.cloud.database.dump(self.dump, *LOST_DATABASES)
+        self.cloud.database.dump(self.dump, *self.cloud.lost_databases)
         self.after_the_backup()
 
     def before_the_backup(self):
@@ -40,13 +40,15 @@ class Scene:
         self.create_security_group("web")
         self.create_volume("fresh")
         self.create_volume("root", imageRef=self.image)
+        # Under OVN, neutron makes a DNS name of it, and refuses this letter.
+        awkward = AWKWARD_NAME.replace("é", "e") if self.cloud.driver.name == "ovn" else AWKWARD_NAME
         together(
             lambda: self.act("sleeper", "os-start", None),
             lambda: self.migrate("mover", "hv2"),
             lambda: self.attach("data", "holder"),
             lambda: (self.act("dozer", "os-stop", None, "SHUTOFF"), self.detach("dropped", "dozer")),
             lambda: (
-                self.boot("newborn", "hv2", name=AWKWARD_NAME, groups=("default", "web")),
+                self.boot("newborn", "hv2", name=awkward, groups=("default", "web")),
                 self.attach("fresh", "newborn"),
             ),
             lambda: self.boot("diskless", "hv1", volume="root"),

@@ -1,6 +1,10 @@
-"""OpenStack from Debian's packages: a controller, a network node, a Ceph node and hypervisors."""
+"""An OpenStack cloud: a controller, a network node, a Ceph node and hypervisors.
 
-import configparser
+Its kind is RELEASE-DRIVER, such as 2025.1-ovn. With -cells after that, hv3 is in a second cell.
+"""
+
+import os
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -9,15 +13,17 @@ from string import Template
 from tests.real.lab.api import ENDPOINTS, Api
 from tests.real.lab.ceph import start_ceph
 from tests.real.lab.database import Database
-from tests.real.lab.hypervisor import hypervisor, start_ovs
-from tests.real.lab.nodes import Node, lab_folder, wait_for
+from tests.real.lab.drivers import DRIVERS
+from tests.real.lab.hypervisor import hypervisor
+from tests.real.lab.nodes import Node, wait_for
+from tests.real.lab.releases import ZED, release_named
 from tests.real.lab.shared import made_once
 
-PACKAGES = Path("/usr/lib/python3/dist-packages")
+ETC = Path(__file__).with_name("etc")
 # The ones that the disaster takes. Identities and images have a backup that is good enough.
 LOST_DATABASES = ("nova_api", "nova", "nova_cell0", "placement", "neutron", "cinder")
 KEPT_DATABASES = ("keystone", "glance")
-CONTROL_PLANE = ("neutron-server", "nova-conductor", "nova-scheduler", "nova-api", "cinder-api", "cinder-scheduler")
+CONTROL_PLANE = ("nova-conductor", "nova-scheduler", "nova-api", "cinder-api", "cinder-scheduler")
 ACCOUNT = """auth_type = password
 auth_url = http://controller:5000/v3
 username = admin
@@ -34,22 +40,36 @@ def together(*jobs):
 
 class Cloud:
     def __init__(self):
+        kind = re.fullmatch(r"([\w.]+)-(ovs|ovn)(-cells)?", os.environ.get("ROLLCALL_LAB_CLOUD", "zed-ovs"))
+        self.release, self.driver = release_named(kind[1]), DRIVERS[kind[2]]()
         self.controller = Node("controller", 1)
         self.database = Database(self.controller)
         self.api = Api()
-        self.network = Node("net1", 21).boot()
+        self.network = self.driver.node
         self.storage = Node("ceph1", 31).boot()
         self.hypervisors = {name: hypervisor(name, number) for name, number in (("hv1", 11), ("hv2", 12))}
+        self.neutron_servers = self.release.neutron_servers(self.driver)
+        self.control_plane = [(self.controller, program) for program in (*self.neutron_servers, *CONTROL_PLANE)]
+        self.lost_databases = LOST_DATABASES
+        self.second_cell = []  # Its conductor's node, then its hypervisor.
+        if kind[3]:
+            self.second_cell = conductor, self.hypervisors["hv3"] = Node("cell2", 41).boot(), hypervisor("hv3", 13)
+            self.control_plane.append((conductor, "nova-conductor"))
+            self.lost_databases += ("nova_cell2",)
         self.daemons = [
-            *((node, "nova-compute") for node in self.hypervisors.values()),
-            *((node, "neutron-openvswitch-agent") for node in (*self.hypervisors.values(), self.network)),
-            (self.network, "neutron-dhcp-agent"),
+            *(daemon for node in self.hypervisors.values() for daemon in self._daemons_of(node)),
+            *((self.network, program) for program in self.driver.network_daemons),
             (self.storage, "cinder-volume"),
         ]
 
+    def _daemons_of(self, hypervisor):
+        return [(hypervisor, program) for program in ("nova-compute", *self.driver.hypervisor_daemons)]
+
     def install(self):
-        _write_launchers()
-        start_ovs(self.network)
+        ZED.write_launchers()
+        self.driver.start()
+        for node in self.hypervisors.values():
+            self.driver.join(node)
         together(lambda: start_ceph(self.storage), self._start_bus, self._create_databases)
         self._start_identity()
         self.start(self.controller, "glance-api")
@@ -59,7 +79,8 @@ class Cloud:
 
     def add_hypervisor(self, name, number):
         node = self.hypervisors[name] = hypervisor(name, number)
-        self.daemons += [(node, "nova-compute"), (node, "neutron-openvswitch-agent")]
+        self.driver.join(node)
+        self.daemons += self._daemons_of(node)
         self.start_daemons([node])
         self._discover_hosts()
         return node
@@ -69,22 +90,23 @@ class Cloud:
         wait_for("every compute node", lambda: len(self.api.get("placement", "/resource_providers")) == count)
         self.run("nova-manage", "cell_v2", "discover_hosts")
 
-    def run(self, program, *arguments):
-        return self.controller.run(*self._command(self.controller, program), *arguments)
+    def run(self, program, *arguments, node=None):
+        node = node or self.controller
+        command, env = self._command(node, program)
+        return node.run(*command, *arguments, env=env)
 
     def start_control_plane(self):
-        self._config(self.controller, "placement")
-        place = {"OS_PLACEMENT_CONFIG_DIR": str(self.controller.folder)}
-        self.controller.start("placement-api", "placement-api", "--host", "controller", "--port", 8778, env=place)
+        self.start(self.controller, "placement-api")
         wait_for("placement", lambda: self.api.answers("placement", "/resource_providers"))
-        for program in CONTROL_PLANE:
-            self.start(self.controller, program)
+        for node, program in self.control_plane:
+            self.start(node, program)
         for service, path in (("network", "/networks"), ("compute", "/flavors"), ("volumev3", "/volumes")):
             wait_for(f"the {service} API", lambda service=service, path=path: self.api.answers(service, path))
 
-    def stop_control_plane(self):
-        for program in (*CONTROL_PLANE, "placement-api"):
-            self.controller.stop(program)
+    def stop_control_plane(self, but=()):
+        for node, program in (*self.control_plane, (self.controller, "placement-api")):
+            if program not in but:
+                node.stop(program)
 
     def start_daemons(self, nodes=None):
         """Start, or kill and start again, the daemons beside the data plane. Wait until each is at work."""
@@ -107,12 +129,12 @@ class Cloud:
 
         wait_for(f"{program} on {node.name} to log {text!r}", seen)
 
-    def lose_databases(self):
-        """With them go the services on the controller, and the messages on their way."""
-        self.stop_control_plane()
+    def lose_databases(self, survivors=()):
+        """With them go the control plane, but for the programs that survive, and the messages on their way."""
+        self.stop_control_plane(but=survivors)
         self.controller.stop("rabbitmq")
         shutil.rmtree(self.controller.folder / "rabbitmq")
-        self.database.execute("".join(f"DROP DATABASE {name};" for name in LOST_DATABASES))
+        self.database.execute("".join(f"DROP DATABASE {name};" for name in self.lost_databases))
 
     def restore(self, dump):
         self.database.execute(dump.read_text())
@@ -128,8 +150,9 @@ class Cloud:
         """Labs with the same release and settings, so also the same drivers, copy one set of migrated databases."""
         projects = ("keystone", "glance", "placement", "nova", "neutron", "cinder")
         settings = [self._config(self.controller, project).read_text() for project in projects]
-        release = sorted(str(path) for project in projects for path in PACKAGES.glob(f"*{project}-*-info"))
-        made = made_once("\n".join([*release, *settings]), self._migrate_databases)
+        installed = [path for each in projects for path in self._release_of(each).packages.glob(f"*{each}-*-info")]
+        inputs = [*sorted(map(str, installed)), *settings, *self.lost_databases]
+        made = made_once("\n".join(inputs), self._migrate_databases)
         shutil.copytree(made / "fernet", self.controller.folder / "fernet")
         self.database.create_from(made / "mariadb")
         here = f"REPLACE(database_connection, '{(made / 'socket').read_text()}', '{self.database.socket}')"
@@ -137,7 +160,7 @@ class Cloud:
 
     def _migrate_databases(self, out):
         self.database.create()
-        self.database.execute("".join(f"CREATE DATABASE {name};" for name in LOST_DATABASES + KEPT_DATABASES))
+        self.database.execute("".join(f"CREATE DATABASE {name};" for name in self.lost_databases + KEPT_DATABASES))
         together(
             self._create_cells,
             lambda: self.run("neutron-db-manage", "upgrade", "heads"),
@@ -153,6 +176,8 @@ class Cloud:
     def _create_cells(self):
         for step in ("api_db sync", "cell_v2 map_cell0", "cell_v2 create_cell --name cell1", "db sync"):
             self.run("nova-manage", *step.split())
+        for step in ("db sync --local_cell", "cell_v2 create_cell --name cell2") if self.second_cell else ():
+            self.run("nova-manage", *step.split(), node=self.second_cell[0])
 
     def _create_identity(self):
         owner = "--keystone-user root --keystone-group root"
@@ -177,14 +202,20 @@ class Cloud:
         mark = self.log_size(self.controller, "rabbitmq")
         self.controller.start("rabbitmq", "/usr/lib/rabbitmq/bin/rabbitmq-server", env=env)
         self.wait_for_log(self.controller, "rabbitmq", "Server startup complete", mark)
+        for step in ("add_vhost cell2", "set_permissions -p cell2 lab .* .* .*") if self.second_cell else ():
+            self.controller.run("/usr/lib/rabbitmq/bin/rabbitmqctl", *step.split(), env=env)
 
     def start(self, node, program):
         debug = ["--debug"] if (node, program) in self.daemons else []  # The tests wait on what these log.
-        node.start(program, *self._command(node, program), *debug, env={"PATH": "/usr/sbin:/usr/bin:/sbin:/bin"})
+        command, env = self._command(node, program)
+        node.start(program, *command, *debug, env=env)
 
     def _command(self, node, program):
-        launcher = lab_folder() / "bin" / program
-        return launcher if launcher.exists() else program, "--config-file", self._config(node, program.split("-")[0])
+        project = program.split("-")[0]
+        return self._release_of(project).command(node, program, self._config(node, project))
+
+    def _release_of(self, project):
+        return ZED if project in KEPT_DATABASES else self.release
 
     def _config(self, node, project):
         path = node.folder / f"{project}.conf"
@@ -197,13 +228,16 @@ class Cloud:
                 "mysql": "mysql+pymysql://root@localhost",
                 "socket": f"unix_socket={self.database.socket}&charset=utf8",
                 "account": ACCOUNT,
-                "share": "/var/cache/rollcall-lab/usr/share",
+                "network": self.network.address,
+                "paste": self._release_of(project).paste_file(project),
                 "privsep": f"helper_command = privsep-helper --config-file {path}",
             }
             if project == "cinder":
                 values["state"] = node.folder / project
             node.run("mkdir", "-p", f"{values['state']}/instances")
-            templates = (Path(__file__).with_name("etc") / f"{name}.conf" for name in ("common", project))
+            layers = ["", self.release.settings, self.driver.name, f"{self.release.name}-{self.driver.name}"]
+            layers += ["cell"] * (node in self.second_cell)
+            templates = filter(Path.exists, (ETC / "common.conf", *(ETC / layer / path.name for layer in layers)))
             path.write_text("".join(Template(template.read_text()).substitute(values) for template in templates))
         return path
 
@@ -214,16 +248,3 @@ READY = {
     "neutron-dhcp-agent": "Synchronizing state complete",
     "cinder-volume": "Driver post RPC initialization completed",
 }
-
-
-def _write_launchers():
-    """Debian keeps these commands in packages that would also start the services."""
-    folder = lab_folder() / "bin"
-    folder.mkdir()
-    for project in ("nova", "neutron", "cinder", "glance"):
-        entries = configparser.ConfigParser()
-        entries.read(next(PACKAGES.glob(f"{project}-*.egg-info")) / "entry_points.txt")
-        for name, target in entries["console_scripts"].items():
-            module, function = target.split(":")
-            (folder / name).write_text(f"#!/usr/bin/python3\nfrom {module} import {function}\nexit({function}())\n")
-            (folder / name).chmod(0o755)
