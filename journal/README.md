@@ -94,6 +94,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [safe-by-default](safe-by-default.md) | Which values of an old dump may the repair keep? |
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
+| [lab-on-current-releases](lab-on-current-releases.md) | How does the lab run today's OpenStack, with OVN and cells? |
 | [quick-ci](quick-ci.md) | How does CI fit into 20 minutes? |
 | [simulation](simulation.md) | What did a simulator of the whole system find? |
 | [oracle](oracle.md) | How does the simulator judge restores and requests without trusting the rules? |

@@ -22,4 +22,4 @@ all, so a hold would stop keystone too. An embedded mod_wsgi that runs as the we
 
 **Tests.** tests/openstack/test_ovn.py, tests/ledger/test_controllers.py and tests/machines/test_neutron_api.py. The first has the tester's dump and export, to which
 `report_format` and a controller were added by hand. The tester asked that each change be written or named by its id. Until OVN's routers and ports are read, the tests ask
-that its kind be named in the refusal. No real uwsgi, and no neutron under OVN, has been held yet.
+that its kind be named in the refusal. tests/real/cloud/test_any_release.py holds a real neutron under OVN, in uwsgi and with its workers.
