@@ -45,8 +45,11 @@ The tester's script, on the loaded machine, with the stall from 5 to 8 s. One ru
 | Median read | 0 to 5 s | 10 to 15 s | 15 to 20 s | 20 to 25 s |
 | --- | --- | --- | --- | --- |
 | The tester's, before, on idle cores | 0.007 s | | | 9.5 to 11.6 s |
-| Now, at a load of 131 | 0.021 s | 0.167 s | 0.015 s | 0.015 s |
+| With turns and a first budget, at a load of 131 | 0.021 s | 0.167 s | 0.015 s | 0.015 s |
+| Now, at a load of 76 | 0.012 s | 0.113 s | 0.012 s | 0.012 s |
 | Its control, which cannot copy | 0.018 s | 0.019 s | 0.012 s | 0.012 s |
+
+So on this machine it took between 2 and 7 s to get back to normal, and **missed the goal**. Idle cores were not measured.
 
 **The 12 s in [the figures](../docs/performance.md)** had this client and this load, and the model gives 11 s. That fits, but it is no proof: that
 drill was not run again on a fresh machine, and what first stalled it is not known.
