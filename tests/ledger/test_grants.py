@@ -159,7 +159,7 @@ def test_where_migrations_overlap_a_roll_call_shows_that_a_begun_create_made_not
     desk = cloud()
     desk.report("a", rows(hosts=[host_row("a") | {"migrations": "overlap"}]), rows(hosts=[host_row("a")]))
     request = desk.ask("web", host="a", ip=IP)
-    begun = [agent.Outcome(sent(desk, "a").id, False, f"{UNCERTAIN}it was begun")]
+    begun = [agent.Outcome(begin(desk, "a").id, False, f"{UNCERTAIN}it was begun")]
     desk.cut("b")
     restart(desk, "a", **{"outcomes": begun} if disk == "kept" else {"creates_from": desk.world.state.index})
     desk.run(5)

@@ -67,7 +67,12 @@ def test_a_vm_that_vanishes_while_migrating_out_is_moving(then):
         f"{LEAVES} kill:b +b start:b call b? call",
         f"{LEAVES} +b b=migrating-out call b? +c call c? call",
         *(
-            pytest.param(story, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/end-beside-a-midway-end.md"))
+            pytest.param(
+                story,
+                marks=pytest.mark.xfail(
+                    strict=True, raises=AssertionError, reason="journal/bugs/end-beside-a-midway-end.md"
+                ),
+            )
             for story in (
                 "a=migrating-out +b=migrating-in b=running slow:a a? call b? call tell:a call",
                 "a=migrating-out +b=migrating-in call a? b! call",

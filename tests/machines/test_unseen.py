@@ -134,6 +134,7 @@ def test_two_passed_through_cards_are_novas_two_ports():
     assert {port[0] for port in reading.tables["ports"]} == {A.port, B.port}
     desk = cloud(reading, B)
     assert [desk.read("port", each.port) for each in (A, B)] == ["live", "live"]
+    assert desk.read("ip", B.ip, SUBNET) == "unknown unconfirmed"
     assert not is_given(desk, ip=B.ip)
 
 

@@ -138,11 +138,11 @@ class Cloud:
         found = self.get(until(lambda: [n for n in self.replicas if n in self.running])[0], "status")[1]
         return sum(found.get("hosts", {}).get(status, 0) for status in statuses) == len(self.hosts)
 
-    def rebuild(self, backup, source=None):
+    def rebuild(self, backup, *options, source=None):
         write_tables(self.folder / "backup", {"hosts": self.hosts} | backup)
         self.ready()
         until(lambda: self.hosts_are("connected"))
-        self.cli("rebuild", *(ORDER[:2] if source else ORDER), source=source)
+        self.cli("rebuild", *(ORDER[:2] if source else ORDER), *options, source=source)
 
     def tables(self, host):
         return json.loads((self.folder / f"{host}.json").read_text())

@@ -121,7 +121,7 @@ def test_exports_lists_and_diffs_follow_a_model_through_churn_and_restarts(tmp_p
     with Cloud(tmp_path, **PATIENCE) as cloud:
         cloud.start(*cloud.replicas)
         cloud.add_agents({host: ("hypervisor", model.tables(host)) for host in SIZES})
-        cloud.rebuild(backup | {"subnets": SUBNETS})
+        cloud.rebuild(backup | {"subnets": SUBNETS}, "--exact-ids")  # Some of its ids end in a line break.
         for turn, emptied in enumerate(["one", "most", "many", "some"]):
             model.churn(emptied)
             for host in SIZES:

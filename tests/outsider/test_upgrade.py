@@ -203,17 +203,18 @@ def test_so_do_single_processes_that_die_during_it_beside_an_empty_disk(tmp_path
         assert not cloud.tracebacks()
 
 
-@pytest.mark.parametrize("old", ["0.4.0"], indirect=True)
-def test_the_released_commands_still_run(tmp_path, old):
+@pytest.mark.parametrize(("old", "signs"), [("0.3.0", False), ("0.4.0", True)], indirect=["old"])
+def test_the_released_commands_still_run(tmp_path, old, signs):
     with Cloud(tmp_path, source=old) as cloud:
         released_cluster(cloud, old, snapshot=False)
         upgrade(cloud)
         for command in ("call", "status", "hosts", "scopes", "queue", "diff", "audit", "explain vm v0", "list vm"):
             cloud.cli(*command.split(), source=old)
         cloud.cli("provision", "--subnet", "reg", "--vcpus", 1, "--ram-mb", 1, source=old)
-        cloud.cli("plan", "leftovers", "--out", "plan.json", source=old)
-        cloud.cli("approve", "plan.json", "--yes", "--count", 60, source=old)
-        assert json.loads(cloud.cli("apply", "plan.json", "--json", source=old))["done"] == 60
+        planner = old if signs else None  # Plans of a release before 0.4.0 are refused.
+        cloud.cli("plan", "leftovers", "--out", "plan.json", source=planner)
+        cloud.cli("approve", "plan.json", "--yes", "--count", 60, source=planner)
+        assert json.loads(cloud.cli("apply", "plan.json", "--json", source=planner))["done"] == 60
         assert cloud.export(0, old) == cloud.export(1)
         assert not cloud.tracebacks()
 

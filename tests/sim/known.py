@@ -14,6 +14,7 @@ from tests.sim.truth import names_in
 # Those of `Grounds` that are known issues. The others are what the fourth rule means to cost.
 DOUBTS = {"events lost": "evidence-lost", "an aborted copy": "deleted-after-an-abort"}
 LATEST_S = 14  # How old an answer gets when a gateway fails before it has said that a host is behind.
+OF_TWINS = ("absence", "complete", "double")  # What a thing that was given out twice goes on to break.
 ANSWERS = ("created", "refusal", "era")  # Promises about a request, not about a thing.
 
 
@@ -76,10 +77,12 @@ class Known:
         lapse, now = self.lookalikes.lapses.get(subject), self.sim.promises.history
         for cause, promise, history, at in self._earlier.get(subject, ()) if subject else ():
             is_kept = promise == breach.promise and not now.has_lost(history, at)
-            if promise == "double" or (is_kept and (promise in ANSWERS or (lapse and lapse.until == inf))):
+            if (promise == "double" and breach.promise in OF_TWINS) or (
+                is_kept and (promise in ANSWERS or (lapse and lapse.until == inf))
+            ):
                 return cause
         makings_of = self.sim.promises.receipts.makings_of
-        for vm, cause in self._made_twice.items() if breach.promise in ("absence", "complete", "double") else ():
+        for vm, cause in self._made_twice.items() if breach.promise in OF_TWINS else ():
             if any(breach.thing in names_in(made.rows) for made in makings_of(vm)):
                 return cause
         return ""
@@ -90,6 +93,11 @@ class Known:
         """No agent had objected to it, and no operator had advanced its epoch."""
         return bool(history.parent) and at < min(
             each.get(history, inf) for each in (self._objected_at, self._advanced_at)
+        )
+
+    def _was_born_since_a_copy(self, life, history):
+        return bool(history.parent) and (
+            life.born >= history.copied_at or self._was_born_since_a_copy(life, history.parent)
         )
 
     def _passes_for_a_power_cut(self, history):
@@ -106,9 +114,10 @@ class Known:
         lapse = self.lookalikes.lapses.get(life)
         if lapse and lapse.until == inf and not self.lookalikes.is_expected(breach.thing, self._held):
             return self._of_lapse(lapse, history)
-        return not life.seen and self._is_unnoticed(history, self.sim.clock.now) and "unnoticed-restore"
+        is_lost = not life.seen and self._was_born_since_a_copy(life, history)
+        return is_lost and self._is_unnoticed(history, self.sim.clock.now) and "unnoticed-restore"
 
-    _of_complete = _of_leftover = _of_absence
+    _of_complete = _of_absence
 
     def _of_lapse(self, lapse, history):
         if not lapse.restored:
@@ -186,7 +195,7 @@ class Known:
             return "passes-for-a-deletion"
         if life and life.seen and life.seen_at < at:
             return ""
-        if self._is_unnoticed(history, at):
+        if self._is_unnoticed(history, at) and (not life or self._was_born_since_a_copy(life, history)):
             return "unnoticed-restore"
         if thing[0] == "vms":
             if not (lost := self._lost_makings(thing[1][0], history)):
