@@ -35,9 +35,9 @@ The OpenStack repair reads such an attachment as `absent`, as before. It deletes
 It is single, multi or unknown. The node's word outranks the rest. Otherwise a disk's explicit mark and the operator's word count, and must agree. The
 libvirt source marks a writable disk of nova's as not shareable, because nova marks every multi-attach one. A person may not.
 
-Two things differ from the first design. A `shareable` disk shows multi only if the backup agrees: the store's own disks carry no mark, so the VM that it added
-would otherwise read `conflict` at once. And the backup's flag keeps any attachments from reading `conflict`, not only those that it lists, unless a machine or the
-operator says single. So a volume that was retyped and then attached twice by hand still reads `live`, but nothing is granted or detached on that.
+One thing differs from the first design. A `shareable` disk shows multi only if the backup agrees: the store's own disks carry no mark, so the VM that it added
+would otherwise read `conflict` at once. At first the backup's flag also kept any attachments from reading `conflict`, which
+[was a wrong answer](bugs/retyped-volume-attached-twice.md).
 
 An approval needs no field for the kind. Only a volume that is known to be single gets a plan, so a step lapses just on a word that it is multi.
 

@@ -300,7 +300,11 @@ class Troubles:
             listed = [] if self._state.backup.missing else self._backup.find("volumes", key)
             word = self._state.operator.volume_kinds.get(key[0])
             kind = volume_kinds.kind([claim.row for claim in claims], [claim.row for claim in attached], listed, word)
-            may_be_shared = kind == "multi" or (kind == "unknown" and volume_kinds.is_listed_as_multi(listed))
+            may_be_shared = kind == "multi" or (
+                kind == "unknown"
+                and volume_kinds.is_listed_as_multi(listed)
+                and users <= {row.vm for row in self._backup.find("attachments", key)}
+            )
             shareable = all(unpack_attributes(claim.row.attributes).get("shareable") == "true" for claim in attached)
             if not (shareable or may_be_shared):
                 root = self._second_attachment(key, attached) if len(attached) > 1 else None
