@@ -1,0 +1,13 @@
+# A local image that its guest has open reads `absent`
+
+**Found by** an independent tester (a model), part: plain libvirt.
+
+**How it shows.** The backup has volume `v103` on hv-1, with the `path` of a local qcow2 file, attached to VM 103. That guest is on hv-1 with
+the file open. Volume and attachment both read `absent`, `diff` counts them as gone, and the cloud is `complete` with an empty queue.
+The next backup, made from the export, lacks them. Seen on real libvirt.
+
+**The promise.** `absent` means that it was nowhere. docs/backups.md says that local files are not joined, but not that they are then proven gone.
+
+**Cause.** The agent takes a local file for no volume. The backup's host and path together would name it.
+
+**Test.** In `tests/ledger/test_plain_hosting.py`: `test_a_local_image_that_its_guest_has_open_is_not_absent`.

@@ -1,0 +1,14 @@
+# Replacing the backup can stop every replica for good
+
+**Found by** an independent tester (a model), part: plain libvirt.
+
+**How it shows.** On real libvirt, guests had disks that the backup names by `path`. Some of them then stopped or migrated. After that,
+`rollcall rebuild --replace-backup --backup EXPORT` ended with exit code 6. All three stores logged `KeyError: 'hosts'`, and failed on the same
+log entry at each restart. Nothing could be read or exported any more. The queue itself advises `--replace-backup` before a `seal`.
+
+**The promise.** docs/backups.md: "Any backup can be replaced in this way."
+
+**Cause.** A host's row lists its `unnamed_disks`, and so is renamed when the joins change. If that row has an ended version,
+`Claims.withdraw` calls `touch_rows("hosts", …)`, and `touched` has no such table.
+
+**Test.** In `tests/ledger/test_plain_hosting.py`: `test_a_backup_is_replaced_after_a_guest_with_a_disk_known_by_path_has_gone`.

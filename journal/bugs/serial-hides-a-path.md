@@ -1,0 +1,14 @@
+# A disk whose serial is some UUID is not joined to the backup's volume at its path
+
+**Found by** an independent tester (a model), part: plain libvirt.
+
+**How it shows.** The backup has volume `v108` with a `path`, attached to VM 108. The running guest has that very path, with a serial that is a UUID
+but no volume's id. The attachment reads `absent`, one of a volume that nobody has reads `live`, and the cloud is `complete`. On real libvirt the store
+then granted `v108` to a second VM and exported it. That create failed only because the host had no `volumes` table. With the serial `DATA104` the join works.
+
+**The promise.** No volume is double-assigned in a complete scope.
+
+**Cause.** `Disk.identify` takes any UUID serial for a volume's id, and nothing compares the row's `source` with the backup's paths then,
+even if no storage node or backup has that id.
+
+**Test.** In `tests/ledger/test_plain_hosting.py`: `test_a_disk_at_a_volumes_path_is_that_volume_whatever_its_serial`.

@@ -1,0 +1,92 @@
+"""A hosting company's plain libvirt guests, as an independent tester (a model) met them on real machines."""
+
+import pytest
+
+from rollcall.agent.machines.hypervisor.domain import parse
+from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings
+from rollcall.agent.machines.source import unnamed_disks
+from rollcall.model import requests
+from rollcall.replica.queries import diff
+from tests.ledger.desk import host_row, rows
+from tests.ledger.plain import SUBNET, card, cloud, guest, listed, load, mac, refusal, uuid
+from tests.machines.samples import DOMAIN, some_uuid
+from tests.sim.truth import merged
+
+STORED = rows(volumes=[{"volume": "vol-1", "host": "st", "multiattach": "false"}])
+
+
+def bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+def read(host, devices, neighbours=None, networks=None):
+    """Domain i-1, as an agent that has just started reads it."""
+    xml = DOMAIN.format(engine="qemu", name="i-1", vm=uuid(1), metadata="", devices=devices)
+    describer = Describer(host, networks or {"br0": "front"})
+    return describer.describe(parse(xml, "running"), Surroundings(neighbours=neighbours or {}))
+
+
+@pytest.mark.parametrize(
+    "then", ["stays", *(pytest.param(then, marks=bug("heard-address-is-released")) for then in ("migrates", "restart"))]
+)
+def test_a_running_guest_keeps_the_address_that_arp_once_showed(then):
+    """The guest is newer than the backup, and has no filter. The next ARP cache that is read lacks it."""
+    heard = read("a", card(1), {mac(1): ["10.0.0.1"]}).tables
+    desk = cloud({}, a=heard)
+    if then == "migrates":
+        desk.report("b", read("b", card(1)).tables, made_up=True)
+        desk.report("a", removed=heard, why="migrated", made_up=True)
+    if then == "restart":
+        desk.report("a", read("a", card(1)).tables, removed=heard, made_up=True)
+    desk.roll_call()
+    desk.decide(requests.Release())
+    desk.roll_call()
+    if desk.read("vm", uuid(1)) != "live":
+        raise RuntimeError("the set-up failed")
+    assert refusal(desk, ip="10.0.0.1")
+
+
+def with_disk(disk, path, node="st"):
+    """The backup has vol-1 at that path, attached to the guest."""
+    volume = {"volume": "vol-1", "host": node, "multiattach": "false", "path": path}
+    backup = merged(listed(1), rows(volumes=[volume], attachments=[{"volume": "vol-1", "vm": uuid(1), "host": "a"}]))
+    desk, seen = cloud(backup, **{"st": STORED} if node == "st" else {}), read("a", card(1) + disk)
+    about = rows(hosts=[host_row("a") | seen.about_host | unnamed_disks([seen])])
+    desk.report("a", seen.tables | about, removed=rows(hosts=[host_row("a")]), made_up=True)
+    desk.roll_call()
+    return desk
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="journal/bugs/new-backup-kills-the-store.md")
+def test_a_backup_is_replaced_after_a_guest_with_a_disk_known_by_path_has_gone():
+    disk = "<disk type='block'><source dev='/dev/san/data-1'/><target dev='vdb'/></disk>"
+    desk, seen = with_disk(disk, "/dev/san/data-1"), read("a", card(1) + disk)
+    before = seen.tables | rows(hosts=[host_row("a") | seen.about_host | unnamed_disks([seen])])
+    desk.report("a", rows(hosts=[host_row("a")]), removed=before, made_up=True)
+    load(desk, listed(1), name="corrected")
+
+
+@pytest.mark.parametrize("serial", ["DATA1", pytest.param(some_uuid("serial"), marks=bug("serial-hides-a-path"))])
+def test_a_disk_at_a_volumes_path_is_that_volume_whatever_its_serial(serial):
+    disk = f"<disk type='block'><source dev='/dev/san/data-1'/><target dev='vdb'/><serial>{serial}</serial></disk>"
+    assert refusal(with_disk(disk, "/dev/san/data-1"), volume="vol-1", host="b")
+
+
+@bug("local-volume-reads-absent")
+def test_a_local_image_that_its_guest_has_open_is_not_absent(tmp_path):
+    (path := tmp_path / "data-1.qcow2").touch()
+    desk = with_disk(f"<disk type='file'><source file='{path}'/><target dev='vdb'/></disk>", str(path), node="a")
+    assert "absent" not in (desk.read("volume", "vol-1"), desk.read("attachment", uuid(1), "vol-1"))
+
+
+@pytest.mark.parametrize("host", ["a", pytest.param("", marks=bug("blank-host-is-a-change"))])
+def test_a_port_whose_host_the_backup_leaves_to_its_vm_has_not_changed(host):
+    desk = cloud(listed(1, port={"host": host}), a=guest(1, "a", pinned=True))
+    assert diff.diff(desk.world, "", 10).differences == []
+
+
+@pytest.mark.parametrize("name", ["front", pytest.param("Front", marks=bug("network-under-another-name"))])
+def test_an_address_that_fits_only_another_networks_range_is_held(name):
+    """Host a's `networks` calls the bridge by a name that the backup does not have."""
+    desk = cloud({}, a=read("a", card(1, pinned=True), networks={"br0": name}).tables)
+    assert refusal(desk, subnet=SUBNET, ip="10.0.0.1", host="b")
