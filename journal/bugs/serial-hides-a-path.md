@@ -4,7 +4,7 @@
 
 **How it shows.** The backup has volume `v108` with a `path`, attached to VM 108. The running guest has that very path, with a serial that is a UUID
 but no volume's id. The attachment reads `absent`, one of a volume that nobody has reads `live`, and the cloud is `complete`. On real libvirt the store
-then granted `v108` to a second VM and exported it. That create failed only because the host had no `volumes` table. With the serial `DATA104` the join works.
+then granted `v108` to a second VM and exported it. With a `volumes` table, only QEMU's lock on the image stopped that VM from starting. With the serial `DATA104` the join works.
 
 **The promise.** No volume is double-assigned in a complete scope.
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from rollcall.agent.machines import settings
 from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings
 from rollcall.agent.machines.source import unnamed_disks
@@ -90,3 +91,20 @@ def test_an_address_that_fits_only_another_networks_range_is_held(name):
     """Host a's `networks` calls the bridge by a name that the backup does not have."""
     desk = cloud({}, a=read("a", card(1, pinned=True), networks={"br0": name}).tables)
     assert refusal(desk, subnet=SUBNET, ip="10.0.0.1", host="b")
+
+
+@pytest.mark.parametrize("path", ["", pytest.param("metadata/nic/@id", marks=bug("true-port-hides-a-lookalike"))])
+def test_a_vm_with_no_uuid_in_the_backup_is_not_absent_while_a_guest_has_its_port(path):
+    xml = DOMAIN.format(engine="qemu", name="i-1", vm=uuid(1), metadata="<nic id='port-1'/>", devices=card(1))
+    describer = Describer("a", {"br0": "front"}, settings.Metadata(port=path))
+    desk = cloud(listed(1, "101"), a=describer.describe(parse(xml, "running"), Surroundings()).tables)
+    assert desk.read("vm", "101") != "absent"
+
+
+@pytest.mark.parametrize("more", [{}, pytest.param({"uuid": uuid(77)}, marks=bug("other-uuid-ends-a-likeness"))])
+def test_a_guest_with_the_name_of_a_backups_vm_keeps_its_address(more):
+    """The backup has no MACs. Its column `uuid` is the panel's own, or from before the guest was reinstalled."""
+    desk = cloud(listed(1, "101", port={"mac": ""}, name="i-1", **more), a=guest(1, "a"))
+    desk.decide(requests.Release())
+    desk.roll_call()
+    assert refusal(desk, ip="10.0.0.1")

@@ -1,0 +1,55 @@
+"""New VMs in a plain libvirt cloud whose hosts differ, as an independent tester (a model) met them."""
+
+import uuid
+
+import pytest
+
+from tests.machines.samples import DOMAIN, NETWORK, some_uuid
+from tests.real.lab.nodes import CommandFailed
+from tests.real.machines.cluster import Site
+from tests.real.machines.guests import virsh
+from tests.real.machines.test_plain_cloud import write
+
+OLD, MAC = some_uuid("tagged guest"), "52:54:00:00:00:01"
+
+
+def bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+def site_of(nodes, source, **backup):
+    site = Site({node: {"kind": "hypervisor", "sources": [{"type": "libvirt"} | source]} for node in nodes})
+    hosts = [{"host": node.name, "kind": "hypervisor", "rack": "r1"} for node in nodes]
+    write(site, {"hosts": hosts, "subnets": [{"subnet": "s", "network": NETWORK, "cidr": "10.1.0.0/24"}]} | backup)
+    return site
+
+
+def provision(site, *terms):
+    """Its outcome, or why it failed."""
+    try:
+        answer = site.ask("provision", "--subnet", "s", "--vcpus", 1, "--ram-mb", 16, "--vm", uuid.uuid4(), *terms)
+    except CommandFailed as error:
+        return str(error)
+    return answer["outcome"]
+
+
+@bug("placed-without-the-bridge")
+def test_no_vm_is_placed_on_a_host_that_lacks_the_bridge(hv1, hv2):
+    """One bundle gives every host the same `networks`. Placement spreads VMs, so hv2 gets its turn."""
+    hv1.run("ip", "link", "add", "br-only", "up", "type", "bridge")
+    with site_of((hv1, hv2), {"networks": {"br-only": NETWORK}}) as site:
+        site.run("seal", "--all")
+        assert {provision(site) for _ in range(8)} == {"created"}
+
+
+@bug("no-new-vm-on-a-vlan")
+def test_a_new_vm_joins_the_vlan_of_a_local_port(hv1):
+    hv1.run("ovs-vsctl", "add-br", "br-trunk", "--", "set", "bridge", "br-trunk", "datapath_type=netdev")
+    wiring = "<source bridge='br-trunk'/><virtualport type='openvswitch'/><vlan><tag id='20'/></vlan>"
+    card = f"<interface type='bridge'><mac address='{MAC}'/>{wiring}</interface>"
+    xml = DOMAIN.format(engine="qemu", name="old", vm=OLD, metadata="", devices=card)
+    virsh(hv1, "create", "/dev/stdin", input=xml)
+    vms, ports = [{"vm": OLD, "host": "hv1"}], [{"port": "nic-1", "vm": OLD, "network": NETWORK, "mac": MAC}]
+    with site_of((hv1,), {}, vms=vms, ports=ports) as site:
+        site.run("seal", "--all")
+        assert provision(site) == "created"
