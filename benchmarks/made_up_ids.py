@@ -16,9 +16,9 @@ from rollcall.model.protocol import agent
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.rows.reported import JUDGED
-from rollcall.replica.queries import census, diff, queue, status
+from rollcall.replica.queries import census, diff, queue
 from rollcall.replica.queries.scopes import Scopes
-from tests.ledger.desk import KEY, Desk
+from tests.ledger.desk import KEY, Desk, scope_counts
 
 
 @contextmanager
@@ -65,7 +65,7 @@ def main() -> None:
     with timed("scopes"):
         print(Counter(view.state for view in Scopes(desk.world).all()))
     with timed("status"):
-        status.scope_counts(desk.world)
+        scope_counts(desk.world)
     with timed("census"):
         for table in JUDGED:
             print(table, Counter(census.LABELS[label][0] for label in census.take(desk.world, table).label.tolist()))

@@ -59,4 +59,11 @@ outlive the backup that gave it, and pass for evidence.
 With the `recovery` script, a live address read `conflict` 0.3 s after the order. A registrar's binding named the port's true id, the host its made-up one, and the backup was not yet whole.
 Now a made-up id that is not joined contradicts no binding, and the binding is no leftover meanwhile (tests/ledger/test_made_up_bindings.py).
 
+The one run at Larkspur's size **failed** (`--preset libvirt --scale 20 --seed 1`). It had only 3 cores for 4,200 agents and 3 replicas, and settled after 152 s.
+
+- [One read went back](bugs/renaming-takes-back-a-read.md). That is a bug, and it is open.
+- From 55 s to 122 s the store gave the drill no new status, and `seal --all` ended `uncertain`. Racks then stayed `open`, as they do without a seal, and no provision was told `created`.
+  The cause was not found. No store logged a long step meanwhile, and in one process the same seal takes 0.06 s. Too few cores may be the cause, but that is not shown.
+- The other 17 promises were kept, over 2.7 million exported resources. The run says nothing about provisioning at that size.
+
 **Tests.** tests/ledger/test_made_up_ids.py, test_disks_by_path.py, test_blanks.py and test_volume_owners.py; tests/real/machines/test_plain_cloud.py on real libvirt; tests/drill/test_plain_libvirt.py.
