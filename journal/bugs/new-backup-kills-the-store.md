@@ -11,4 +11,6 @@ log entry at each restart. Nothing could be read or exported any more. The queue
 **Cause.** A host's row lists its `unnamed_disks`, and so is renamed when the joins change. If that row has an ended version,
 `Claims.withdraw` calls `touch_rows("hosts", …)`, and `touched` has no such table.
 
+**Fix.** Only the tables that are judged are noted for judging. It costs nothing. No release had the bug.
+
 **Test.** In `tests/ledger/test_plain_hosting.py`: `test_a_backup_is_replaced_after_a_guest_with_a_disk_known_by_path_has_gone`.

@@ -58,7 +58,6 @@ def with_disk(disk, path, node="st"):
     return desk
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="journal/bugs/new-backup-kills-the-store.md")
 def test_a_backup_is_replaced_after_a_guest_with_a_disk_known_by_path_has_gone():
     disk = "<disk type='block'><source dev='/dev/san/data-1'/><target dev='vdb'/></disk>"
     desk, seen = with_disk(disk, "/dev/san/data-1"), read("a", card(1) + disk)

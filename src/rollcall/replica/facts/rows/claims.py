@@ -294,7 +294,7 @@ class Claims(Reported):
         order, endings = np.argsort(sources, kind="stable"), self.notes.endings[table]
         for own in np.split(current[order], np.flatnonzero(np.diff(sources[order])) + 1) if len(current) else ():
             self.end_all(table, self._state.fleet.sources[self.source[table][own[0]]], own, Ending(0, "", 0, 0))
-        if len(ended := np.setdiff1d(rows, current)):
+        if table in JUDGED and len(ended := np.setdiff1d(rows, current)):
             self.touch_rows(table, ended)
         view(self.status[table])[rows] = FORGOTTEN
         for number in rows.tolist():
