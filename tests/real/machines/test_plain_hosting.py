@@ -4,10 +4,11 @@ import uuid
 
 import pytest
 
-from tests.machines.samples import DOMAIN, NETWORK, some_uuid
+from tests.machines.samples import DOMAIN, NETWORK, create_order, one, some_uuid
 from tests.real.lab.nodes import CommandFailed
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import virsh
+from tests.real.machines.test_hypervisor import watch
 from tests.real.machines.test_plain_cloud import write
 
 OLD, MAC = some_uuid("tagged guest"), "52:54:00:00:00:01"
@@ -33,13 +34,33 @@ def provision(site, *terms):
     return answer["outcome"]
 
 
-@bug("placed-without-the-bridge")
 def test_no_vm_is_placed_on_a_host_that_lacks_the_bridge(hv1, hv2):
     """One bundle gives every host the same `networks`. Placement spreads VMs, so hv2 gets its turn."""
     hv1.run("ip", "link", "add", "br-only", "up", "type", "bridge")
     with site_of((hv1, hv2), {"networks": {"br-only": NETWORK}}) as site:
         site.run("seal", "--all")
         assert {provision(site) for _ in range(8)} == {"created"}
+
+
+def test_each_host_wires_a_new_vm_to_the_bridge_that_it_has(hv1):
+    hv1.run("ip", "link", "add", "br-new", "up", "type", "bridge")
+    with watch(hv1, networks={"br-old": NETWORK, "br-new": NETWORK, "idle": "other"}) as machine:
+        virsh(hv1, "net-define", "/dev/stdin", input="<network><name>idle</name></network>")
+        assert one(machine.whole(), "hosts")["creates_on"] == NETWORK
+        machine.act("create", create_order("hv1", "new", "10.1.0.50"))
+        virsh(hv1, "net-undefine", "idle")
+    assert "master br-new" in hv1.run("ip", "link")
+
+
+def test_a_libvirt_network_puts_a_new_vm_on_a_tagged_vlan(hv1):
+    hv1.run("ovs-vsctl", "add-br", "br-vlans", "--", "set", "bridge", "br-vlans", "datapath_type=netdev")
+    wiring = "<bridge name='br-vlans'/><virtualport type='openvswitch'/><vlan><tag id='30'/></vlan>"
+    network = f"<network><name>vlan30</name><forward mode='bridge'/>{wiring}</network>"
+    virsh(hv1, "net-create", "/dev/stdin", input=network)
+    with site_of((hv1,), {"networks": {"vlan30": NETWORK}}) as site:
+        site.run("seal", "--all")
+        assert provision(site) == "created"
+    assert hv1.run("ovs-vsctl", "--bare", "--columns=name", "find", "port", "tag=30").count("tap") == 1
 
 
 @bug("no-new-vm-on-a-vlan")

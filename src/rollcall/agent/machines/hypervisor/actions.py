@@ -1,6 +1,7 @@
 """Prepares a change to a domain, and has `calls` make it under a keeper."""
 
 import contextlib
+import os
 import sys
 from xml.etree.ElementTree import fromstring
 
@@ -66,24 +67,29 @@ class Actions:
         if vlan := switch.vlan_of(network):
             self._require_neutron_gone()
             return Wiring("openvswitch", *vlan)
-        for name, carried in self._described.networks.items():
-            if carried == network:
-                if switch.is_neutrons(name):
-                    raise ActionFailed(f"`networks` names {name}, which carries neutron's networks on VLANs")
-                if name in switch.bridges:
-                    return Wiring("openvswitch", name)
-                libvirts = name if name in connection.listNetworks() else leases.network_on(connection, name)
-                return Wiring("network" if libvirts else "bridge", libvirts or name)
+        if names := [name for name, carried in self._described.networks.items() if carried == network]:
+            running = leases.running_networks(connection)
+            name = next((name for name in names if _takes_ports(name, switch, running)), names[0])
+            if switch.is_neutrons(name):
+                raise ActionFailed(f"`networks` names {name}, which carries neutron's networks on VLANs")
+            if name in switch.bridges:
+                return Wiring("openvswitch", name)
+            libvirts = name if name in running else leases.network_on(connection, name)
+            return Wiring("network" if libvirts else "bridge", libvirts or name)
         if self._is_under_ovn(switch):
             return Wiring("openvswitch", "br-int")  # OVN drops the traffic of a port until it knows the port's id.
-        raise ActionFailed(f"no port here is on network {network}, and the `networks` table names no bridge for it")
+        raise ActionFailed(
+            f"neutron has wired no port here to network {network}, and the `networks` table names no bridge for it; "
+            "for a tagged VLAN, name a libvirt network that has the tag"
+        )
 
     def _is_under_ovn(self, switch: SwitchView) -> bool:
         return bool(self._described.ovs and self._described.ovs.southbound and "br-int" in switch.bridges)
 
-    def networks(self, switch: SwitchView) -> str:
+    def networks(self, switch: SwitchView, running: set[str]) -> str:
         """Those that a new VM could be wired to, so that the store prefers a host that will not refuse it."""
-        networks = set(self._described.networks.values())
+        named = self._described.networks
+        networks = {network for name, network in named.items() if _takes_ports(name, switch, running)}
         on_vlans = set(filter(switch.vlan_of, {plug.network for plug in switch.plugs if plug.network}))
         words = " ".join(sorted(networks | on_vlans if self._described.neutron_removed else networks - on_vlans))
         return ANY_NETWORK if self._is_under_ovn(switch) or len(words) > MAX_FIELD_BYTES // 8 else words or NO_NETWORK
@@ -101,6 +107,12 @@ class Actions:
                 "again; create the VM through OpenStack, or remove that daemon for good and set "
                 "`neutron_removed = true` in the libvirt source"
             )
+
+
+def _takes_ports(name: str, switch: SwitchView, running: set[str]) -> bool:
+    """Hosts share one `networks` table, and each may have only some of its bridges and libvirt networks."""
+    is_here = name in switch.bridges or name in running or os.path.isdir(f"/sys/class/net/{name}/bridge")
+    return is_here and not switch.is_neutrons(name)
 
 
 def _engine(connection: libvirt.virConnect) -> str:

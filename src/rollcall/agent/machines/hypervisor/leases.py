@@ -34,6 +34,12 @@ def network_on(connection: libvirt.virConnect, bridge: str) -> str:
     return ""
 
 
+def running_networks(connection: libvirt.virConnect) -> set[str]:
+    with _if_served():
+        return set(connection.listNetworks())
+    return set()
+
+
 def kept_addresses(connection: libvirt.virConnect) -> dict[str, dict[str, str]]:
     """By device and by libvirt network, each address with its role: the host's own, and those that a network leases
     or names for any purpose. A network that is not running has its own in its definition alone."""

@@ -88,7 +88,7 @@ class Hypervisor(Source):
         self._describer.forget_all_but(port for port, *_ in reading.tables.get("ports", ()))
         reading.about_host["ghost_ports"] = " ".join(_ghosts(domains, around))
         reading.about_host |= spread("bases", " ".join(self._bases(domains)))
-        reading.about_host["creates_on"] = self._actions.networks(around.switch)
+        reading.about_host["creates_on"] = self._actions.networks(around.switch, look.networks)
         reading.say("unseen", "vcpus")  # It counts CPUs, and cannot tell how far the site overcommits them.
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.
         add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)

@@ -61,6 +61,7 @@ class Look:
     traces: dict[str, Trace]  # Of the domains that are here, and of those that have gone.
     lost_events: bool
     kept: dict[str, dict[str, str]]  # By device and by libvirt network: see `leases.kept_addresses`.
+    networks: set[str]  # libvirt's own, if they run.
 
 
 class Watch:
@@ -119,12 +120,12 @@ class Watch:
             time.sleep(0.05)
         if disagreement:
             raise Blind(disagreement)
-        kept = leases.kept_addresses(self._connection)
+        kept, networks = leases.kept_addresses(self._connection), leases.running_networks(self._connection)
         self._leftovers.keep({domain.uuid for domain in domains if "leftover" in domain.fields})
         self._open = {domain.uuid: _only_open(domain) for domain in domains}
         traces, overflowed = self.history.settle(domains, gone)
         strays = [guest for guest in after if not guest.is_libvirts]
-        return Look(domains, strays, traces, unexplained or overflowed, kept)
+        return Look(domains, strays, traces, unexplained or overflowed, kept, networks)
 
     def _compare(
         self, domains: list[Domain], starting: set[str], before: list[qemu.Guest], after: list[qemu.Guest]
