@@ -57,7 +57,8 @@ outlive the backup that gave it, and pass for evidence.
 ## What the drill found
 
 With the `recovery` script, a live address read `conflict` 0.3 s after the order. A registrar's binding named the port's true id, the host its made-up one, and the backup was not yet whole.
-Now a made-up id that is not joined contradicts no binding, and the binding is no leftover meanwhile (tests/ledger/test_made_up_bindings.py).
+Now a made-up id that is not joined contradicts no binding to a port that nobody reports, and the binding is no leftover meanwhile (tests/ledger/test_made_up_bindings.py).
+The first fix excused every binding. The `chaos` script then showed an address that read `live` on a new card while it was still bound to the VM's old one.
 
 The one run at Larkspur's size **failed** (`--preset libvirt --scale 20 --seed 1`). It had only 3 cores for 4,200 agents and 3 replicas, and settled after 152 s.
 

@@ -31,3 +31,9 @@ def test_a_binding_is_no_leftover_while_it_may_be_that_of_a_card_which_shows_no_
     desk.report("a", removed=guest(1, "a"), why="deleted", made_up=True)
     desk.roll_call()
     assert left_over() == ["10.0.0.1", "10.0.0.2"]
+
+
+def test_it_does_contradict_a_binding_to_another_port_that_is_reported():
+    desk = bound_by_the_old_controller(SUBNET, rows(ports=[{"port": "true-id", "host": "a"}]), "true-id")
+    desk.report("b", guest(1, "b", pinned=True), made_up=True)
+    assert desk.read("ip", "10.0.0.1", SUBNET) == "unknown conflict"

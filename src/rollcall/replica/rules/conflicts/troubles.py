@@ -222,8 +222,9 @@ class Troubles:
         bindings = [claim for claim in everything if claim.role == "binding"]
         ports = {claim.row.port for claim in claims}
         bound = {binding.row.port for binding in bindings if binding.row.port and not binding.ending}
-        named = ports | bound if not claims or any(has_true_port(claim.row) for claim in claims) else ports
-        several = len(named) > 1 or bool(cards.strange(self._claims, everything))
+        if claims and not any(has_true_port(claim.row) for claim in claims):  # A port that nobody reports may be it.
+            bound = {port for port in bound if self._claims.current("ports", (port,))}
+        several = len(ports | bound) > 1 or bool(cards.strange(self._claims, everything))
         listed = self._listed_holders(key, everything)
         shared = all(is_shared(claim.row, listed) for claim in claims)
         clash = several and not shared
