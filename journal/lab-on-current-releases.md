@@ -23,6 +23,16 @@ The second cell has its own database, virtual host, conductor and hypervisor. Th
 
 ## What it showed
 
+Times are of one lab at a time, at a load of 50 to 180 on 32 cores, and include migrating the databases. The first two run in CI, whose whole time has not been measured with them.
+
+| Cloud | Passed | Time | The repair |
+| --- | --- | --- | --- |
+| `2025.1-ovn-cells` | 11 | 284 s | Refused for its schema |
+| `2026.2-ovs` | 8, and 3 are for OVN | 174 s | The same |
+| `2026.2-ovn-cells` | 11 | 215 s | The same |
+| `2025.1-ovs-cells` | 8 | 258 s | The same |
+| `zed-ovn-cells` | 11 | 192 s | Refused while any process of neutron runs, and then until the operator's word. Written, but not applied |
+
 - Under OVN the test loses the databases while neutron runs on. After the hold it lets each of neutron's processes go, one at a time, and no host may read `fenced`.
   The processes are listed by descent, so the test does not share the agent's idea of their names. The other APIs run in the same uwsgi, and must not be held.
 - The refusal of an unknown schema repeated its line about nova for each cell. It now has one for each service.
