@@ -4,6 +4,8 @@ import uuid
 
 import pytest
 
+from rollcall.agent.machines.hypervisor.template import domain_name
+from rollcall.model.machine import ActionFailed
 from tests.machines.samples import DOMAIN, NETWORK, create_order, one, some_uuid
 from tests.real.lab.nodes import CommandFailed
 from tests.real.machines.cluster import Site
@@ -61,6 +63,18 @@ def test_a_libvirt_network_puts_a_new_vm_on_a_tagged_vlan(hv1):
         site.run("seal", "--all")
         assert provision(site) == "created"
     assert hv1.run("ovs-vsctl", "--bare", "--columns=name", "find", "port", "tag=30").count("tap") == 1
+
+
+def test_a_qcow2_volume_is_given_only_on_the_operators_word(hv1):
+    hv1.run("qemu-img", "create", "-f", "qcow2", "/run/volume-data", "1G")
+    access, networks = {"protocol": "file", "source": "/run/volume-{volume}"}, {"br-int": NETWORK}
+    order = create_order("hv1", "new", "10.1.0.50", volume="data")
+    with watch(hv1, volumes=access, networks=networks) as machine, pytest.raises(ActionFailed, match="`format`"):
+        machine.act("create", order)
+    with watch(hv1, volumes=access | {"format": "qcow2"}, networks=networks) as machine:
+        machine.act("create", order)
+        assert machine.whole()["attachments"] == order["attachments"]
+    assert "1073741824" in virsh(hv1, "domblkinfo", domain_name("new"), "sda")
 
 
 @bug("no-new-vm-on-a-vlan")

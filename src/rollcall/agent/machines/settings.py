@@ -53,6 +53,7 @@ class VolumeAccess(Table, frozen=True, kw_only=True):
 
     protocol: Literal["rbd", "iscsi", "block", "file"]
     source: Annotated[str, Meta(pattern=r"\{volume\}")]
+    format: Literal["raw", "qcow2"] | None = None  # The operator's word for every volume.
     servers: list[Annotated[str, Meta(pattern=r".:[0-9]+$")]] = []  # HOST:PORT
     initiator: str = ""
     user: str = ""

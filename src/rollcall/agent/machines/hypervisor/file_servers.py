@@ -98,6 +98,16 @@ class _Server:
                 reader.kill()
 
 
+def read_start(mount: str, path: str, size: int, within_s: float) -> bytes:
+    """As it is now, for a caller that can wait. Empty if there is no such file."""
+    header = _Header(path, size)
+    with contextlib.closing(_Server(mount)) as server:
+        server.ask(header).wait(within_s)
+    if (content := header.answer.content) is None:
+        raise Unread
+    return content
+
+
 class FileServers:
     """Each look asks anew for every header. If a server is slow, its last answer stands meanwhile."""
 

@@ -66,7 +66,7 @@ def _chain(top: Disk, servers: FileServers) -> Iterator[Disk]:
             mount, start = _DEVICES, partial(_device_start, servers, disk.source)
         elif not _is_layered(disk):
             break
-        elif mount := (found := _on_server(disk.path))[0]:
+        elif mount := (found := on_server(disk.path))[0]:
             start = partial(servers.start_of, *found)
         for data in _data_files(disk, start) if mount else ():
             data.is_template = disk.is_template and data.is_template_of(top)
@@ -85,7 +85,7 @@ def _chain(top: Disk, servers: FileServers) -> Iterator[Disk]:
 def unmounted(disks: Iterable[Disk]) -> Iterator[Disk]:
     """A file whose folder is empty or missing may be on a file server that is not mounted now."""
     for top in disks:
-        mount, path = _on_server(top.path) if top.path.startswith("/") else ("/", "")
+        mount, path = on_server(top.path) if top.path.startswith("/") else ("/", "")
         if not mount and not (top.volume and top.format not in _LAYERED) and _is_bare(os.path.dirname(path)):
             yield _behind(top, "backing-store", UNREAD, f"{top.source} (whose folder is empty, as if not mounted)")
 
@@ -108,7 +108,7 @@ def other_names(disks: Iterable[Disk]) -> Iterator[Disk]:
     files = [disk for disk in disks if disk.path and not disk.is_template]
     shared = shared_mounts() if files else set()
     for disk in files:
-        is_readable = _is_layered(disk) and not _on_server(disk.path)[0]
+        is_readable = _is_layered(disk) and not on_server(disk.path)[0]
         data = _data_files(disk, partial(_local_start, disk.path)) if is_readable else []
         yield from data
         for each in (each for each in (disk, *data) if each.path.startswith("/")):
@@ -163,7 +163,7 @@ def _is_layered(disk: Disk) -> bool:
     return disk.format in _LAYERED and disk.path.startswith("/")
 
 
-def _on_server(path: str) -> tuple[str, str]:
+def on_server(path: str) -> tuple[str, str]:
     """The mount point of the file server that it leads to, or "". And where it leads."""
     path = behind_links(path, shared := shared_mounts())
     return "" if is_local_file(path) else mount_above(path, shared) or "/", path

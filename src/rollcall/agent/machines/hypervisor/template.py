@@ -9,6 +9,7 @@ from xml.etree.ElementTree import Element, SubElement, tostring
 
 from rollcall.agent.machines import settings
 from rollcall.agent.machines.hypervisor.domain import OUR_NAMESPACE
+from rollcall.agent.machines.hypervisor.formats import format_of
 from rollcall.agent.machines.source import Fields, fields_of
 from rollcall.model.ids import as_uuid, mac_for
 from rollcall.model.machine import ActionFailed
@@ -75,7 +76,7 @@ def _add_disk(devices: Element, device: str, volume: str, access: settings.Volum
     name = access.source.replace("{volume}", volume)
     is_remote = access.protocol in ("rbd", "iscsi")
     disk = SubElement(devices, "disk", type="network" if is_remote else access.protocol, device="disk")
-    SubElement(disk, "driver", name="qemu", type="raw")
+    SubElement(disk, "driver", name="qemu", type=format_of(name, access))
     SubElement(disk, "target", dev=device, bus="scsi")
     SubElement(disk, "serial").text = as_uuid(volume)
     if is_remote:

@@ -1,0 +1,38 @@
+"""The format in which a new VM gets a volume. See journal/bugs/qcow2-volume-given-as-raw.md.
+
+A guest can write any header to a raw volume, and QEMU would open whatever files that names. So a header never proves a
+format. But no guest can remove its image's header, so a volume that has none is raw.
+"""
+
+from rollcall.agent.machines import settings
+from rollcall.agent.machines.hypervisor import file_servers, overlays
+from rollcall.model.machine import ActionFailed
+
+_READ_WITHIN_S, _HEADER_BYTES = 20, 512
+_MARKS = {  # Where each is, and what it may be.
+    "qcow2": (0, (b"QFI\xfb",)),
+    "QED": (0, (b"QED\0",)),
+    "VMDK": (0, (b"KDMV", b"COWD", b"# Disk DescriptorFile")),
+    "VDI": (64, (b"\x7f\x10\xda\xbe",)),
+    "VHD": (0, (b"conectix",)),
+    "VHDX": (0, (b"vhdxfile",)),
+    "Parallels": (0, (b"WithoutFreeSpace", b"WithouFreSpacExt")),
+    "LUKS": (0, (b"LUKS\xba\xbe",)),
+}
+_ADVICE = "if all volumes have one format, give it as `format` in the libvirt source's `volumes` table"
+
+
+def format_of(name: str, access: settings.VolumeAccess) -> str:
+    if access.format:
+        return access.format
+    if access.protocol in ("rbd", "iscsi"):  # No path here leads to it: see journal/bugs/remote-volume-taken-as-raw.md.
+        return "raw"
+    mount, path = overlays.on_server(name)
+    try:
+        header = file_servers.read_start(mount or "/", path, _HEADER_BYTES, _READ_WITHIN_S)
+    except file_servers.Unread:
+        raise ActionFailed(f"{name} cannot be read, so its format is unknown; {_ADVICE}") from None
+    for format, (place, marks) in _MARKS.items():
+        if header.startswith(marks, place):
+            raise ActionFailed(f"{name} may be a {format} image, or a raw one whose guest wrote that header; {_ADVICE}")
+    return "raw"
