@@ -49,7 +49,7 @@ outlive the backup that gave it, and pass for evidence.
 ## Cost
 
 - A rebuild of a plain cloud takes about 13 s more of the rules' thread at Larkspur's size. A cloud with true ids has nothing to rename.
-- A backup that comes after the reports makes all reads `unknown` for as long as the renaming takes.
+- A backup that comes after the reports makes all reads wait for as long as the renaming takes.
 - If a host cannot see a live port's addresses, those that the backup gives it are never released.
 - A path must mean the same on every host. So local files are not joined, and two hosts' own devices with a path that the backup has once read `conflict`.
 - `match --all` is one step, in Python for each pair. It was not timed on a large backup that has no UUIDs at all.
@@ -62,7 +62,7 @@ The first fix excused every binding. The `chaos` script then showed an address t
 
 The one run at Larkspur's size **failed** (`--preset libvirt --scale 20 --seed 1`). It had only 3 cores for 4,200 agents and 3 replicas, and settled after 152 s.
 
-- [One read went back](bugs/renaming-takes-back-a-read.md). That is a bug, and it is open.
+- [One read went back](bugs/renaming-takes-back-a-read.md). Reads now wait instead.
 - From 55 s to 122 s the store gave the drill no new status, and `seal --all` ended `uncertain`. Racks then stayed `open`, as they do without a seal, and no provision was told `created`.
   The cause was not found. No store logged a long step meanwhile, and in one process the same seal takes 0.06 s. Too few cores may be the cause, but that is not shown.
 - The other 17 promises were kept, over 2.7 million exported resources. The run says nothing about provisioning at that size.

@@ -32,6 +32,7 @@ from rollcall.replica.store.surveys import Surveys
 
 WRITE_S = 15.0
 ROLL_CALL_S = 5.0
+RENAMING_S = 2.0  # A read waits this long for it to end: less than a client gives one attempt.
 JUDGE_S = 3.0
 MAX_SCOPES_LISTED_HERE = 1000  # About 30 ms.
 TURNED_EVERY_S = 0.2
@@ -87,6 +88,16 @@ class StoreService:
         self._node.world.check_sound()
         return self._node.world
 
+    async def _readable_world(self) -> World:
+        """For verdicts. While rows are being renamed there are none, and `unknown` would take back an earlier read."""
+        deadline = time.monotonic() + RENAMING_S
+        while (world := await self._world()).state.backup.unrenamed:
+            if time.monotonic() > deadline:
+                message = "The store is putting agents' reports under the backup's ids."
+                raise Unavailable(message, code="renaming", next_step="Try again.")
+            await asyncio.sleep(0.05)
+        return world
+
     async def _judge_all(self, patience_s: float = JUDGE_S) -> bool:
         """In slices, one caller at a time, so that reads pass. Returns whether that was done in time."""
         deadline = time.monotonic() + patience_s
@@ -103,7 +114,7 @@ class StoreService:
 
     async def _judged_world(self) -> World:
         """For a child, which judges whatever is left. In a storm that is all, since the store would do it again."""
-        if not is_gathering(await self._world()):
+        if not is_gathering(await self._readable_world()):
             await self._judge_all()
         return self._node.world
 
@@ -155,7 +166,7 @@ class StoreService:
         return await self._surveys.ask(lambda world: Scopes(world).all())
 
     async def read_together(self, refs: Sequence[requests.Ref]) -> list[views.Reading | Exception]:
-        world, results = await self._world(), list[views.Reading | Exception]()
+        world, results = await self._readable_world(), list[views.Reading | Exception]()
         scopes = None
         if any(ref.kind == "scope" for ref in refs):
             await self._judge_all(WRITE_S)
@@ -172,7 +183,7 @@ class StoreService:
         return results
 
     async def explain(self, ref: requests.Ref) -> views.Explanation:
-        if explain.is_brief(world := await self._world(), ref):
+        if explain.is_brief(world := await self._readable_world(), ref):
             return explain.explain(world, ref)
         return await self._surveys.ask(lambda world: explain.explain(world, ref))
 
