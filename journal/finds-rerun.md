@@ -55,3 +55,10 @@ another reason than its own. The environment needs `libvirt-python`, also for fi
 | machines/rig.py `repair`, clients/openstack_export_not_staged | After `hosts-not-isolated`, export again with the `--isolated` options that it names | The refusal would hide what the repair writes |
 | machines/rig.py `Site.hypervisor` | `neutron_removed` for dnsmasq_port_option_* and libvirtd_restart_created_* | Or no VM is made on neutron's VLAN |
 | log/returner_undoes_second_override | It waits for `status` to name the choice, and keeps the later history with `--keep-this-history` | Rival overrides wait for an operator. This is a human step that the script did not have |
+
+## Adapted for the rules of 0.5.0
+
+| Script | The copy's set-up | Why | Result |
+| --- | --- | --- | --- |
+| real-clouds/ovs_guest_address_is_released | `seal --all` after the rebuild, and the last refusal must be `ip-taken` | Its first provision is beside [an unfiltered guest](unfiltered-ports.md) | Shows its bug on 0.4.0, and is right now. The control passes on both. A second reader (a model) found the change sound |
+| guards/multiattach_from_backup_refused | `volume kind multi` before its provision | [The backup gives no volume a second VM](whose-volume.md) | Right. Unchanged, it exits with 1 |

@@ -396,3 +396,4 @@ def test_if_the_vm_is_as_it_asked_another_request_may_still_have_made_it():
 def test_a_vm_that_it_never_ordered_is_anothers_although_no_agent_has_objected():
     desk, first = made_meanwhile(noticed=False, vcpus="3")
     assert said(desk, first) == "uncertain made-before"
+    assert ending(desk, vcpus=3) == ("uncertain", "made-before")

@@ -4,6 +4,7 @@ The checks excuse nothing, and ask this only after they have found a breach. Eac
 since a wide one would hide a broken rule. When an issue is fixed, delete its lines here.
 """
 
+import ast
 from math import inf
 
 from tests.sim.grounds import Grounds
@@ -67,7 +68,10 @@ class Known:
         """One VM id was made in two subnets, which is a breach already. The store takes them for one network."""
         receipts = self.sim.promises.receipts
         joined = any(len({made.rows["ips"][0][0] for made in receipts.makings_of(vm)}) > 1 for vm in self._made_twice)
-        return joined and violation.promise == "progress" and "reads unknown conflict" in str(violation)
+        _, _, listed = str(violation).partition("these to come right: ")
+        problems = ast.literal_eval(listed) if listed and violation.promise == "progress" else []
+        conflicts = [each for each in problems if each.endswith("reads unknown conflict")]
+        return joined and bool(conflicts) and all(each in conflicts or "the cloud is" in each for each in problems)
 
     def _subject(self, breach):
         return breach.request.request if breach.promise in ANSWERS else self.truth.lives.get(breach.thing)
