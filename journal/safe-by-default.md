@@ -33,14 +33,21 @@ All by reading. The SQL is tested on MariaDB, and none of the harms was reproduc
 | `snapshots` | cinder deletes a volume that has newer ones | Read from Ceph, and added |
 | QoS, trunks, ports' DHCP options, local IPs | neutron's agents put the old ones back | Unread, so neutron must stay stopped if the dump has any |
 
-## Once for each loss
+## At every repair
 
-Clearing `delete_on_termination` was rejected before, because each later repair cleared it again. So the first repair leaves a mark.
+A later repair of one loss reads a fresh dump, whose values are right. The repair of a second loss reads a stale one. We first tried to tell them apart, and
+[that was a bug](bugs/second-loss-skips-safe-values.md): the two dumps can be the same file.
 
-- A table of our own for the mark was the first idea. Restoring an older dump leaves such a table as it is, so the mark would outlive the repair that it stands for.
-  It is a row in placement's `projects` instead, which nothing reads unless a consumer points to it.
-- A bare mark would be in every later backup, and would switch the safe values off at the next loss. So it names the store and the generation.
-  A second loss that is repaired from the same store and generation would still be taken for the first. The manual says to begin a new one.
+| Option | Outcome |
+| --- | --- |
+| A mark in a table of our own | Restoring an older dump leaves the table, so the mark outlives its repair |
+| A row in placement's `projects` that names the store and generation | Built, and removed. Every later backup has it, so a second loss in that generation got no safe values |
+| The id of the store's backup in that mark | Fails if the operator exports without loading the newer backup |
+| The dump's age | An owner can clear a flag a minute after it, and clocks differ |
+| An option that calls the dump fresh | Safe, but `restore-flags.sql` already lets the operator say so |
+| Safe values every time | Chosen. After a fresh dump the operator runs all of `restore-flags.sql`. Forgetting it destroys nothing |
+
+Each repair writes that file, also an empty one, so that it always belongs to the `repair.sql` beside it.
 
 `restore-flags.sql` finds a mapping by its VM, volume, device and bus, so it skips a volume that has been attached in another way since.
 

@@ -74,9 +74,11 @@ def with_flag(export):
     return volume, edited(f"'/dev/vdb',0,NULL,'{volume}'", f"'/dev/vdb',1,NULL,'{volume}'")
 
 
-def marked(text, script):
-    (mark,) = re.findall(r"'rollcall: repaired[^']*'", script)
-    return with_row(text, "projects", f"NULL,NULL,900,{mark}")
+def repaired(text, script):
+    """With whatever that script has left in placement's `projects`, as every later dump has it."""
+    for n, mark in enumerate(re.findall(r"'rollcall: [^']*'", script)):
+        text = with_row(text, "projects", f"NULL,NULL,{900 + n},{mark}")
+    return text
 
 
 def test_no_volume_is_destroyed_on_the_dumps_word(complete, repair, tmp_path):
@@ -88,23 +90,17 @@ def test_no_volume_is_destroyed_on_the_dumps_word(complete, repair, tmp_path):
     assert statements(undo(tmp_path), "UPDATE") == [cleared.replace("` = 0 WHERE", "` = '1' WHERE")]
 
 
-def test_a_later_repair_of_the_same_loss_trusts_its_fresh_dump(complete, repair, tmp_path):
-    _, text = with_flag(complete)
-    fresh, first = marked(text, repair(complete, text)[0]), undo(tmp_path)
-    assert not statements(repair(complete, fresh)[0], "SET `delete_on_termination`")
-    assert undo(tmp_path) == first
+def test_nor_after_a_second_loss_in_the_same_generation(complete, repair, tmp_path):
+    """A fresh dump looks the same, so its values must come back too."""
+    volume, text = with_flag(complete)
+    stale = repaired(text, repair(complete)[0])
+    assert statements(repair(complete, stale)[0], "SET `delete_on_termination` = 0", volume)
+    assert statements(undo(tmp_path), "SET `delete_on_termination` = '1'", volume)
 
 
-def test_the_mark_of_an_earlier_loss_counts_for_nothing(complete, repair):
-    _, text = with_flag(complete)
-    stale = marked(text, repair(complete, text)[0])
-    manifest = complete.folder / "manifest.json"
-    manifest.write_text(manifest.read_text().replace('"generation":1', '"generation":2'))
-    assert statements(repair(complete, stale)[0], "SET `delete_on_termination` = 0")
-
-
-def test_a_dump_with_nothing_unsafe_needs_no_undoing(complete, repair, tmp_path):
-    assert "safe value," not in repair(complete)[1] and not (tmp_path / "out/restore-flags.sql").exists()
+def test_an_earlier_dumps_values_never_lie_beside_a_later_repair(complete, repair, tmp_path):
+    repair(complete, with_flag(complete)[1])
+    assert "safe value," not in repair(complete)[1] and not statements(undo(tmp_path), "UPDATE")
 
 
 def test_a_host_that_was_forced_down_cannot_be_evacuated_on_the_dumps_word(complete, repair):

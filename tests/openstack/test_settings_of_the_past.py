@@ -7,7 +7,7 @@ from tests.machines.samples import Guest
 from tests.openstack.samples import dump_text, locked
 from tests.openstack.test_as_it_runs import rest_on
 from tests.openstack.test_kept_from_the_dump import BLUE, lost
-from tests.openstack.test_policy import marked, with_flag
+from tests.openstack.test_policy import with_flag
 from tests.openstack.test_routers import complaints, with_row
 from tests.openstack.test_understood import OTHER, statements
 
@@ -19,15 +19,14 @@ DHCP_PORT = "84511e7d-18a6-4fd5-8f0b-d88e2934197c"
 @pytest.mark.parametrize("has_record", [True, False])
 @pytest.mark.parametrize("change", [{}, {"device": "vdc"}, {"device": "sda", "bus": "scsi"}])
 def test_a_volume_that_was_attached_anew_outlives_its_vm(complete, repair, change, has_record):
-    """Also in a later repair, which gives no safe values."""
+    """Its own statement clears the flag, whatever becomes of the safe value."""
     volume, text = with_flag(complete)
-    text = marked(text, repair(complete)[0])
     complete.change("attachments", {"volume": volume}, **change)
     if not has_record:  # cinder was dumped after the detachment, and nova before it.
         assert f",0,'{ATTACHMENT}'" in text
         text = text.replace(f",0,'{ATTACHMENT}'", f",1,'{ATTACHMENT}'")
     script, report = repair(complete, text)
-    is_kept = bool(statements(script, "UPDATE `nova`.`block_device_mapping`", "`delete_on_termination` = 0"))
+    is_kept = bool(statements(script, "UPDATE `nova`.`block_device_mapping`", ", `delete_on_termination` = 0"))
     assert is_kept == bool(change) == ("delete_on_termination" in lost(report))
 
 

@@ -101,7 +101,7 @@ def test_a_second_repair_finds_nothing_to_do(complete, repair):
     assert not re.search(r"\n(Added|Corrected|Marked deleted|Not recovered)", repair(complete))
 
 
-def test_safe_values_are_given_once_for_each_loss_and_can_be_undone(db, complete, repair, tmp_path):
+def test_safe_values_are_given_by_each_repair_and_can_be_undone(db, complete, repair, tmp_path):
     def restore():
         network = complete.one("ports", vm=complete.vm("steady"))["network"]
         volume = complete.one("attachments", vm=complete.vm("mover"))["volume"]
@@ -121,11 +121,11 @@ def test_safe_values_are_given_once_for_each_loss_and_can_be_undone(db, complete
         return [db.rows("COUNT(*)", f"FROM {place}")[0][0] for place in places]
 
     restore()
-    repair(complete)
-    assert unsafe() == [0] * 4
-    db.execute((tmp_path / "out/restore-flags.sql").read_text())
-    repair(complete)
-    assert unsafe() == [1] * 4
+    for _ in range(2):  # The second dump may be a fresh one, or the backup of a second loss.
+        repair(complete)
+        assert unsafe() == [0] * 4
+        db.execute((tmp_path / "out/restore-flags.sql").read_text())
+        assert unsafe() == [1] * 4
     restore()
     repair(complete)
     assert unsafe() == [0] * 4

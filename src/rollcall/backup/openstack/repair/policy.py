@@ -40,7 +40,7 @@ class Shown:
 
 @dataclass(frozen=True, slots=True)
 class Safe:
-    """No machine shows it, so the first repair of a loss overwrites it. `safe_values` says in which rows."""
+    """No machine shows it, so the repair overwrites it. `safe_values` says in which rows."""
 
     kind: type[schema.Record]
     value: int | Raw

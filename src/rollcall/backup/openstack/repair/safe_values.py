@@ -1,6 +1,6 @@
 """Gives the policy's safe values to what no machine shows, and writes the SQL that puts the dump's values back.
 
-Only the first repair of a loss does it. A later one reads a fresh dump, whose values are their owners' latest word.
+Every repair does it: nothing in a dump shows whether its databases were used after it was made.
 """
 
 from collections import defaultdict
@@ -12,20 +12,13 @@ import msgspec
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import is_deleted
 from rollcall.backup.openstack.repair import policy
-from rollcall.backup.openstack.repair.sql import NOW, Script, Writer
+from rollcall.backup.openstack.repair.sql import Script, Writer
 from rollcall.backup.openstack.repair.work import Topic, Work
 
 
 def give_safe_values(work: Work) -> Script:
     """Comes after the VMs are known, and before their attachments change. Returns the script that undoes it."""
     undo = Script()
-    placement, manifest = work.databases.one("placement"), work.evidence.manifest
-    # In a table of OpenStack's own, so that restoring an older dump removes it. The next loss has another generation.
-    mark = f"rollcall: repaired from store {manifest.get('store')}, generation {manifest.get('generation')}"
-    if mark in placement.column(schema.Project, "external_id"):
-        return undo
-    work.script.about("Tell a later repair of this loss that the safe values have been given")
-    work.writer(placement).insert(schema.Project.table, {"created_at": NOW, "external_id": mark})
     is_unsafe = _tests(work)
     for service, table, columns, safe in policy.entries():
         if not isinstance(safe, policy.Safe):

@@ -93,9 +93,9 @@ def write_repair(
     files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
     if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
         files[GONE] = gone.lines()
-    if undo.statements:  # A later repair has none, and leaves the first one's.
-        caution = "Puts back the dump's values. Remove those that an owner may have changed since the dump."
-        files[UNDO] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *undo.lines, "COMMIT;"]
+    # Also if it is empty, or an earlier dump's values would pass for this one's.
+    caution = "Puts back the dump's values. Remove those that an owner may have changed since the dump."
+    files[UNDO] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *undo.lines, "COMMIT;"]
     _write(out, files | {SCRIPT: [f"-- {title}", f"-- {usage}", *sql.SESSION, *work.script.lines]})
     return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
 
