@@ -12,7 +12,7 @@ import time
 from collections.abc import Collection
 
 from rollcall.agent.machines import daemon_names, processes, programs
-from rollcall.agent.machines.neutron_api import is_neutron_api
+from rollcall.agent.machines.neutron_api import is_neutron_api, mounts_neutron_api
 from rollcall.agent.machines.processes import Process
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import NEUTRON_API, NEUTRON_SERVERS, ActionFailed
@@ -77,12 +77,14 @@ class Legacy:
         return name or (NEUTRON_API if NEUTRON_API in self._names and is_neutron_api(process) else "")
 
     def _find(self) -> tuple[list[Process], dict[str, Process]]:
-        """The daemons. And by name, each service or shell script that runs with none of them in it."""
+        """The daemons. And by name, each service, shell script or Apache that runs with none of them in it."""
         daemons, launchers, services = [], list[tuple[str, Process]](), dict[str, Process]()
         for process in processes.everywhere(lambda _: True) if self._names else ():
             names = daemon_names.of_launcher(process) & self._names
             service = processes.service_of(process.pid)
             is_daemon = bool(self._name_of(process))
+            if NEUTRON_API in self._names and not is_daemon and mounts_neutron_api(process):
+                names.add(NEUTRON_API)
             if (is_daemon or names or service in self._names) and processes.is_here(process.pid):
                 daemons += [process] * is_daemon
                 launchers += [(name, process) for name in names]

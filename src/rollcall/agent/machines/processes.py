@@ -10,6 +10,8 @@ from pathlib import Path
 
 import psutil
 
+_MAX_BYTES = 1 << 20
+
 
 @dataclass(frozen=True, slots=True)
 class Process:
@@ -29,6 +31,13 @@ def arguments_of(pid: int) -> list[str]:
     except (FileNotFoundError, ProcessLookupError):
         return []
     return line.decode(errors="replace").split("\0") if line else []
+
+
+def text_of(path: Path) -> str:
+    """Empty if the process has ended, or the file is not ours to see."""
+    with contextlib.suppress(OSError), open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), errors="replace") as file:
+        return file.read(_MAX_BYTES)
+    return ""
 
 
 def open_files(pid: int) -> dict[str, bool]:
