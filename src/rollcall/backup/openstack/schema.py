@@ -204,11 +204,6 @@ class Allocation(Record, frozen=True):
     resource_class_id: str
 
 
-class Project(Record, frozen=True):
-    table = "projects"
-    external_id: str
-
-
 # neutron.
 
 
