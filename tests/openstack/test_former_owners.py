@@ -47,6 +47,12 @@ def test_a_volume_that_another_projects_vm_has_since_is_held(complete, repair, i
     assert (SPARE in held(report)) == (f"a VM of project {'f' * 32} has it" in report) == is_foreign
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/detached-volume-returns.md")
+def test_so_is_a_detached_one_that_was_given_away_since(complete, repair):
+    """A transfer changes nothing in Ceph, so the sample is also the export of a cloud in which there was one."""
+    assert SPARE in held(repair(complete)[1])
+
+
 @pytest.mark.parametrize("leased", ["dumped", "remembered", ""])
 def test_dhcp_decides_between_the_dump_and_a_stopped_vms_last_address(complete, repair, leased):
     old, port = ipv4(complete, "dozer"), complete.one("ports", vm=complete.vm("dozer"))

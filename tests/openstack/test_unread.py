@@ -81,6 +81,18 @@ def test_a_feature_that_is_in_use_and_that_no_agent_reads_keeps_neutron_stopped(
     assert what in complaints(repair, complete, with_row(dump_text(), table, values))
 
 
+def test_so_do_a_ports_own_dhcp_options_that_are_newer_than_the_dump(complete, repair):
+    assert not complaints(repair, complete)
+    complete.change("hosts", {"host": "net1"}, port_options="true")
+    assert "net1: it serves ports' own DHCP options" in complaints(repair, complete)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-qos-policy-is-lost.md")
+def test_so_does_a_qos_policy_that_is_newer_than_the_dump(complete, repair):
+    """The sample is also the export of a cloud that has gained one, since no agent reports a port's limits."""
+    assert "QoS" in complaints(repair, complete)
+
+
 @pytest.mark.parametrize("is_at_work", [False, True])
 def test_a_dhcp_agent_that_was_disabled_in_the_dump_does_not_remove_its_servers(complete, repair, is_at_work):
     host = "net1" if is_at_work else "hv1"

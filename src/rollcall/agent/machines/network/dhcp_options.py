@@ -9,6 +9,11 @@ from rollcall.model.dhcp import Options, is_owners
 _LINE = re.compile(r"^tag:(?P<tag>subnet-[^,]+),option6?:(?P<name>[\w-]+)(?:,(?P<values>.*))?$", re.MULTILINE)
 
 
+def has_port_options(opts: str, hosts: str) -> bool:
+    """Whether any port has options of its own. neutron writes a client id into `host`, and the others into `opts`."""
+    return "\ntag:port-" in f"\n{opts}" or ",id:" in hosts
+
+
 def options_by_tag(text: str) -> dict[str, Options]:
     found: dict[str, dict[str, list[str]]] = defaultdict(dict)
     for line in _LINE.finditer(text):

@@ -21,7 +21,7 @@ from rollcall.agent.machines.network.addresses import (
     canonical_cidr,
     mentioned_in,
 )
-from rollcall.agent.machines.network.dhcp_options import options_by_tag
+from rollcall.agent.machines.network.dhcp_options import has_port_options, options_by_tag
 from rollcall.agent.machines.processes import Process
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.common import disk
@@ -89,6 +89,8 @@ class Dnsmasq(Source):
         ranges, held, kept, mtu = set[Range](), defaultdict[str, Fields](dict), set[str](), ""
         for folder in folders:
             command, options = self._commands[folder], _text(folder / "opts")
+            if has_port_options(options, _text(folder / "host")):
+                reading.say("port_options", "true")
             kept.update(_kept_back([*command, *options.splitlines(), *_configured(reading, servers.get(folder))]))
             # A tenant may give a port's option any text.
             gateways = {tag: ip for tag, value in _ROUTER.findall(options) for ip in addresses_in([value])}

@@ -16,9 +16,15 @@ FEATURES: dict[type[schema.Record], str] = {
 
 
 def note_unread(work: Work) -> None:
-    """An optional feature of which the dump has no row is taken to be out of use."""
+    """An optional feature of which the dump has no row is taken to be out of use, unless a host shows it."""
     neutron = work.databases.one("neutron")
     unread = [each.what for _, each in _SHOWN if each.read_under and not work.drivers <= set(each.read_under)]
     unread += [what for kind, what in FEATURES.items() if any(neutron.rows(kind))]
     for what in dict.fromkeys(unread):
         work.note(Topic.KEEP_STOPPED, f"every host: no agent reads {what}, and neutron would set them as in the dump")
+    for host, fact in sorted(work.evidence.hosts.items()):
+        if fact.as_reported("port_options") and not fact.absent:
+            where = "`tag:port-` in dnsmasq's opts files, `id:` in its host files"
+            work.note(
+                Topic.KEEP_STOPPED, f"{host}: it serves ports' own DHCP options, which are not restored ({where})"
+            )
