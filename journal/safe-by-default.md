@@ -56,7 +56,7 @@ Each repair writes that file, also an empty one, so that it always belongs to th
 ## Not read counts as different
 
 Taken literally, this would refuse every repair: any cloud may have gained its first QoS policy since the dump. So a feature of which the dump has no row is taken to be
-out of use, and the report says that its first use is lost. DNS servers are in nearly every cloud, so they had to be read. The first comparison of routes
+out of use, and the report says that its first use is lost. Hosts do show a first trunk, and dnsmasq a port's first DHCP option, so those keep neutron stopped. DNS servers are in nearly every cloud, so they had to be read. The first comparison of routes
 refused the lab's routed networks: neutron writes a route for each subnet of another segment, and tells only some servers. Routes by the gateway are now only added there. Under OVN the core of the network is unread,
 and [every repair is refused](bugs/nothing-fences-ovn.md) until the operator says that neutron stays stopped.
 
@@ -70,5 +70,5 @@ A cloud with QoS or trunks needs the operator's word, as one with a newer router
 
 ## What it does not end
 
-A detached volume that was offered and accepted since the dump returns to its former project. No machine shows that, and the only safe value would be to hold every detached volume.
+[A detached volume that was transferred](bugs/detached-volume-returns.md) returns to its former project, and [a first QoS policy](bugs/first-qos-policy-is-lost.md) is lost.
 [Some hardware](bugs/unseen-change-of-hardware.md) is reported by no agent.

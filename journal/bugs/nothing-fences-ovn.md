@@ -18,7 +18,8 @@ refused nothing unless the dump had an Open vSwitch agent.
 **Cost.** Every repair under OVN needs that word, and a comparison by hand before neutron starts. Controllers need agents.
 
 **Rejected.** Asking OVN who is connected: a held process keeps its connection, and ovn-northd has one too. Knowing Apache's worker by its open log files: its parent has them
-all, so a hold would stop keystone too. An embedded mod_wsgi that runs as the web server's user, with no `display-name`, is therefore not found.
+all, so a hold would stop keystone too. An embedded mod_wsgi that runs as the web server's user, with no `display-name`, is therefore
+[found by Apache's configuration](neutron-inside-apache.md), and not held.
 
 **Tests.** tests/openstack/test_ovn.py, tests/ledger/test_controllers.py and tests/machines/test_neutron_api.py. The first has the tester's dump and export, to which
 `report_format` and a controller were added by hand. The tester asked that each change be written or named by its id. Until OVN's routers and ports are read, the tests ask
