@@ -9,4 +9,6 @@
 
 **Cause.** `queries/diff.py` compares the blank cell.
 
+**Fix.** A blank is no value. `diff` compares with the host of the VM's row, and shows that as the former one if the VM has moved. It costs nothing.
+
 **Test.** In `tests/ledger/test_plain_hosting.py`: `test_a_port_whose_host_the_backup_leaves_to_its_vm_has_not_changed`.

@@ -9,4 +9,9 @@ only the range of `front`. Another host gives 10.0.0.1 to a new VM. This was see
 
 **Cause.** `Joins.subnet` returns at once if the backup has no range of that IP version on the reported network.
 
+**Fix.** An address that does not fit its subnet is a doubt, and a network that the backup lacks has no range to fit. So it is treated like any other
+that fits only another network's range, and is held in every subnet.
+
+**Cost.** So are the addresses of a network that is truly newer than the backup, if they lie in an older one's range. Adding it to the backup ends that.
+
 **Test.** In `tests/ledger/test_plain_hosting.py`: `test_an_address_that_fits_only_another_networks_range_is_held`.

@@ -10,4 +10,9 @@ the same name and no MACs in the backup, the queue was silent, and `release` let
 
 **Cause.** `Lookalikes._note_vm` drops each sign if the backup has any other UUID for the VM, even if no UUID of that column fits any domain.
 
+**Fix.** A value that only the backup gives proves no absence. Another UUID no longer ends a likeness. It only keeps `match --all` from joining the pair,
+since a new customer's guest may have an old name.
+
+**Cost.** A guest that has a deleted VM's name or MAC needs `match --all --new`, and a reinstalled one a `match` of its own.
+
 **Test.** In `tests/ledger/test_plain_hosting.py`: `test_a_guest_with_the_name_of_a_backups_vm_keeps_its_address`.

@@ -11,4 +11,11 @@ then granted `v108` to a second VM and exported it. With a `volumes` table, only
 **Cause.** `Disk.identify` takes any UUID serial for a volume's id, and nothing compares the row's `source` with the backup's paths then,
 even if no storage node or backup has that id.
 
+**Fix.** An id that a source made up must say so. A plain guest's serial is now such an id, unless the image's name has it too. It stands if the backup has
+that volume, and otherwise the path joins. The serial may yet be the true id of a newer volume at an old path, so that one is not given out either,
+and no export of it is a leftover. A second attachment for the path would have held both as well, but would show as a phantom wherever nothing joins.
+
+**Cost.** Such a newer volume's attachment is listed under the old id until the backup is corrected, as for a disk with no serial. Where the backup has paths,
+a provision with a volume that is newer than it scans the attachments once after each change. That was not timed.
+
 **Test.** In `tests/ledger/test_plain_hosting.py`: `test_a_disk_at_a_volumes_path_is_that_volume_whatever_its_serial`.

@@ -10,4 +10,8 @@ without that VM's id and columns. Guests with no such metadata were offered and 
 
 **Cause.** `Lookalikes.follow` looks only at ports whose id the backup lacks, so the best evidence is never weighed.
 
+**Fix.** Every port of a VM that is joined to nothing is now weighed, by its MAC and by its id, whether or not that id is made up.
+
+**Cost.** A port that has moved from a deleted VM to a newer one needs a `match`.
+
 **Test.** In `tests/ledger/test_plain_hosting.py`: `test_a_vm_with_no_uuid_in_the_backup_is_not_absent_while_a_guest_has_its_port`.

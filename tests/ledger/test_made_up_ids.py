@@ -176,6 +176,9 @@ def test_a_backup_with_nothing_to_go_by_might_be_any_guest():
 def test_a_vm_whose_domain_the_backup_names_is_not_the_one_that_has_its_name_and_mac_now():
     desk = cloud(listed(1, "101", name="i-1", uuid=uuid(9)), a=guest(1, "a"))
     match(desk)
+    assert (states(desk, "vm"), fields(desk, "vm", uuid(1))["project"]) == ({"101": "unknown", uuid(1): "live"}, "")
+    assert offered(desk)[0] == f"rollcall match {uuid(1)} 101"  # It may have been reinstalled.
+    match(desk, new=True)
     assert (states(desk, "vm"), fields(desk, "vm", uuid(1))["project"]) == ({"101": "absent", uuid(1): "live"}, "")
 
 

@@ -22,6 +22,7 @@ from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, hiding_sharing
 from rollcall.replica.rules.moves import traced
+from rollcall.replica.rules.verdicts import whereabouts
 from rollcall.replica.rules.world import World
 
 Change = Literal["created", "changed", "gone", "lost", "unknown"]
@@ -127,6 +128,23 @@ def _counterparts(world: World, found: census.Census) -> Numbers:
     return listed
 
 
+def _are_on_their_vms_host(world: World, table: str, claim: Numbers, listed: Numbers) -> Flags:
+    """Whether the backup leaves each one's host to its VM's row, and that names the host which reports it."""
+    old, column = world.backup.columns, whereabouts.HOST_COLUMN
+    vms = old.index["vms"].newest(old.hashes(table, PARENT_COLUMN[table], listed))
+    at, found = np.flatnonzero(blanks.are_empty(old, table, "host", listed) & (vms >= 0)), np.zeros(len(vms), np.bool_)
+    found[at] = old.hashes("vms", column["vms"], vms[at]) == world.claims.columns.hashes(
+        table, column[table], claim[at]
+    )
+    return found
+
+
+def _with_host(world: World, table: str, old: Row) -> Row:
+    at = whereabouts.HOST_COLUMN[table]
+    hosts = whereabouts.hosts(world, table, [old]) if PARENT_TABLE.get(table) == "vms" else []
+    return (*old[:at], min(hosts), *old[at + 1 :]) if hosts else old
+
+
 def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: census.Labels) -> NDArray[np.int8]:
     """For each suspect, its place in `CHANGES`, or -1 if it has not changed after all."""
     changes = np.full(len(claim), CHANGES.index("changed"), np.int8)
@@ -139,6 +157,8 @@ def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: c
     lacking, is_same = blanks.each_lacking(columns, table, claim[changed]), np.ones(len(changed), np.bool_)
     for at in _compared(table):
         same = columns.same(table, [at], claim[changed], world.backup.columns, listed[changed])
+        if COLUMNS[table][at] == "host" and PARENT_TABLE.get(table) == "vms":
+            same |= _are_on_their_vms_host(world, table, claim[changed], listed[changed])
         is_same &= same | lacking[COLUMNS[table][at]]
     changes[changed[is_same]] = -1
     if table == "ips":  # So may an address that its port's host cannot see.
@@ -205,6 +225,7 @@ def diff(world: World, project: str, limit: int, offset: int = 0) -> Diff:
         page = range(offset, min(offset + limit - len(result.differences), len(changes)))
         for at, hidden in zip(page, withheld.among(world, entries.only(np.array(page, np.int64))), strict=True):
             row, old = _rows(world, table, int(entries.claim[at]), int(entries.backup[at]))
+            old = _with_host(world, table, old) if old and CHANGES[changes[at]] == "changed" else old
             difference = _difference(table, projects[owners[at]], CHANGES[changes[at]], row, old, hidden)
             if row and difference.change == "unknown":
                 difference.after = _undisputed(world, table, row, difference.after)

@@ -30,7 +30,7 @@ from rollcall.replica.rules.conflicts.troubles import hiding_sharing
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows
 from rollcall.replica.rules.moves import suspects, traced, traces
-from rollcall.replica.rules.verdicts import put_away, unsure, verdicts, whereabouts
+from rollcall.replica.rules.verdicts import by_path, put_away, unsure, verdicts, whereabouts
 from rollcall.replica.rules.world import World
 
 UNREACHABLE, CLONED = 1, 2  # All that `judge` reads of the source of a claim that stands alone.
@@ -150,6 +150,8 @@ class Likeness:
             shared = claims.columns.hashes(table, 4, rows) == np.uint64(hash_text("true"))
             traits += [np.maximum(role, BINDING - 1), ports == np.uint64(BLANK), shared]
             ids.append(ports)
+            if len(ended := np.flatnonzero(status == ENDED)):
+                self._traits.add(at[ended], unseen.each_kept_until(self._world, ports[ended]))
             claimed &= role < BINDING
             hiding = at[claimed][hiding_sharing(claims.columns, rows[claimed])]
             self._traits.add(hiding, self._keys[hiding])  # What it shows depends on the backup's ports.
@@ -250,6 +252,9 @@ class Likeness:
     def _surroundings(self, side: Columns, layer: Layer) -> None:
         """An address's subnet; an attachment's volume and its exports; a volume's attachments."""
         table, (at, rows) = self._table, layer
+        if table in ("volumes", "attachments") and by_path.applies(self._world):
+            alone = at[within(side.hashes(table, 0, rows), self._world.joins.with_paths)]
+            self._traits.add(alone, self._keys[alone])
         if table == "ips":
             self._traits.add(at, _by_text(side, table, 0, rows, self._subnet))
             if len(anywhere := unplaced.addresses(self._world)):

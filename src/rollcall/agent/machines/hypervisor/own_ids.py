@@ -51,14 +51,26 @@ def add_unnamed_disks(reading: Reading, domain: Domain) -> list[str]:
     """A plain guest's own disks that may be volumes, as attachments of made-up ones. Returns their paths, quoted."""
     paths = []
     for disk in disks.unmatched(domain.disks, is_novas=False) if domain.manager == "none" else ():
-        path = disk.path or disk.source
-        is_by_order = os.path.dirname(path) == "/dev"  # Such as /dev/sdb, which may be another disk after a boot.
-        if disk.device and path and disk.protocol != disks.UNREAD and not is_by_order:
+        if path := _lasting_path(disk):
             ids = {"volume": f"{domain.vm}-{disk.device}", "vm": domain.vm, MADE_UP: "volume"}
             about = {"device": disk.device, "bus": disk.bus, "protocol": disk.protocol, "source": path}
             reading.add("attachments", ids | about | {"backend_id": path} | disk.access)
             paths.append(quote(path))
     return paths
+
+
+def of_serial(domain: Domain, disk: disks.Disk) -> Fields:
+    """For an attachment. Only nova's serials are sure to be volumes' ids, so the backup may know better by the path."""
+    is_guess = domain.manager == "none" and disk.volume == disk.serial and disk.serial not in disk.source
+    return (
+        {MADE_UP: "volume", "source": path} if is_guess and not disk.stored_as and (path := _lasting_path(disk)) else {}
+    )
+
+
+def _lasting_path(disk: disks.Disk) -> str:
+    path = disk.path or disk.source
+    is_by_order = os.path.dirname(path) == "/dev"  # Such as /dev/sdb, which may be another disk after a boot.
+    return path if disk.device and disk.protocol != disks.UNREAD and not is_by_order else ""
 
 
 def _uuids(domain: Domain) -> Iterator[str]:

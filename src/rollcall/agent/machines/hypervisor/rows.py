@@ -340,7 +340,7 @@ def _add_attachments(reading: Reading, domain: Domain) -> None:
         image = disk.stored_as if disk.stored_as != volume else ""
         about = {"device": disk.device, "bus": disk.bus, "protocol": disk.protocol, "source": disk.source}
         about |= {"boot": flag(boots_from_volume and disk is first), "backend_id": image}
-        about |= disk.access
+        about |= disk.access | own_ids.of_serial(domain, disk)
         if domain.manager == "nova" and not (about.get("shareable") or about.get("readonly")):
             about["shareable"] = "false"  # nova marks every disk of a multi-attach volume. A person may forget to.
         reading.add("attachments", {"volume": volume, "vm": domain.vm} | about)

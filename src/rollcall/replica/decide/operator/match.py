@@ -44,7 +44,7 @@ def matched(world: World, chore: Chore) -> Result:
 
 
 def _record(world: World, table: str, id: str, listed: str) -> set[int]:
-    """Returns the sources of its rows."""
+    """Returns the sources whose rows it may rename."""
     matches, rows = world.state.backup.matches, world.claims.find(table, (id,))
     for key in _made_up_ids(table, rows):
         matches.setdefault(TABLES[table], {})[key] = listed
@@ -52,7 +52,10 @@ def _record(world: World, table: str, id: str, listed: str) -> set[int]:
         for key in _made_up_ids("ports", world.claims.children_of("ports", id)):
             if matches.get("port", {}).get(key) == "":
                 del matches["port"][key]
-    return {claim.source.id for claim in rows}
+    # A word on a port is one on its card, which may have another id wherever else its VM is or was.
+    vms = {claim.row.vm for claim in rows if claim.row.vm}
+    kin = (claim for vm in vms for claim in (*world.claims.find("vms", (vm,)), *world.claims.children_of("ports", vm)))
+    return {claim.source.id for claim in (*rows, *kin)}
 
 
 def _made_up_ids(table: str, claims: list[Claim]) -> list[str]:

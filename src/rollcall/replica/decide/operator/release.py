@@ -40,7 +40,7 @@ def release_addresses(world: World, what: requests.Release) -> Result | Chore:
             verdict, rows = verdicts.judge(world, "ips", key), world.claims.find("ips", key)
             if verdict.state != "reserved":
                 raise Refused(f"{key[1]} is {verdict.state}, not reserved: {verdict.because}.", code="not-reserved")
-            if unplaced.is_unplaced(world, key, verdict.backup) or unseen.is_still_kept(world, verdict.backup):
+            if unplaced.is_unplaced(world, key, verdict.backup) or unseen.is_still_kept(world, rows, verdict.backup):
                 raise Refused(f"{key[1]} stays reserved: {verdict.because}.", code="still-held")
             if verdicts.in_any_subnet(world, key) and not verdicts.is_held(world, key, rows, verdict.backup):
                 next_step = f"See `{command('explain', 'ip', key[1], '--subnet', ANY_SUBNET)}`."

@@ -26,6 +26,8 @@ from rollcall.model.made_up import (
 )
 from rollcall.model.rows import SubnetRow
 from rollcall.model.tables import ANY_SUBNET, COLUMNS, Row, gathered, unpack_attributes
+from rollcall.replica.columns.column import Hashes
+from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.fleet import ranges
 
@@ -68,7 +70,7 @@ class Joins:
         self.vm, self.port = lru_cache(_RECENT)(self._vm), lru_cache(_RECENT)(self._port)
 
     def has(self, column: str, id: str) -> bool:
-        """Whether the backup has a VM, port or subnet with this id."""
+        """Whether the backup has a VM, port, subnet or volume with this id."""
         if column not in self._ids:
             self._ids[column] = set(self.backup.values(f"{column}s", 0)[0])
         return id in self._ids[column]
@@ -87,9 +89,9 @@ class Joins:
 
     def subnet(self, id: str, ip: str) -> str:
         """An address that fits only other networks' ranges is on one that its host cannot name."""
-        if id not in self._ranges:
+        if id not in self._ranges and self.has("subnet", id):
             return id
-        if not (found := {name for spans, name in self._ranges[id] if ranges.holds(spans, ip)}):
+        if not (found := {name for spans, name in self._ranges.get(id, ()) if ranges.holds(spans, ip)}):
             return ANY_SUBNET if ranges.holds(self._all_ranges, ip) else id
         return found.pop() if len(found) == 1 and not self.has("subnet", id) else id
 
@@ -115,7 +117,9 @@ class Joins:
             return self.port(id, attribute(row, CARD))
         if column == "subnet":
             return self.subnet(id, row[COLUMNS["ips"].index("ip")])
-        return self.vm(id) if column == "vm" else self._by_path.get(attribute(row, "source")) or id
+        if column == "volume":
+            return id if self.has(column, id) else self._by_path.get(attribute(row, "source")) or id
+        return self.vm(id)
 
     @cached_property
     def _by_uuid(self) -> dict[str, str]:
@@ -132,9 +136,21 @@ class Joins:
         return _unique((card_id(vm, mac), port) for port, _, vm, _, mac in ports if vm and mac)
 
     @cached_property
+    def paths(self) -> dict[str, list[str]]:
+        """By volume, for those that have any."""
+        found = defaultdict(list)
+        for row in (row for table in ("volumes", "attachments") for row in self.backup.rows(table, _ALL)):
+            for path in _cells(row, _PATH_COLUMNS):
+                found[row[0]].append(path)
+        return dict(found)
+
+    @cached_property
+    def with_paths(self) -> Hashes:
+        return hash_keys(list(zip(self.paths)))
+
+    @cached_property
     def _by_path(self) -> dict[str, str]:
-        rows = (row for table in ("volumes", "attachments") for row in self.backup.rows(table, _ALL))
-        return _unique((path, row[0]) for row in rows for path in _cells(row, _PATH_COLUMNS))
+        return _unique((path, volume) for volume, paths in self.paths.items() for path in paths)
 
     @cached_property
     def _ranges(self) -> dict[str, list[tuple[list[range], str]]]:

@@ -1,4 +1,4 @@
-"""A port whose host cannot see all its addresses still has those that the backup gives it.
+"""A port whose host cannot see all its addresses still has those that the backup, or a report that has ended, gave it.
 
 No release frees one while the port is there, nor before a roll call has shown that the port is nowhere.
 """
@@ -17,6 +17,7 @@ from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.rows.chains import Flags, distinct, under
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import CURRENT, ENDED, FORGOTTEN
 
 STILL = 1 << 62  # In place of the log index at which the port left.
@@ -28,26 +29,27 @@ def hides_addresses(port: Row) -> bool:
     return "ips" in blanks.unseen(port)
 
 
-def kept_until(facts: Facts, backup: list[IpRow]) -> int:
+def kept_until(facts: Facts, rows: list[Claim[IpRow]], backup: list[IpRow]) -> int:
     """When such a port that had this address last left a host: STILL if it is there, and 0 if there is none."""
-    ports = (claim for row in backup if row.port for claim in facts.claims.find("ports", (row.port,)))
+    owners = {row.port for row in backup} | {claim.row.port for claim in rows if claim.ending}
+    ports = (claim for port in owners if port for claim in facts.claims.find("ports", (port,)))
     ends = (claim.ending.log_index if claim.ending else STILL for claim in ports if hides_addresses(claim.row))
     return max(ends, default=0)
 
 
-def is_still_kept(facts: Facts, backup: list[IpRow]) -> bool:
-    return kept_until(facts, backup) == STILL
+def is_still_kept(facts: Facts, rows: list[Claim[IpRow]], backup: list[IpRow]) -> bool:
+    return kept_until(facts, rows, backup) == STILL
 
 
-def is_kept(facts: Facts, key: Key, backup: list[IpRow]) -> bool:
-    if not (until := kept_until(facts, backup)):
+def is_kept(facts: Facts, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow]) -> bool:
+    if not (until := kept_until(facts, rows, backup)):
         return False
     release = facts.state.operator.releases.get(key[0])
     return until >= max(release.proof.round if release else 0, facts.state.operator.released.get((key[0], key[1]), 0))
 
 
 def each_kept_until(facts: Facts, ports: Hashes) -> Numbers:
-    """`kept_until` for addresses that the backup gives these ports."""
+    """`kept_until` for addresses that these ports had."""
     claims, named = facts.claims, distinct(ports)
     at, rows = under(claims.columns.index["ports"], named)
     texts, places = claims.columns.values("ports", len(COLUMNS["ports"]), rows)
@@ -64,10 +66,15 @@ def each_kept_until(facts: Facts, ports: Hashes) -> Numbers:
 
 def are_still_kept(facts: Facts, keys: Hashes) -> Flags:
     """The same as `is_still_kept`, for many addresses."""
+    claims, found = facts.claims, np.zeros(len(keys), np.bool_)
+    told, numbers = under(claims.columns.index["ips"], keys)
+    ended = view(claims.status["ips"])[numbers] == ENDED
     listed = facts.backup.columns
-    at, rows = under(listed.index["ips"], keys)
-    found = np.zeros(len(keys), np.bool_)
-    found[at[each_kept_until(facts, view(listed.parent["ips"])[rows]) == STILL]] = True
+    for side, (at, rows) in (
+        (listed, under(listed.index["ips"], keys)),
+        (claims.columns, (told[ended], numbers[ended])),
+    ):
+        found[at[each_kept_until(facts, view(side.parent["ips"])[rows]) == STILL]] = True
     return found
 
 

@@ -13,6 +13,7 @@ from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.operator import Release
 from rollcall.replica.facts.proofs import NO_PROOF, Proof
 from rollcall.replica.facts.rows.claim import Claim, last_mention
+from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.cover.cover import Windows
 from rollcall.replica.rules.moves import flights
 from rollcall.replica.rules.verdicts import whereabouts
@@ -225,6 +226,7 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
     kept += {row.role: row for row in sorted(loose, key=_end) if unclaimed or _end(row) >= proof.round}.values()
     if len(ended) == len(rows) and is_unreleased(world, key, rows, []):
         kept += {claim.role: claim for claim in ended}.values()  # It stays reserved.
+    kept += [row for row in {row.row.port: row for row in ended}.values() if unseen.is_kept(world, key, [row], [])]
     # A deletion accounts for its port in whatever else remains.
     named = {claim.row.port for claim in rows if claim in kept or not claim.ending}
     named.update(row.port for row in backup if world.state.backup.index > max(release.index, freed))

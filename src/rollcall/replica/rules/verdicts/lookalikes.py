@@ -38,6 +38,7 @@ class Pair(NamedTuple):
     listed: str  # The backup's id.
     reported: str
     shared: frozenset[str]  # What they have in common. Empty if the backup has nothing to tell its VM by.
+    is_doubtful: bool = False  # The backup gives its VM another domain's UUID, so only a word on this pair joins them.
 
 
 class _Sign(NamedTuple):
@@ -115,6 +116,8 @@ class Lookalikes:
         for table in TABLES if backup.meets_made_up_ids and backup.is_in and joins.backup.layout else ():
             if (first := self._seen[table]) < (length := self._claims.length(table)):
                 unlisted = joins.backup.index[table].newest(view(self._claims.columns.keys[table])[first:]) < 0
+                if table == "ports":
+                    unlisted |= joins.backup.index["vms"].newest(view(self._claims.parent[table])[first:]) < 0
                 self._seen[table], numbers = (
                     length,
                     renaming.marked(self._claims, table, first + np.flatnonzero(unlisted)),
@@ -122,6 +125,8 @@ class Lookalikes:
                 for number, row in zip(numbers.tolist(), self._claims.columns.rows(table, numbers), strict=True):
                     if self._is_unjoined(table, row, TABLES[table]):
                         (self._take_vm if table == "vms" else self._take_port)(number, row)
+                    if table == "ports" and self._is_unjoined(table, row, "vm"):
+                        self._take_owner(number, PortRow._make(row))
         return self
 
     def _is_unjoined(self, table: str, row: Row, column: str) -> bool:
@@ -140,13 +145,14 @@ class Lookalikes:
         traits += [("UUID", digits(uuid)) for uuid in (vm, *attribute(row, "other_uuids").split())]
         for kind, text in traits:
             for listed in self._known().vms_with(kind, text):
-                self._note_vm(listed, _Sign(vm, "name" if kind == "name" else "UUID", "vms", number))
+                self._signs["vms"][listed].append(_Sign(vm, "name" if kind == "name" else "UUID", "vms", number))
 
-    def _note_vm(self, listed: str, sign: _Sign) -> None:
-        """One whose domain the backup names is no other domain."""
-        uuids = [uuid for row in self._backup.find("vms", (listed,)) for uuid in domain_uuids(row)]
-        if not uuids or digits(sign.reported) in uuids:
-            self._signs["vms"][listed].append(sign)
+    def _take_owner(self, number: int, card: PortRow) -> None:
+        """A port of a VM that is joined to nothing. Its own id may well be true."""
+        alike = {"MAC": self._known().ports_with(card.mac), "port": self._backup.find("ports", (card.port,))}
+        for shared, ports in alike.items():
+            for listed in (port.vm for port in ports if port.vm):
+                self._signs["vms"][listed].append(_Sign(card.vm, shared, "ports", number))
 
     def _take_port(self, number: int, row: Row) -> None:
         card, signs = PortRow._make(row), self._signs["ports"]
@@ -154,8 +160,6 @@ class Lookalikes:
             signs[listed.port].append(_Sign(card.port, "MAC", "ports", number))
             if card.network and card.network == listed.network:
                 signs[listed.port].append(_Sign(card.port, "network", "ports", number))
-            if listed.vm and self._is_unjoined("ports", row, "vm"):
-                self._note_vm(listed.vm, _Sign(card.vm, "MAC", "ports", number))
         for listed in self._backup.children("ports", card.vm) if card.vm else ():  # libvirt may have made up its MAC.
             if not (card.network and listed.network) or card.network == listed.network:
                 signs[listed.port].append(_Sign(card.port, "VM", "ports", number))
@@ -175,7 +179,12 @@ class Lookalikes:
             if self._claims.status[sign.table][sign.number] != FORGOTTEN:
                 shared[sign.reported].add(sign.shared)
         there = sorted(reported for reported in shared if self._is_there(table, reported))
-        yield from (Pair(table, listed, reported, frozenset(shared[reported])) for reported in there)
+        rows = self._backup.find(table, (listed,)) if there and table == "vms" else ()
+        uuids = [uuid for row in rows for uuid in domain_uuids(row)]
+        for reported in there:
+            yield Pair(
+                table, listed, reported, frozenset(shared[reported]), bool(uuids) and digits(reported) not in uuids
+            )
         if is_faceless and not there and (any_vm := next(self.unjoined_vms(), "")):
             yield Pair(table, listed, any_vm, frozenset())
 
@@ -247,7 +256,7 @@ def _clear(pairs: list[Pair]) -> list[Pair]:
     def is_best(pair: Pair) -> bool:
         return all(max(best[side].items()) == (len(pair.shared), 1) for side in _sides(pair))
 
-    return [pair for pair in pairs if pair.shared and is_best(pair)]
+    return [pair for pair in pairs if pair.shared and not pair.is_doubtful and is_best(pair)]
 
 
 def _sides(pair: Pair) -> list[tuple[str, bool, str]]:
@@ -256,4 +265,5 @@ def _sides(pair: Pair) -> list[tuple[str, bool, str]]:
 
 def describe(pair: Pair) -> str:
     why = f"they share their {' and '.join(sorted(pair.shared))}" if pair.shared else "it has no UUID or MAC to go by"
+    why += ", although the backup gives it another UUID" * pair.is_doubtful
     return f"{TABLES[pair.table]} {pair.listed} of the backup may be the one reported as {pair.reported}: {why}"

@@ -7,6 +7,7 @@ from rollcall.model.rows import ExportRow, IpRow, VolumeRow
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.fleet.topology import unsure_of
+from rollcall.replica.rules.verdicts import by_path
 from rollcall.replica.rules.world import World
 
 
@@ -40,9 +41,10 @@ def blind_to(world: World, table: str) -> list[str]:
 
 
 def hosts_resting_on(world: World, volume: str) -> list[str]:
-    """Those where a VM has it as a base, with no attachment. Nothing tells which VM, nor where that may be going."""
+    """Those where a VM has it as a base or a serial, with no attachment. Nothing tells where that VM may be going."""
     topology = world.topology
     hosts = {host for name in world.claims.names.all(volume) for host in topology.on_bases[quote(name)]}
+    hosts |= by_path.hosts_with_serial(world, volume)
     return sorted(host for host in hosts if host in topology.hosts)
 
 

@@ -19,7 +19,7 @@ from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.cover import Windows, join
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.moves.latecomers import Leaving
-from rollcall.replica.rules.verdicts import lookalikes, put_away, unsure, whereabouts
+from rollcall.replica.rules.verdicts import by_path, lookalikes, put_away, unsure, whereabouts
 from rollcall.replica.rules.world import World
 
 
@@ -79,6 +79,9 @@ def judge(world: World, table: str, key: Key) -> Verdict:
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
     if pair := world.lookalikes.of(table, key, backup):
         return Verdict("unknown", "unconfirmed", f"no agent reports it, but {lookalikes.describe(pair)}", shown, backup)
+    if user := by_path.user_of_image(world, table, key):
+        because = f"no agent reports it, but VM {user.vm} on {user.host} has a disk at the volume's path"
+        return Verdict("unknown", "unconfirmed", because, shown, backup)
     if table == "ips":
         verdict = _unclaimed_address(world, key, rows, shown, backup)
     else:
@@ -260,7 +263,7 @@ def is_held(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow
         return gateway
     if absences.is_unreleased(world, key, rows, backup) or unplaced.is_unplaced(world, key, backup):
         return True
-    if unseen.is_kept(world, key, backup) or world.lookalikes.of("ips", key, backup):
+    if unseen.is_kept(world, key, rows, backup) or world.lookalikes.of("ips", key, backup):
         return True
     asked = world, "ips", key, rows, backup
     return bool(unsure.hosts_hiding(world, "ips", key) or traces.holder(*asked) or traces.awaited(*asked))
@@ -295,8 +298,8 @@ def _unclaimed_address(
         why = "it is a gateway" if world.spaces.is_gateway(key) else "it has been in use and is not released"
         if unplaced.is_unplaced(world, key, backup):
             why = "its port still has it, on a network that its host cannot name"
-        elif unseen.is_still_kept(world, backup):
-            why = "the backup gives it to a port that is still there, and whose host cannot see its addresses"
+        elif unseen.is_still_kept(world, rows, backup):
+            why = "a port that had it is still there, and its host cannot see its addresses"
         return Verdict("reserved", "", f"{because}, but {why}", shown, backup)
     if subnet and not (registrar or rows or backup) and (host := unfiltered.host_of_one(world, subnet)):
         because = f"no agent reports it, but a guest on {host} could use it unseen, and the subnet is not sealed"

@@ -1,0 +1,69 @@
+"""What a disk's path shows beyond the join. Nothing here makes a volume live, but it keeps one from being free."""
+
+import json
+from collections import defaultdict
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from rollcall.model.made_up import attribute, reported_id
+from rollcall.model.rows import VmRow
+from rollcall.model.tables import Key
+from rollcall.replica.facts.backup.joins import is_uuid
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.rows import renaming
+from rollcall.replica.rules.world import World
+
+_renamed = WeakKeyDictionary[Facts, tuple[object, dict[str, set[Key]]]]()
+
+
+def applies(facts: Facts) -> bool:
+    backup = facts.state.backup
+    return bool(backup.meets_made_up_ids and backup.is_in and facts.joins.backup.layout and facts.joins.paths)
+
+
+def user_of_image(facts: Facts, table: str, key: Key) -> VmRow | None:
+    """For a volume or an attachment that nobody reports: the backup's VM for it, if that still has a disk at its path.
+    An agent takes a local file for no volume."""
+    if table not in ("volumes", "attachments") or not (paths := applies(facts) and facts.joins.paths.get(key[0])):
+        return None
+    vms = (
+        claim.row for row in facts.backup.find("attachments", key) for claim in facts.claims.current("vms", (row.vm,))
+    )
+    # A disk in one of libvirt's pools is listed by its name alone.
+    return next(
+        (vm for vm in vms if any(f"/{path}".endswith(f"/{name}") for name in _nameless(vm) for path in paths)), None
+    )
+
+
+def _nameless(vm: VmRow) -> list[str]:
+    """The sources of its disks that name no volume. A script may put anything in that attribute."""
+    try:
+        return [str(disk["source"]) for disk in json.loads(attribute(vm, "disks")) if not disk["volume"]]
+    except (ValueError, TypeError, KeyError, RecursionError):
+        return []
+
+
+def hosts_with_serial(world: World, volume: str) -> set[str]:
+    """Where a disk has this id as its serial, but was joined by its path. It may be a newer volume at the old path."""
+    if not (is_uuid(volume) and applies(world)) or world.joins.has("volume", volume):
+        return set()
+    return {
+        claim.source.host
+        for key in _by_serial(world).get(volume, ())
+        for claim in world.claims.find("attachments", key)
+        if reported_id("attachments", claim.row, "volume") == volume
+        and (not claim.ending or key in world.troubles.found["attachments"])
+    }
+
+
+def _by_serial(facts: Facts) -> dict[str, set[Key]]:
+    claims = facts.claims
+    basis = claims.numbering, claims.length("attachments")
+    if (known := _renamed.get(facts)) is None or known[0] != basis:
+        found = defaultdict[str, set[Key]](set)
+        for row in claims.columns.rows("attachments", renaming.marked(claims, "attachments", np.arange(basis[1]))):
+            if is_uuid(serial := attribute(row, "reported_volume")):
+                found[serial].add(row[:2])
+        known = _renamed[facts] = basis, found
+    return known[1]
