@@ -186,7 +186,8 @@ def _delete(handle: libvirt.virDomain) -> None:
 def _detaching(connection: libvirt.virConnect, attachment: Fields, naming: Naming) -> Callable[[], None]:
     """Checks now, and returns what makes the change."""
     handle, volume = _existing(connection, attachment["vm"]), attachment["volume"]
-    path = attachment["source"] if "volume" in attachment.get(MADE_UP, "").split() else ""
+    is_made_up = "volume" in attachment.get(MADE_UP, "").split()
+    path = attachment.get("backend_id", "") if is_made_up else ""  # One that goes by its serial has none.
     is_it = (lambda disk: (disk.path or disk.source) == path) if path else partial(_is_volume, volume=volume)
     what, disk_in = f"volume {path or volume}", partial(_disk_xml, is_it, naming)
     _check_removable(handle, what, disk_in)
