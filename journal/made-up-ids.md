@@ -50,7 +50,7 @@ outlive the backup that gave it, and pass for evidence.
 
 - A rebuild of a plain cloud takes about 13 s more of the rules' thread at Larkspur's size. A cloud with true ids has nothing to rename.
 - A backup that comes after the reports makes all reads wait for as long as the renaming takes.
-- If a host cannot see a live port's addresses, those that the backup gives it are never released.
+- If a host cannot see a live port's addresses, those that the backup [or an earlier report](bugs/heard-address-is-released.md) gave it are never released.
 - A path must mean the same on every host. So local files are not joined, and two hosts' own devices with a path that the backup has once read `conflict`.
 - `match --all` is one step, in Python for each pair. It was not timed on a large backup that has no UUIDs at all.
 
