@@ -49,3 +49,12 @@ and so showed that Rollcall works without it. Installing everything first would 
 
 The first timing of the suite had 40 failures. The checkout had been rebased under it, and the wire's version changed in mid-run.
 Measure in a clone.
+
+## The estimate was wrong
+
+The parts added up to 15 to 18 minutes. In the first whole run on a nearly quiet machine, the suite was at 95% after 19 minutes, and 13 of the
+30 clouds had ended. The cores were 96% busy, at a load of 135, and a cloud's lab took 6 minutes or more where it takes 3 alone. So a second of
+CPU buys much less when all 32 cores are in use, and more workers cannot help. **The goal of 20 minutes is not met.** What is left to try is less
+work: one cloud for several files, and a fast test in place of each slow one that needs no processes.
+
+The machines' labs now start before the clouds', so that their failures show early.

@@ -10,7 +10,7 @@ if [ "${1:-}" = --clouds ]; then clouds=${2:?names no cloud} && shift 2; fi
 files=()
 for file in "$@"; do files+=("$(realpath -e "$file")"); done
 cd "$(dirname "$0")/../.."
-[ ${#files[@]} -gt 0 ] || files=(tests/real/*/test_*.py)
+[ ${#files[@]} -gt 0 ] || files=(tests/real/{machines,cloud}/test_*.py)  # The quick ones tell of a failure sooner.
 labs=()
 for file in "${files[@]}"; do
     kinds=${clouds:-$(sed -n 's/^# Clouds: //p' "$file")}
