@@ -1,9 +1,7 @@
-"""A replica whose disk was full during a change of members never tells of the newcomers, although it votes again."""
+"""A replica whose disk was full during a change of members tells of the newcomers once it has room."""
 
 import resource
 import time
-
-import pytest
 
 from rollcall.client import Client
 from rollcall.common.config import split_address
@@ -17,7 +15,6 @@ def limit_files(server, size):
         process.rlimit(resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bugs/full-disk-misses-newcomers.md")
 def test_a_client_hears_of_a_newcomer_from_a_replica_that_has_room_again(tmp_path):
     with Cluster(tmp_path) as cluster:
         first = cluster.site.replicas[0].api

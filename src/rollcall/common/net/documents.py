@@ -82,9 +82,12 @@ class Documents(ABC):
     def _save(self, document: Signed) -> None:
         self._folder.mkdir(exist_ok=True)
         partial = self._folder / f"{secrets.token_hex(8)}.partial"
-        partial.write_bytes(msgspec.json.encode(document))
-        disk.sync(partial)
-        partial.replace(self._folder / _name(document))
+        try:
+            partial.write_bytes(msgspec.json.encode(document))
+            disk.sync(partial)
+            partial.replace(self._folder / _name(document))
+        finally:
+            partial.unlink(missing_ok=True)
         disk.sync(self._folder)
         disk.sync(self._credentials)
 

@@ -42,6 +42,7 @@ logger = structlog.get_logger()
 _TICK_SECONDS = 0.02
 _TICKS_PER_MEASURE = 10
 _OVERRIDE_SECONDS = 30
+_ANNOUNCE_AGAIN_SECONDS = 2
 _UNKNOWN_REQUEST = f"{admin.OVERRIDE_REFUSED}this log does not know that request."
 
 
@@ -171,10 +172,15 @@ class _Driver:
         if configuration.number:
             voters, outgoing = sorted(configuration.voters), sorted(configuration.outgoing)
             logger.info("members", replicas=configuration.numbers, voters=voters, outgoing=outgoing)
-            documents, credentials = list(configuration.announcements()), self._config.credentials
-            self._spawn(
-                asyncio.to_thread(lambda: Directory(credentials).learn(documents, checked=True))
-            )  # For the API and the front.
+            self._spawn(self._announce(configuration))
+
+    async def _announce(self, configuration: Configuration) -> None:
+        """The API and the front read only the files, so it goes on until it finds them all there."""
+        documents, credentials = list(configuration.announcements()), self._config.credentials
+        while await asyncio.to_thread(lambda: Directory(credentials).learn(documents, checked=True)):
+            await asyncio.sleep(_ANNOUNCE_AGAIN_SECONDS)
+            if configuration is not self._followed:
+                return
 
     async def _keep_ticking(self) -> None:
         ticks = itertools.count()
