@@ -1,9 +1,7 @@
 """After a restore on new machines, from copies that are older than a change of members, a newcomer is a member for
-the site and its clients, and no member for the store."""
+the site and its clients, and no member for the store. It can be removed all the same."""
 
 import shutil
-
-import pytest
 
 from rollcall.common.config import split_address
 from tests.cli.test_real_cluster import Cluster
@@ -26,7 +24,6 @@ def copy_store(cluster, numbers):
     cluster.run("replicas wait")
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bugs/restore-forgets-members.md")
 def test_a_replica_that_was_added_after_the_copy_can_be_removed_after_the_restore(tmp_path):
     with Cluster(tmp_path) as cluster:
         with setting_up():

@@ -54,6 +54,12 @@ def _removal(cluster: Site, members: Members, number: int) -> Signed:
     return sign(Removal(number, addresses[number]), cluster.authority.operator_key)
 
 
+def _forgotten(cluster: Site, members: Members, numbers: Sequence[int]) -> list[Signed]:
+    """A store that was restored from before these replicas were added is told of them along with their removal."""
+    unknown = set(numbers).difference(members.removed, (each.replica for each in members.members))
+    return [sign(Admission(n, cluster.everyone[n]), cluster.authority.operator_key) for n in sorted(unknown)]
+
+
 def _admissions(cluster: Site, members: Members, hosts: Sequence[str], port: int | None, zone: str) -> list[Admission]:
     """A learner whose folder was never written is one that an interrupted command added. It is taken up again."""
     learners = [each for each in members.members if each.role == "learner" and each.becomes == "voter"]
@@ -99,7 +105,7 @@ def _admit(
     for config in configs:
         require_empty(config.parent)
     signed = [sign(each, cluster.authority.operator_key) for each in admissions]
-    members = client.change_members(signed, removals)
+    members = client.change_members(signed + _forgotten(cluster, members, replaced), removals)
     cluster.changes.learn(signed + removals)
     for admission, config in zip(admissions, configs, strict=True):
         cluster.write_replica(config.parent, admission.replica, gateways, bind)
@@ -110,7 +116,7 @@ def _admit(
         say(f"  {shlex.join(['rollcall', 'server', '--config', str(config)])}    # on {host}")
     say("They vote once all have caught up. Then `rollcall replicas wait` ends.")
     for number in replaced:
-        say(f"Until then replica {number} keeps its vote, so leave it running if it works.")
+        say(f"Until then replica {number} keeps its vote, so leave it running if it works. Then it is out for good.")
 
 
 def _wait(client: Client, timeout_s: float, json: bool) -> None:
@@ -174,7 +180,7 @@ def remove(
     client = connect(config)
     cluster, members = _open(site, client)
     removals = [_removal(cluster, members, number) for number in numbers]
-    client.change_members(remove=removals)
+    client.change_members(_forgotten(cluster, members, numbers), removals)
     cluster.changes.learn(removals)
     _wait(client, timeout, json)
 
