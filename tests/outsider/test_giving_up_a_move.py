@@ -1,12 +1,10 @@
-"""To give up on the newcomer of a `replace` also removes the sound replica that it was to replace."""
+"""To give up on the newcomer of a `replace` does not remove the sound replica that it was to replace."""
 
-import pytest
 
 from tests.log.members import Cluster, change
 from tests.outsider.small_cloud import CONTROL, setting_up
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bugs/giving-up-a-move.md")
 def test_a_replica_keeps_its_vote_if_its_successor_never_comes():
     cluster = Cluster(5)
     with setting_up():

@@ -108,7 +108,21 @@ class Configuration(msgspec.Struct, frozen=True):
         wanted = self.wanted.union(each.replica for each in admitted.values()).difference(going)
         if len(wanted) < min(LEAST_VOTERS, len(self.wanted)):
             raise Invalid(f"a cluster keeps at least {LEAST_VOTERS} voters, so replace the replica instead")
+        self._check_successors(wanted, going)
         return replace(self, replicas=tuple(replicas), wanted=wanted).check()
+
+    def _check_successors(self, wanted: frozenset[int], going: Collection[int]) -> None:
+        """A removal cannot be taken back. So a voter whose removal waits for a newcomer loses that one only if the
+        request names the voter too."""
+        leaving = [r.number for r in self.replicas if r.removal and r.number in self.voters and r.number not in going]
+        newcomers = self.wanted - self.voters
+        if len(wanted - self.voters) < min(len(leaving), len(newcomers)):
+            dropped = sorted(newcomers - wanted)
+            raise Invalid(
+                f"replica {leaving[0]} is being removed, and would go with no successor. Name another machine with"
+                f" `rollcall replicas replace {dropped[0]} --host HOST`, or do without one:"
+                f" `rollcall replicas remove {' '.join(map(str, sorted({*leaving, *going})))}`"
+            )
 
     def awaited(self, ready: Collection[int]) -> frozenset[int]:
         """The wanted voters take over once every newcomer is ready, and a majority of them all."""
