@@ -89,6 +89,7 @@ the client got under 3,000 reads answered in all. The store was nearly empty, so
 ## What it costs
 
 - While both sets vote, a cold start needs all of both. That lasts a few round trips, unless the quorum is lost just then.
+- Each configuration is [rehearsed](bugs/members-file-cannot-be-written.md) first, for a round trip and a sync. The gaps above were measured without that.
 - Newcomers get their votes together, so one that never starts holds up every change of voters until it is removed.
 - Safety now also rests on `credentials/members`. If a majority of some earlier set of voters all get their whole folders back from
   before they left it, nothing distinguishes that from a restore of the store. The agents' guards remain for that case.

@@ -229,6 +229,12 @@ def test_a_change_that_cannot_finish_is_shown_and_can_be_taken_back(cluster):
     with cluster.client() as client, pytest.raises(Forbidden):
         client.change_members([forged])
 
+    in_the_way = cluster.site.server_config(1).parent / "credentials/members.new"
+    eventually(lambda: "3 of 3 working" in cluster.run("status"), 60)
+    in_the_way.mkdir()
+    assert "replica 1 to be able to write" in cluster.json(f"replicas add --host {cluster.host}", code=3)["message"]
+    in_the_way.rmdir()
+
     assert cluster.json(f"replicas add --host {cluster.host}")["replicas"] == [3]
     assert "replica 3 to start" in cluster.json("replicas wait --timeout 0", code=6)["message"]
     eventually(lambda: "replica 3 to start" in cluster.run("status"))

@@ -359,7 +359,7 @@ class LogMachine:
         try:
             results = self.storage.perform(self._jobs)
         except OSError as error:
-            if error.errno != errno.ENOSPC:
+            if not storage.can_wait(error):
                 raise
             self.node.disk_failed(error.strerror)
         else:

@@ -1,5 +1,7 @@
 """Changes of members: the rules of a configuration, the rare moments one by one, and then random faults."""
 
+import errno
+import os
 from collections import deque
 
 import pytest
@@ -56,6 +58,20 @@ def test_a_bad_change_is_refused(add, remove, reason):
         asked(now, add, remove)
 
 
+def test_a_replica_loses_its_successor_only_to_another_or_by_name():
+    moving = asked(asked(Configuration.first(5), add=[5], remove=[4]), add=[6], remove=[3])
+    with pytest.raises(Invalid, match=r"replace 5 --host HOST.*remove 3 4 5`"):
+        asked(moving, remove=[5])
+    assert asked(moving, add=[7], remove=[5]).wanted == {0, 1, 2, 6, 7}
+    assert asked(moving, remove=[4, 5]).wanted == {0, 1, 2, 6}
+    assert asked(asked(moving, add=[7]), remove=[7]).wanted == moving.wanted
+
+
+def test_a_replica_that_is_admitted_and_removed_at_once_never_votes():
+    done = asked(Configuration.first(3), add=[3], remove=[3]).following(range(4))
+    assert (done.halves, done.removed, done.is_changing) == (({0, 1, 2},), [3], False)
+
+
 def test_the_log_and_the_members_file_make_up_for_each_other():
     folder, outside = FakeFolder(), FakeFolder()
     changed = replace(asked(Configuration.first(3), add=[3]), stamp=7 << STAMP_BITS, number=1)
@@ -91,6 +107,63 @@ def test_a_cluster_that_never_changes_writes_no_members_file():
     restart(cluster.leader())
     assert cluster.clock.run(5, cluster.serving)
     assert not any(machine.outside.names() for machine in cluster.machines)
+
+
+def spoil_credentials(machines, number):
+    def fail(*_):
+        raise OSError(number, os.strerror(number))
+
+    for machine in machines:
+        machine.outside.write = fail
+
+
+def mend_credentials(machines):
+    for machine in machines:
+        del machine.outside.write
+
+
+def leader_last(cluster):
+    return sorted(cluster.members(), key=lambda machine: machine is cluster.leader())
+
+
+@pytest.mark.parametrize(
+    ("count", "number"), [(1, errno.EROFS), (2, errno.EACCES), (3, errno.EROFS), (2, errno.ENOSPC)]
+)
+def test_a_change_that_could_not_be_saved_is_refused_and_stops_no_replica(count, number):
+    cluster = running(3, newcomers=1)
+    spoil_credentials(spoiled := leader_last(cluster)[:count], number)
+    assert not cluster.settle().refusal
+    assert f"replica {spoiled[0].number} to be able to write" in cluster.settle(change(add=[3])).refusal
+    assert all(cluster.commit(machine) and not machine.node.member.disk_trouble for machine in cluster.members())
+    mend_credentials(spoiled)
+    assert not cluster.settle(change(add=[3])).refusal and cluster.in_force.voters == {0, 1, 2, 3}
+
+
+def test_a_change_that_is_under_way_waits_until_it_can_be_saved():
+    cluster = running(3, newcomers=1)
+    cluster.machines[3].kill()
+    assert not cluster.settle(change(add=[3]), seconds=2)
+    spoil_credentials(spoiled := leader_last(cluster)[:2], errno.EROFS)
+    cluster.machines[3].start()
+    assert not cluster.settle(seconds=5) and cluster.commit(spoiled[0])
+    id = cluster.ask(cluster.leader(), change())
+    assert cluster.clock.run(2, lambda: id in cluster.answers)
+    assert "credentials folder (Read-only" in cluster.answers[id].members.waiting_for
+    mend_credentials(spoiled)
+    assert cluster.settle() and cluster.in_force.voters == {0, 1, 2, 3}
+
+
+def test_one_that_missed_a_change_and_cannot_save_it_says_so_and_resumes():
+    cluster = running(3, newcomers=1)
+    away = leader_last(cluster)[0]
+    away.kill()
+    assert not cluster.settle(change(add=[3])).refusal
+    spoil_credentials([away], errno.EROFS)
+    away.start()
+    cluster.clock.run(3)
+    assert "members: Read-only" in away.store.status.waiting_for and not away.store.status.serving
+    mend_credentials([away])
+    assert cluster.clock.run(5, cluster.serving) and members_file.read(away.outside).voters == {0, 1, 2, 3}
 
 
 def test_a_learner_has_no_vote_and_holds_nobody_up():

@@ -1,8 +1,6 @@
-"""Replicas that cannot write to `credentials` serve until the members first change. Then their logs crash for good."""
+"""Replicas that cannot write to `credentials` go on serving when a change of members is asked for."""
 
 import errno
-
-import pytest
 
 from tests.log.members import Cluster, change
 from tests.outsider.small_cloud import CONTROL, setting_up
@@ -12,7 +10,6 @@ def read_only(*_):
     raise OSError(errno.EROFS, "Read-only file system")
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=OSError, reason="journal/bugs/members-file-cannot-be-written.md")
 def test_adding_a_replica_does_not_stop_a_store_whose_followers_have_read_only_credentials():
     cluster = Cluster(3)
     with setting_up():

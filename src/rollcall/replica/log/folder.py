@@ -18,6 +18,7 @@ from rollcall.model.errors import Unavailable
 from rollcall.model.protocol.log import Opaque
 from rollcall.replica.log.frames import Damaged
 
+FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _MOST_PARTS = os.sysconf("SC_IOV_MAX")
 _PAGE = mmap.PAGESIZE
 # A large write goes around the page cache, whose fresh pages cost more than the disk does: journal/spreading.md.

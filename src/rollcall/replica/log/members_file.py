@@ -8,10 +8,15 @@ import msgspec
 
 from rollcall.replica.log import frames
 from rollcall.replica.log.core.configuration import Configuration
-from rollcall.replica.log.folder import Folder
+from rollcall.replica.log.core.disk import NO_ROOM
+from rollcall.replica.log.folder import FULL, Folder
 
 NAME, _FRESH = "members", "members.new"
 _KIND = 102
+
+
+class Unwritable(OSError):
+    """The file is written anew each time, so whatever failed, the log can wait and try again, as it does for room."""
 
 
 def read(folder: Folder) -> Configuration | None:
@@ -22,8 +27,25 @@ def read(folder: Folder) -> Configuration | None:
 
 def write(folder: Folder, configuration: Configuration) -> None:
     frame = frames.Frame(_KIND, 0, 0, 0, msgspec.msgpack.encode(configuration))
-    folder.write(_FRESH, 0, [frames.header(frame), frame.body])
-    folder.truncate(_FRESH, frames.HEADER_BYTES + len(frame.body))
+    try:
+        _write_fresh(folder, b"".join([frames.header(frame), frame.body]))
+        folder.take(folder.path(_FRESH), NAME)
+        folder.sync_names()
+    except OSError as error:
+        raise Unwritable(error.errno, f"{folder.path(NAME)}: {error.strerror}") from error
+
+
+def trouble(folder: Folder) -> str:
+    """Why `write` would fail, if it would."""
+    try:
+        _write_fresh(folder, bytes(frames.HEADER_BYTES))
+        folder.remove(_FRESH)
+    except OSError as error:
+        return NO_ROOM if error.errno in FULL else error.strerror or repr(error)
+    return ""
+
+
+def _write_fresh(folder: Folder, data: bytes) -> None:
+    folder.write(_FRESH, 0, [data])
+    folder.truncate(_FRESH, len(data))
     folder.sync(_FRESH)
-    folder.take(folder.path(_FRESH), NAME)
-    folder.sync_names()

@@ -23,13 +23,14 @@ from rollcall.replica.log.core.disk import (
     State,
     Stored,
     Trim,
+    TryOutside,
     Verify,
     Write,
     WriteChunk,
 )
 from rollcall.replica.log.core.messages import Kind, Record, Snapshot, term_of
 from rollcall.replica.log.core.tuning import Tuning
-from rollcall.replica.log.folder import Folder
+from rollcall.replica.log.folder import FULL, Folder
 from rollcall.replica.log.frames import HEADER_BYTES, Damaged, Frame
 from rollcall.replica.log.marks import SUFFIX, Marks, name_of
 from rollcall.replica.log.snapshots import Snapshots
@@ -156,6 +157,8 @@ class Storage:
                 return self._install(job.snapshot)
             case Verify():
                 self.snapshots.verify(job.snapshot)
+            case TryOutside():
+                return members_file.trouble(self._outside) if self._outside else ""
             case Trim():
                 self._append([], _Header(self._header.state, job.snapshot))
                 self._drop_through(job.base)
@@ -300,6 +303,11 @@ class Storage:
             self.notes.append(f"dropped a torn write of {torn} bytes from the end of {name}")
             self._folder.truncate(name, self._end)
         self._folder.sync(name)  # A killed process leaves writes that are readable but not yet safe.
+
+
+def can_wait(error: OSError) -> bool:
+    """Whether to keep calling `perform`. After any other error, nobody knows what is on the disk."""
+    return error.errno in FULL or isinstance(error, members_file.Unwritable)
 
 
 def create(folder: Folder, replica: int, size: int, cluster: str) -> None:

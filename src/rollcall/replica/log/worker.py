@@ -1,7 +1,6 @@
 """Does the disk's jobs on a thread, so that a slow sync holds up no heartbeat."""
 
 import asyncio
-import errno
 import threading
 import time
 from collections import deque
@@ -12,12 +11,11 @@ from typing import Any
 
 from rollcall.common import heap
 from rollcall.replica.log.core.disk import Job
-from rollcall.replica.log.storage import Storage
+from rollcall.replica.log.storage import Storage, can_wait
 
 _RETRY_SECONDS = 0.2
 _TRIM_EVERY_SECONDS = 5
 _CHECK_EVERY_SECONDS = 0.5
-_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 
 class Worker:
@@ -74,7 +72,7 @@ class Worker:
         try:
             self._loop.call_soon_threadsafe(self._finished, self._storage.perform(jobs))
         except OSError as error:
-            if error.errno not in _NO_ROOM:
+            if not can_wait(error):
                 raise
             self._loop.call_soon_threadsafe(self._stuck, error.strerror or "no room")
             time.sleep(_RETRY_SECONDS)

@@ -4,16 +4,18 @@ A configuration is *installed* once a quorum of its own has saved it in this ter
 added after it. No older one can then win an election, and every earlier entry is on a majority of its voters' disks.
 """
 
+import itertools
 from collections import deque
 from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
-from rollcall.model.protocol.log import Opaque
+from rollcall.model.protocol.log import Change, Opaque
 from rollcall.replica.log.core import roll
 from rollcall.replica.log.core.configuration import Configuration, Invalid
 from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import AskChange, Changed, Kind
+from rollcall.replica.log.core.rehearsal import Rehearsal
 
 _MOST_ASKED = 100
 
@@ -24,22 +26,38 @@ class Changes:
         self.asked: deque[tuple[int, AskChange]] = deque(maxlen=_MOST_ASKED)
         self.answers: list[tuple[int, Changed]] = []
         self.is_contested = False  # Some replica has a higher configuration, which an earlier leader never installed.
+        self.rehearsal: Rehearsal | None = None
+        self._rehearsals = itertools.count()
         self._marker = 0
 
     def step(self, stalled: Callable[[], Collection[int]]) -> Configuration | None:
         """The next configuration, if one is due. The caller must make it this replica's at once."""
+        if (due := self._due(stalled)) is None:
+            self.rehearsal = None
+            return None
+        rehearsal = self.rehearsal = self.rehearsal or Rehearsal(self._member, (self._stamp, next(self._rehearsals)))
+        if rehearsal.allows(due):
+            self.rehearsal = None
+            return self._issue(due)
+        rehearsal.ask_the_rest()
+        if obstacle := rehearsal.obstacle():
+            self._turn_down_requests(obstacle)
+            self.rehearsal = None if rehearsal.is_old else rehearsal
+        return None
+
+    def _due(self, stalled: Callable[[], Collection[int]]) -> Configuration | None:
         member, now = self._member, self._member.configuration
         if not (self.asked or self.is_contested or now.is_changing):
             return None
         if now.stamp != self._stamp:  # Or one that an earlier leader left on a few disks could outrank the next.
-            return self._issue(replace(now, stamp=self._stamp))
+            return replace(now, stamp=self._stamp)
         self.is_contested = False
         if not self._is_installed():
             return None
         wished = now.following(roll.ready(member).difference(stalled()))
         while self.asked and wished == now:
             wished = self._take_request(now)
-        return None if wished == now else self._issue(replace(wished, number=now.number + 1))
+        return None if wished == now else replace(wished, number=now.number + 1)
 
     def _take_request(self, now: Configuration) -> Configuration:
         """It is answered only once it changes nothing, that is, once an installed configuration has it."""
@@ -53,6 +71,17 @@ class Changes:
         self.answers.append((asker, Changed(ask.token, roll.members(self._member), refusal)))
         return now
 
+    def _turn_down_requests(self, obstacle: str) -> None:
+        """One that is in the configuration already gets no answer, since that may not be installed yet."""
+        now, members = self._member.configuration, roll.members(self._member)
+        members = replace(members, waiting_for=obstacle if now.number else "")
+        while self.asked:
+            asker, ask = self.asked.popleft()
+            if ask.change == Change((), ()):
+                self.answers.append((asker, Changed(ask.token, members, "")))
+            elif refusal := _refusal(now, ask.change, f"a change of members needs {obstacle}"):
+                self.answers.append((asker, Changed(ask.token, members, refusal)))
+
     def _issue(self, configuration: Configuration) -> Configuration:
         self._marker = self._add("member", f"configuration {configuration.number}".encode())
         return configuration
@@ -63,3 +92,10 @@ class Changes:
         saved[member.id] = member.recorded
         holders = [number for number, version in saved.items() if version == member.configuration.version]
         return member.commit >= self._marker and member.warm(member.standings(holders))
+
+
+def _refusal(now: Configuration, change: Change, obstacle: str) -> str:
+    try:
+        return obstacle if now.asked(change.admissions, change.removals) != now else ""
+    except Invalid as error:
+        return str(error)

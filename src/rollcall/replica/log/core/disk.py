@@ -14,6 +14,8 @@ from rollcall.model.protocol.log import Opaque
 from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.messages import Override, Record, Snapshot
 
+NO_ROOM = "no room"
+
 
 class State(msgspec.Struct, frozen=True):
     cluster: str
@@ -99,6 +101,11 @@ class Trim:
 
 
 @dataclass(frozen=True, slots=True)
+class TryOutside:
+    """Tries the folder of the `members_file`. Gives "" if it can be written, or else `NO_ROOM` or another reason."""
+
+
+@dataclass(frozen=True, slots=True)
 class Adopt:
     """Takes over the store's file and checksums it. That is slow, so it runs beside the other jobs."""
 
@@ -107,7 +114,7 @@ class Adopt:
     path: str
 
 
-Job = Save | Write | Read | ReadChunk | WriteChunk | Install | Verify | Trim
+Job = Save | Write | Read | ReadChunk | WriteChunk | Install | Verify | Trim | TryOutside
 Reading = Read | ReadChunk | Verify
 
 

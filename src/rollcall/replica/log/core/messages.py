@@ -115,6 +115,17 @@ class Changed(_Body, frozen=True):
     refusal: str
 
 
+class Rehearse(_Body, frozen=True):
+    """Could you save a configuration?"""
+
+    token: tuple[int, int]
+
+
+class Rehearsed(_Body, frozen=True):
+    token: tuple[int, int]
+    trouble: str  # Empty if it could.
+
+
 class AskVote(_Body, frozen=True):
     term: int
     trial: bool  # A pre-vote, which changes nothing at the voter.
@@ -233,7 +244,7 @@ class ReadAt(_Body, frozen=True):
 
 Spreading = Have | Want | Payload | Served
 Replicating = Beat | Append | Ack | Reject | Chunk | ChunkAck | Forward
-Changing = Configure | AskChange | Changed
+Changing = Configure | AskChange | Changed | Rehearse | Rehearsed
 Body = Hello | AskVote | Vote | Resign | AskRead | ReadAt | Replicating | Spreading | Changing
 
 

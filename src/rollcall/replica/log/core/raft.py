@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from functools import partial
 
-from rollcall.replica.log.core import overrides
+from rollcall.replica.log.core import overrides, rehearsal
 from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.follower import Follower
 from rollcall.replica.log.core.leader import Leader
@@ -26,6 +26,8 @@ from rollcall.replica.log.core.messages import (
     Hello,
     Lineage,
     ReadAt,
+    Rehearse,
+    Rehearsed,
     Reject,
     Resign,
     Spreading,
@@ -130,6 +132,8 @@ class Raft:
             self._count(sender, envelope.standing, body)
         elif isinstance(body, ReadAt | Changed):
             self.answers.append(body)
+        elif isinstance(body, Rehearse):
+            rehearsal.take_part(member, body, partial(member.send, sender))
         elif isinstance(body, Spreading):
             self.spread.receive(sender, body)
         elif isinstance(body, Forward):
@@ -320,6 +324,8 @@ class Raft:
             progress.on_chunk_ack(body)
         elif isinstance(body, AskRead | AskChange):
             leading.ask(sender, body)
+        elif isinstance(body, Rehearsed) and leading.changes.rehearsal:
+            leading.changes.rehearsal.note(sender, body)
 
     def _enter_term(self, term: int, vote: int | None) -> None:
         self._stop_leading()
