@@ -1,6 +1,5 @@
 """To give up on the newcomer of a `replace` does not remove the sound replica that it was to replace."""
 
-
 from tests.log.members import Cluster, change
 from tests.outsider.small_cloud import CONTROL, setting_up
 
