@@ -2,7 +2,7 @@
 
 An independent tester (a model) recorded clients' requests while replicas were added, removed and moved under load and faults, and checked
 the record against the promises. No acknowledged decision was lost, nothing was given out twice, and nothing changed without an approval.
-Six faults were found, all around changes of members.
+Six faults were found, all around changes of members. Five have been fixed since, as their files say. This record is from before that.
 
 ## The promises
 

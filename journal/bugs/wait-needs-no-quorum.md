@@ -1,6 +1,6 @@
 # `replicas wait` can end while a change is under way, since a former leader answers without a quorum
 
-Found by an independent tester (a model), whose part was the record through changes of members. Open.
+Found by an independent tester (a model), whose part was the record through changes of members.
 
 **How it shows.** Under load, a leader answered `POST change-members` with 200 a second after it was cut off from every other log. That answer
 was still true. Then alone, with three real replicas: the leader is paused and cut off, and the others accept `replicas replace 2`. The former
@@ -14,4 +14,9 @@ quorum has saved the end of the change". By the code, such a leader can also ref
 `Hello`s, and no round confirms that it still leads, as one does for a read. The window is the 1.5 s in which a leader has yet to
 notice, and a pause extends it.
 
-**Test.** tests/outsider/test_wait_ends_without_a_quorum.py, which passes without the trigger (`ROLLCALL_CONTROL=1`).
+**Fix.** Every request about a change joins the reads, and is looked at only once a quorum has confirmed the leader since it came. That
+covers refusals too.
+
+**Cost.** One round trip for each request.
+
+**Test.** tests/outsider/test_wait_ends_without_a_quorum.py.

@@ -1,12 +1,9 @@
 """A leader that has lost its place, and has yet to notice, says that no change of members is under way."""
 
-import pytest
-
 from tests.log.members import Cluster, change
 from tests.outsider.small_cloud import CONTROL, setting_up
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bugs/wait-needs-no-quorum.md")
 def test_wait_does_not_end_at_a_former_leader_while_a_replica_is_being_replaced():
     cluster = Cluster(5)
     with setting_up():

@@ -34,6 +34,7 @@ class _Read(NamedTuple):
     token: int
     awaited: int  # It is answered only once this is committed, and with no lower index.
     since: int | None  # For a renewal.
+    change: AskChange | None = None  # In place of a read.
 
 
 class Leader:
@@ -85,10 +86,11 @@ class Leader:
         self._confirmed = deque(read for read in self._confirmed if read.asker != number)
 
     def ask(self, asker: int, question: AskRead | AskChange) -> None:
-        if isinstance(question, AskChange):
-            self.changes.asked.append((asker, question))
-        else:
+        """A change's answer tells of the members, so it waits for a quorum to confirm this leader, as a read does."""
+        if isinstance(question, AskRead):
             self.ask_read(asker, question.token, question.renewal)
+        elif len(self._reads) < _MOST_READS:
+            self._reads.append(_Read(self._round + 1, asker, question.token, 0, None, question))
 
     def ask_read(self, asker: int, token: int, renewal: Renewal | None = None) -> None:
         since = self.leases.renew(renewal) if renewal else None
@@ -222,7 +224,9 @@ class Leader:
             if not member.warm(member.standings([member.id, read.asker, *confirmed])):
                 break
             self._reads.popleft()
-            if read.since is not None:
+            if read.change:
+                self.changes.asked.append((read.asker, read.change))
+            elif read.since is not None:
                 slow = read.asker in self.pace.slow or read.asker not in member.configuration.voting
                 self._answer(read, (self._nonce, read.since, slow))
             elif len(self._confirmed) < _MOST_READS:
