@@ -13,7 +13,9 @@ The next backup, made from the export, lacks them. Seen on real libvirt.
 **Fix.** No `absent` may rest on a disk that was not placed. While the VM that the backup attaches the volume to has a nameless disk at its path, volume and attachment
 read `unknown` and say why. So an export keeps them. The cloud can still be `complete`. They do not read `live`: the agent would have to report every root disk as a volume.
 
-**Cost.** They stay `unknown` for as long as the guest has that disk. A list judges each unreported volume that has a path by itself. An image that the backup
-attaches to no VM, or that another VM now has, is still not seen; like any volume that no storage node reports, it is never given out.
+**Cost.** They stay `unknown` for as long as the guest has that disk. A list judges each unreported volume that has a path by itself.
+
+**Still open.** An image that the backup attaches to no VM, or that another VM now has, still reads `absent`. Like any volume that no storage node reports, it is never
+given out. Finding it needs an index of guests' disks by host and path. `test_a_local_image_that_was_attached_after_the_backup_is_not_absent` is expected to fail.
 
 **Test.** In `tests/ledger/test_plain_hosting.py`: `test_a_local_image_that_its_guest_has_open_is_not_absent`.

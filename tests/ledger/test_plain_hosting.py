@@ -112,6 +112,14 @@ def test_a_local_image_that_its_guest_no_longer_has_is_absent(tmp_path):
     assert (states(desk, "volume"), states(desk, "attachment")) == ({"vol-1": "absent"}, {uuid(1): "absent"})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/local-volume-reads-absent.md")
+def test_a_local_image_that_was_attached_after_the_backup_is_not_absent(tmp_path):
+    path = f"{tmp_path}/data-1.qcow2"
+    backup = merged(listed(1), rows(volumes=[{"volume": "vol-1", "host": "a", "path": path}]))
+    disk = f"<disk type='file'><source file='{path}'/><target dev='vdb'/></disk>"
+    assert cloud(backup, a=read("a", card(1) + disk).tables).read("volume", "vol-1") != "absent"
+
+
 @pytest.mark.parametrize("host", ["a", ""])
 def test_a_port_whose_host_the_backup_leaves_to_its_vm_has_not_changed(host):
     desk = cloud(listed(1, port={"host": host}), a=guest(1, "a", pinned=True))
