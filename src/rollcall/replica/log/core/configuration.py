@@ -11,6 +11,7 @@ from collections.abc import Collection, Iterator, Mapping
 import msgspec
 from msgspec.structs import replace
 
+from rollcall.model.commands import command
 from rollcall.model.replicas import Addresses
 from rollcall.model.signed import Admission, Removal, Signed, contents
 from rollcall.replica.log.core import quorum
@@ -117,11 +118,11 @@ class Configuration(msgspec.Struct, frozen=True):
         leaving = [r.number for r in self.replicas if r.removal and r.number in self.voters and r.number not in going]
         newcomers = self.wanted - self.voters
         if len(wanted - self.voters) < min(len(leaving), len(newcomers)):
-            dropped = sorted(newcomers - wanted)
+            moving = command("replicas", "replace", str(min(newcomers - wanted)), "--host", "HOST")
+            removing = command("replicas", "remove", *map(str, sorted({*leaving, *going})))
             raise Invalid(
                 f"replica {leaving[0]} is being removed, and would go with no successor. Name another machine with"
-                f" `rollcall replicas replace {dropped[0]} --host HOST`, or do without one:"
-                f" `rollcall replicas remove {' '.join(map(str, sorted({*leaving, *going})))}`"
+                f" `{moving}`, or do without one: `{removing}`"
             )
 
     def awaited(self, ready: Collection[int]) -> frozenset[int]:
