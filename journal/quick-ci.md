@@ -52,9 +52,9 @@ Measure in a clone.
 
 ## The estimate was wrong
 
-The parts added up to 15 to 18 minutes. In the first whole run on a nearly quiet machine, the suite was at 95% after 19 minutes, and 13 of the
-30 clouds had ended. The cores were 96% busy, at a load of 135, and a cloud's lab took 6 minutes or more where it takes 3 alone. So a second of
-CPU buys much less when all 32 cores are in use, and more workers cannot help. **The goal of 20 minutes is not met.** What is left to try is less
-work: one cloud for several files, and a fast test in place of each slow one that needs no processes.
+The parts added up to 15 to 18 minutes. A whole run on an otherwise idle machine took 1,406 s, or 23 minutes: 1,288 s for the suite's 6,942 tests,
+and 1,285 s for the 75 labs beside it. The load was about 90. In a run beside a little other work the cores were 96% busy, and a cloud's lab took 6 minutes
+where it takes 3 alone, so more workers cannot help. **The goal of 20 minutes is not met.** What is left to try is less work: one cloud for several files,
+and a fast test in place of each slow one that needs no processes.
 
 The machines' labs now start before the clouds', so that their failures show early.

@@ -153,15 +153,17 @@ class Cloud:
     def acts(self):
         return [act for cells in self.hosts for act in read_lines(self.folder / f"{cells['host']}.json.acts")]
 
-    def end_provisions(self, disks):
+    def end_provisions(self, disks, unrecorded=()):
         """Waits until none is open. `disks` pairs each agent that was killed with what then became of its disk.
-        One may be left to the operator only if that explains why its agent cannot know, and it made nothing."""
+        One may be left to the operator only if that explains why its agent cannot know, and it made nothing.
+        So does being among the `unrecorded` VMs, which were asked of a release whose agents kept no record."""
 
         def has_none():
             status, queue = self.get(0, "queue")
             for item in (item for item in queue if status == 200 and item["cause"] == "uncertain-provisions"):
                 for vm, host, causes in filter(None, map(_unknowable, item["evidence"])):
-                    assert any((host, disk) in disks for disk in causes), item
+                    is_unrecorded = vm in unrecorded and "empty" in causes
+                    assert is_unrecorded or any((host, disk) in disks for disk in causes), item
                     if vm not in {act["rows"]["vms"][0]["vm"] for act in self.acts() if act["action"] == "create"}:
                         self.cli("abandon", vm)
             return self.get(0, "status")[1].get("provisioning") == 0

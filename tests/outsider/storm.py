@@ -72,6 +72,7 @@ class Storm:
     def __init__(self, cloud, seed, source=None):
         self.cloud, self.seed, self.source, dice = cloud, seed, source, Random(seed)
         self.reads, self.provisions, self.decisions, self.exports, self.diary = [], [], [], [], []
+        self.recorded_from = 0.0  # Agents that ran before this time kept no record of their creates.
         self._over, self._cloned, self._orders, self.vms = threading.Event(), False, 0, {}
         fates = ["twin"] + 10 * ["move", "stop", "delete"] + 1000 * ["gone"] + 12_000 * ["stay"]
         for number, fate in enumerate(fates):

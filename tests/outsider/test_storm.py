@@ -107,7 +107,8 @@ def judge_exports(storm):
 
 def judge_the_end(storm):
     cloud = storm.cloud
-    cloud.end_provisions({words[2:] for words in storm.diary if words[1] == "restarted"})
+    unrecorded = {call.asked["vm"] for call in storm.provisions if call.sent < storm.recorded_from}
+    cloud.end_provisions({words[2:] for words in storm.diary if words[1] == "restarted"}, unrecorded)
     cloud.cli("call")
     exports = [cloud.export(number) for number in cloud.replicas]
     assert all(export == exports[0] for export in exports)

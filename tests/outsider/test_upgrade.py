@@ -264,7 +264,9 @@ def test_what_the_release_granted_and_decided_stands_although_todays_rules_would
 
 @last_two
 @pytest.mark.parametrize("seconds", [0.1, 12])
-def test_a_store_that_the_release_left_in_mid_rebuild_is_finished_through_a_storm_of_faults(tmp_path, old, seconds):
+def test_a_store_that_the_release_left_in_mid_rebuild_is_finished_through_a_storm_of_faults(
+    request, tmp_path, old, seconds
+):
     """The longer wait leaves it a snapshot."""
     with Cloud(tmp_path, source=old) as cloud:
         cloud.start(*cloud.replicas, source=old)
@@ -276,6 +278,8 @@ def test_a_store_that_the_release_left_in_mid_rebuild_is_finished_through_a_stor
             time.sleep(seconds)
             stop(cloud)
             storm.source = None
+            if request.node.callspec.params["old"] == "0.3.0":
+                storm.recorded_from = time.monotonic()
             cloud.start(*cloud.replicas)
             for cells in cloud.hosts:
                 cloud.start_agent(cells["host"])
