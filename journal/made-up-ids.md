@@ -60,11 +60,14 @@ With the `recovery` script, a live address read `conflict` 0.3 s after the order
 Now a made-up id that is not joined contradicts no binding to a port that nobody reports, and the binding is no leftover meanwhile (tests/ledger/test_made_up_bindings.py).
 The first fix excused every binding. The `chaos` script then showed an address that read `live` on a new card while it was still bound to the VM's old one.
 
-The one run at Larkspur's size **failed** (`--preset libvirt --scale 20 --seed 1`). It had only 3 cores for 4,200 agents and 3 replicas, and settled after 152 s.
+The first run at Larkspur's size **failed** (`--preset libvirt --scale 20 --seed 1`). It had only 3 cores for 4,200 agents and 3 replicas, and settled after 152 s.
 
 - [One read went back](bugs/renaming-takes-back-a-read.md). Reads now wait instead.
 - From 55 s to 122 s the store gave the drill no new status, and `seal --all` ended `uncertain`. Racks then stayed `open`, as they do without a seal, and no provision was told `created`.
   The cause was not found. No store logged a long step meanwhile, and in one process the same seal takes 0.06 s. Too few cores may be the cause, but that is not shown.
 - The other 17 promises were kept, over 2.7 million exported resources. The run says nothing about provisioning at that size.
+
+A second run had all 32 cores, and the later fixes. It kept all 20 promises, settled after 38.6 s, and took 2,188 MiB a replica. The `larkspur` preset
+settled after 2.8 s just before it. The backup came after the reports, so by the look of it the renaming is most of the difference. The stall did not show, which does not explain it.
 
 **Tests.** tests/ledger/test_made_up_ids.py, test_disks_by_path.py, test_blanks.py and test_volume_owners.py; tests/real/machines/test_plain_cloud.py on real libvirt; tests/drill/test_plain_libvirt.py.
