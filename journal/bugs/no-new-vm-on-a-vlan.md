@@ -9,10 +9,12 @@ A provision on that very host fails with "no port here is on network …". It po
 
 **Cause.** The agent knows a tag's network only from neutron. The backup's word stays in the store.
 
-**Why it is open.** The store could name a local port for the new one to copy. But that port's network is only the backup's word, and a guest that was moved to
-another VLAN since would lead the new VM into another tenant's traffic. It needs a decision by the operator that ties a bridge and tag to a network.
+**Fix.** `networks` takes `"BRIDGE:TAG"`, as it takes a bridge for untagged traffic. One table serves all hosts. Guests with that tag are then reported on that network,
+stopped ones too, and the host's own addresses on the VLAN are held. A trunk matches no entry.
 
-**Meanwhile.** A libvirt network can carry the tag, and `networks` can name that. The refusal and the manual now say so, and
-`test_a_libvirt_network_puts_a_new_vm_on_a_tagged_vlan` shows it. It costs one definition for each VLAN on each host.
+**Rejected.** The store could name a local port for the new one to copy, which the first test expected. But that port's network is only the backup's word,
+and a guest that was moved to another VLAN since would lead the new VM into another tenant's traffic. So with no entry the create still fails, and names the setting.
 
-**Test.** In `tests/real/machines/test_plain_hosting.py`: `test_a_new_vm_joins_the_vlan_of_a_local_port`.
+**Cost.** One line for each VLAN. Before, it took a libvirt network for each VLAN on each host.
+
+**Test.** `test_a_new_vm_joins_a_vlan_on_the_operators_word_and_not_on_the_backups` in `tests/real/machines/test_plain_hosting.py`.

@@ -21,6 +21,6 @@ format: the create fails before anything is defined, and names the setting. A mi
 
 **Cost.** One read for each create. A raw volume that begins like an image, such as a whole-disk LUKS, needs `format = "raw"`. A site with both formats
 must leave `format` unset, and gets no new VM on its qcow2 volumes. Placement does not know of formats, so the request ends with `create-failed`.
-[RBD and iSCSI](remote-volume-taken-as-raw.md) stay open.
+[RBD and iSCSI](remote-volume-taken-as-raw.md) came later.
 
 **Tests.** `tests/machines/test_volume_format.py`, and on real libvirt `test_a_qcow2_volume_is_given_only_on_the_operators_word`.

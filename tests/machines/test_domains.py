@@ -107,7 +107,7 @@ def test_stopping_a_vm_keeps_what_was_learned_of_its_port():
 @pytest.mark.parametrize("mac", ["", "02:00:00:AB:CD:EF"])
 def test_a_created_vm_reads_exactly_as_it_was_ordered(mac):
     order = create_order("h1", "]]></rows>\t\x01", "10.1.0.50", volume="v1", mac=mac)
-    access = VolumeAccess(protocol="rbd", source="volumes/volume-{volume}")
+    access = VolumeAccess(protocol="rbd", source="volumes/volume-{volume}", format="raw")
     xml = domain_xml(order, "qemu", lambda _: Wiring("bridge", "br0"), access)
     assert describe(xml.replace('"MiB">64', '"KiB">65536')) == order
 

@@ -52,8 +52,8 @@ def test_a_volume_whose_read_hangs_is_not_given(tmp_path, monkeypatch):
         given_as(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/remote-volume-taken-as-raw.md")
 @pytest.mark.parametrize("protocol", ["rbd", "iscsi"])
-def test_a_remote_volume_whose_header_nobody_has_read_is_not_given_as_raw(tmp_path, protocol):
-    with pytest.raises(ActionFailed):
+def test_a_remote_volume_whose_header_nobody_has_read_is_not_given_as_raw(tmp_path, monkeypatch, protocol):
+    monkeypatch.setenv("PATH", str(tmp_path))  # So there is no qemu-io.
+    with pytest.raises(ActionFailed, match=r"cannot be read.*`format`.*qemu-io"):
         given_as(tmp_path, protocol=protocol)

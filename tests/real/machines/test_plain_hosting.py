@@ -16,10 +16,6 @@ from tests.real.machines.test_plain_cloud import write
 OLD, MAC = some_uuid("tagged guest"), "52:54:00:00:00:01"
 
 
-def bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
 def site_of(nodes, source, **backup):
     site = Site({node: {"kind": "hypervisor", "sources": [{"type": "libvirt"} | source]} for node in nodes})
     hosts = [{"host": node.name, "kind": "hypervisor", "rack": "r1"} for node in nodes]
@@ -77,14 +73,23 @@ def test_a_qcow2_volume_is_given_only_on_the_operators_word(hv1):
     assert "1073741824" in virsh(hv1, "domblkinfo", domain_name("new"), "sda")
 
 
-@bug("no-new-vm-on-a-vlan")
-def test_a_new_vm_joins_the_vlan_of_a_local_port(hv1):
+def test_a_new_vm_joins_a_vlan_on_the_operators_word_and_not_on_the_backups(hv1):
+    """The guest on VLAN 20 may have been moved there since the backup, from the network that this gives it."""
     hv1.run("ovs-vsctl", "add-br", "br-trunk", "--", "set", "bridge", "br-trunk", "datapath_type=netdev")
     wiring = "<source bridge='br-trunk'/><virtualport type='openvswitch'/><vlan><tag id='20'/></vlan>"
     card = f"<interface type='bridge'><mac address='{MAC}'/>{wiring}</interface>"
     xml = DOMAIN.format(engine="qemu", name="old", vm=OLD, metadata="", devices=card)
     virsh(hv1, "create", "/dev/stdin", input=xml)
     vms, ports = [{"vm": OLD, "host": "hv1"}], [{"port": "nic-1", "vm": OLD, "network": NETWORK, "mac": MAC}]
-    with site_of((hv1,), {}, vms=vms, ports=ports) as site:
+    with watch(hv1) as machine, pytest.raises(ActionFailed, match="BRIDGE:TAG"):
+        machine.act("create", create_order("hv1", "new", "10.1.0.50"))
+    networks = {"br-elsewhere:20": NETWORK, "br-trunk:20": NETWORK, "br-trunk:21": "other", "br-trunk": "untagged"}
+    with site_of((hv1,), {"networks": networks}, vms=vms, ports=ports) as site:
         site.run("seal", "--all")
         assert provision(site) == "created"
+    assert len(hv1.run("ovs-vsctl", "--bare", "--columns=name", "find", "port", "tag=20").split()) == 2
+    hv1.run("ovs-vsctl", "add-port", "br-trunk", "gw20", "tag=20", "--", "set", "interface", "gw20", "type=internal")
+    hv1.run("ip", "address", "add", "10.1.0.254/24", "dev", "gw20")
+    with watch(hv1, networks=networks) as machine:
+        assert [port[3] for port in machine.whole()["ports"]] == [NETWORK, NETWORK]
+        assert one(machine.whole(), "ips", ip="10.1.0.254", role="gateway")

@@ -9,11 +9,13 @@ from rollcall.model.machine import ActionFailed, Blind
 from tests.machines.samples import NETWORK, create_order, find, one, rows
 from tests.real.lab.ceph import start_ceph
 from tests.real.lab.nodes import Node, wait_for
+from tests.real.machines.guests import virsh
 from tests.real.machines.remote import RemoteMachine
 
 POOL = {"type": "rbd", "pool": "volumes", "clients": {"192.0.2.11": "hv1"}}
 IQN = "iqn.2010-10.org.openstack:volume-"
 HV1 = "iqn.2004-10.org.example:hv1"
+SECRET, PASSWORD = "5c1a0a62-7d0e-4f0b-9d57-3f1f6f0c2a11", "a-chap-password"
 
 
 def exports(machine):
@@ -89,6 +91,23 @@ def test_a_granted_volume_is_attached_to_a_new_vm(ceph, hv1):
             storage.change("unexport", **export(storage, "b", "hv1"))
         hypervisor.change("detach", attachments=order["attachments"])
         assert ("b", "hv1") not in exports(storage)
+
+
+def login(node, *how, value):
+    secret = f"<secret><uuid>{SECRET}</uuid></secret>"
+    virsh(node, "secret-define", "/dev/stdin", input=secret)
+    virsh(node, "secret-set-value", SECRET, *how, "--file", "/dev/stdin", input=value)
+    return {"user": "cinder", "secret": SECRET}
+
+
+def test_an_image_in_rbd_is_not_given_as_raw(ceph, hv1):
+    ceph.run("qemu-img", "create", "-f", "qcow2", "/run/image", "1G")
+    ceph.run("rbd", "import", "/run/image", "volumes/image-q")
+    volumes = {"protocol": "rbd", "source": "volumes/image-{volume}", "servers": [f"{ceph.address}:6789"]}
+    volumes |= login(hv1, value=ceph.run("ceph-authtool", "--gen-print-key").strip())
+    source = {"type": "libvirt", "volumes": volumes, "networks": {"br-int": NETWORK}}
+    with RemoteMachine(hv1, "hypervisor", source) as hypervisor, pytest.raises(ActionFailed, match="a qcow2 image"):
+        hypervisor.act("create", create_order("hv1", "q", "10.1.0.50", volume="q"))
 
 
 def test_a_cluster_out_of_reach_is_blind(ceph, bare):
@@ -169,3 +188,20 @@ def test_a_target_that_rollcall_made_serves_a_new_vm(tgt, hv1):
         wait_for("the logout", lambda: "IP Address" not in tgtadm(tgt, "show", "target"))
         storage.change("unexport", **export(storage, "b", "hv1"))
         assert not exports(storage)
+
+
+def test_an_image_behind_an_iscsi_login_is_not_given_as_raw(tgt, hv1):
+    tgt.run("qemu-img", "create", "-f", "qcow2", "/run/volumes/volume-a", "1G")
+    tgtadm(tgt, "new", "target", "--tid", "4", "-T", f"{IQN}a")
+    tgtadm(tgt, "new", "logicalunit", "--tid", "4", "--lun", "1", "-b", "/run/volumes/volume-a")
+    tgtadm(tgt, "bind", "target", "--tid", "4", "--initiator-name", HV1)
+    tgtadm(tgt, "new", "account", "--user", "cinder", "--password", PASSWORD)
+    tgtadm(tgt, "bind", "account", "--tid", "4", "--user", "cinder")
+    volumes = {"protocol": "iscsi", "source": IQN + "{volume}/1", "servers": [f"{tgt.address}:3260"], "initiator": HV1}
+    for access, refusal in (
+        (volumes, "cannot be read"),
+        (volumes | login(hv1, "--plain", value=PASSWORD), "a qcow2 image"),
+    ):
+        source = {"type": "libvirt", "volumes": access, "networks": {"br-int": NETWORK}}
+        with RemoteMachine(hv1, "hypervisor", source) as hypervisor, pytest.raises(ActionFailed, match=refusal):
+            hypervisor.act("create", create_order("hv1", "q", "10.1.0.50", volume="a"))

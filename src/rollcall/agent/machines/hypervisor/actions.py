@@ -3,13 +3,14 @@
 import contextlib
 import os
 import sys
+from functools import partial
 from xml.etree.ElementTree import fromstring
 
 import libvirt
 import msgspec
 
 from rollcall.agent.machines import programs, settings
-from rollcall.agent.machines.hypervisor import calls, leases, logbook
+from rollcall.agent.machines.hypervisor import calls, formats, leases, logbook, vlans
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.template import Wiring, domain_name, domain_xml
@@ -58,8 +59,18 @@ class Actions:
         with calls.preparing(), contextlib.closing(libvirt.openReadOnly(self._described.uri)) as connection:
             if calls.find(connection, vm := rows["vms"][0][0]):
                 raise ActionFailed(f"a domain for VM {vm} exists already")
-            engine = _engine(connection)
-            return domain_xml(rows, engine, lambda network: self._wire(connection, network), self._described.volumes)
+            wire, volumes = partial(self._wire, connection), self._described.volumes
+            return domain_xml(rows, _engine(connection), wire, volumes, self._secret(rows))
+
+    def _secret(self, rows: Tables) -> bytes:
+        """Only if a volume's header must be read with it, since libvirt gives out no private one."""
+        access = self._described.volumes
+        if not (rows.get("attachments") and access and access.user and not access.format):
+            return b""
+        try:
+            return calls.secret(self._described.uri, access.secret)
+        except libvirt.libvirtError as error:
+            raise formats.unread(f"volume {rows['attachments'][0][0]}", error) from error
 
     def _wire(self, connection: libvirt.virConnect, network: str) -> Wiring:
         """Never an untagged port on neutron's bridge, which would see every tenant's traffic."""
@@ -70,17 +81,20 @@ class Actions:
         if names := [name for name, carried in self._described.networks.items() if carried == network]:
             running = leases.running_networks(connection)
             name = next((name for name in names if _takes_ports(name, switch, running)), names[0])
-            if switch.is_neutrons(name):
-                raise ActionFailed(f"`networks` names {name}, which carries neutron's networks on VLANs")
-            if name in switch.bridges:
-                return Wiring("openvswitch", name)
+            bridge, tag = (name, None) if name in running else vlans.parse(name)
+            if switch.is_neutrons(bridge):
+                raise ActionFailed(f"`networks` names {bridge}, which carries neutron's networks on VLANs")
+            if bridge in switch.bridges:
+                return Wiring("openvswitch", bridge, tag)
+            if tag:
+                raise ActionFailed(f"`networks` names {name}, but Open vSwitch has no bridge {bridge} here")
             libvirts = name if name in running else leases.network_on(connection, name)
             return Wiring("network" if libvirts else "bridge", libvirts or name)
         if self._is_under_ovn(switch):
             return Wiring("openvswitch", "br-int")  # OVN drops the traffic of a port until it knows the port's id.
         raise ActionFailed(
             f"neutron has wired no port here to network {network}, and the `networks` table names no bridge for it; "
-            "for a tagged VLAN, name a libvirt network that has the tag"
+            "a tagged VLAN goes there as BRIDGE:TAG"
         )
 
     def _is_under_ovn(self, switch: SwitchView) -> bool:
@@ -111,8 +125,9 @@ class Actions:
 
 def _takes_ports(name: str, switch: SwitchView, running: set[str]) -> bool:
     """Hosts share one `networks` table, and each may have only some of its bridges and libvirt networks."""
-    is_here = name in switch.bridges or name in running or os.path.isdir(f"/sys/class/net/{name}/bridge")
-    return is_here and not switch.is_neutrons(name)
+    bridge, _ = vlans.parse(name)
+    is_here = bridge in switch.bridges or name in running or os.path.isdir(f"/sys/class/net/{name}/bridge")
+    return is_here and not switch.is_neutrons(bridge)
 
 
 def _engine(connection: libvirt.virConnect) -> str:

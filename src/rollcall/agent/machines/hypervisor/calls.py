@@ -67,6 +67,12 @@ def main() -> None:
     sys.stdout.buffer.write(msgspec.json.encode(answer))
 
 
+def secret(uri: str, uuid: str) -> bytes:
+    """It changes nothing, so the agent calls it itself. But libvirt gives no secret to a read-only connection."""
+    with contextlib.closing(libvirt.open(uri)) as connection:
+        return bytes(connection.secretLookupByUUIDString(uuid).value())
+
+
 def _carry_out(call: Call) -> None:
     action, rows = call.action, call.rows
     with preparing():

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from xml.etree.ElementTree import Element, fromstring
 
-from rollcall.agent.machines.hypervisor import features, options, passthrough
+from rollcall.agent.machines.hypervisor import features, options, passthrough, vlans
 from rollcall.agent.machines.hypervisor.disks import UNREAD, Disk, located
 from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.source import Fields, flag
@@ -30,7 +30,7 @@ class Nic:
     device: str = ""
     bridge: str = ""  # Or the libvirt network.
     leased: bool = False  # It is on a libvirt network, which may know its address.
-    tagged: bool = False  # It is on a VLAN of its bridge.
+    tag: str = ""  # Of its VLAN on that bridge, or `trunk`.
     port: str = ""  # Its `interfaceid`, which libvirt makes up if the definition has none.
     site_port: str = ""  # By the site's own metadata.
     mtu: str = ""
@@ -175,7 +175,7 @@ def _nic(element: Element) -> Nic:
         device=_attribute(element, "target", "dev") or socket,
         bridge=_attribute(element, "source", "network") or _attribute(element, "source", "bridge"),
         leased=bool(_attribute(element, "source", "network")),
-        tagged=element.find("vlan") is not None,
+        tag=vlans.tag_of(element),
         port=_attribute(element, "virtualport/parameters", "interfaceid"),
         mtu=_attribute(element, "mtu", "size"),
         model=_attribute(element, "model", "type"),

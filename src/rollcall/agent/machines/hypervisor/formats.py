@@ -4,8 +4,8 @@ A guest can write any header to a raw volume, and QEMU would open whatever files
 format. But no guest can remove its image's header, so a volume that has none is raw.
 """
 
-from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import file_servers, overlays
+from rollcall.agent.machines import programs, settings
+from rollcall.agent.machines.hypervisor import file_servers, overlays, remote_volumes
 from rollcall.model.machine import ActionFailed
 
 _READ_WITHIN_S, _HEADER_BYTES = 20, 512
@@ -22,17 +22,23 @@ _MARKS = {  # Where each is, and what it may be.
 _ADVICE = "if all volumes have one format, give it as `format` in the libvirt source's `volumes` table"
 
 
-def format_of(name: str, access: settings.VolumeAccess) -> str:
+def format_of(name: str, access: settings.VolumeAccess, secret: bytes) -> str:
     if access.format:
         return access.format
-    if access.protocol in ("rbd", "iscsi"):  # No path here leads to it: see journal/bugs/remote-volume-taken-as-raw.md.
-        return "raw"
-    mount, path = overlays.on_server(name)
     try:
-        header = file_servers.read_start(mount or "/", path, _HEADER_BYTES, _READ_WITHIN_S)
-    except file_servers.Unread:
-        raise ActionFailed(f"{name} cannot be read, so its format is unknown; {_ADVICE}") from None
+        if access.protocol in remote_volumes.PROTOCOLS:
+            header = remote_volumes.read_start(name, access, secret, _HEADER_BYTES, _READ_WITHIN_S)
+        else:
+            mount, path = overlays.on_server(name)
+            header = file_servers.read_start(mount or "/", path, _HEADER_BYTES, _READ_WITHIN_S)
+    except (file_servers.Unread, programs.ProgramFailed) as error:
+        raise unread(name, error) from error
     for format, (place, marks) in _MARKS.items():
         if header.startswith(marks, place):
             raise ActionFailed(f"{name} may be a {format} image, or a raw one whose guest wrote that header; {_ADVICE}")
     return "raw"
+
+
+def unread(name: str, error: Exception) -> ActionFailed:
+    why = f" ({error})" if str(error) else ""
+    return ActionFailed(f"{name} cannot be read, so its format is unknown; {_ADVICE}{why}")

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 
 from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import disks, own_ids
+from rollcall.agent.machines.hypervisor import disks, own_ids, vlans
 from rollcall.agent.machines.hypervisor.domain import Domain, Nic
 from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.ovs import DEAD_VLAN, TRUNK_BRIDGE, Plug, SwitchView
@@ -141,7 +141,7 @@ class Describer:
     def _hold_for_next_boot(self, reading: Reading, domain: Domain) -> None:
         known = {row[1] for row in reading.tables.get("ips", ())}
         for nic in domain.next_nics:
-            network = "" if nic.tagged else self._networks.get(nic.bridge, "")
+            network = self._networks.get(vlans.entry(nic.bridge, nic.tag), "")
             for ip in sorted({*nic.pinned, *domain.leases.get(nic.mac, ())} - known):
                 subnet = subnet_id(network, ip) if network else ANY_SUBNET
                 reading.hold(subnet, ip, port=_made_up(domain, nic), mac=nic.mac, seen="next-boot")
@@ -216,8 +216,8 @@ class Describer:
 
     def _learn(self, domain: Domain, nic: Nic, port: str, plug: Plug | None, around: Surroundings) -> _Learned:
         learned = self._learned.setdefault(port, _Learned())
-        is_tagged = nic.tagged or (plug is not None and plug.tag is not None)
-        network = "" if is_tagged else self._networks.get(nic.bridge, "")
+        bridge, tag = (plug.bridge, str(plug.tag)) if plug and plug.tag is not None else (nic.bridge, nic.tag)
+        network = self._networks.get(vlans.entry(bridge, tag), "")
         if plug:
             # A cloud's port may still wear the tag that an earlier run of neutron's agent gave it.
             by_tag = around.switch.network_tagged(plug.bridge, plug.tag) if domain.manager == "none" else ""

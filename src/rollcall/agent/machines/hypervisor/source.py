@@ -1,13 +1,14 @@
 """The `libvirt` source."""
 
 import time
+from collections import ChainMap
 from collections.abc import Collection
 from pathlib import Path
 
 import libvirt
 
 from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import departures, disks, logbook, nova, qemu
+from rollcall.agent.machines.hypervisor import departures, disks, logbook, nova, qemu, vlans
 from rollcall.agent.machines.hypervisor.actions import ACTIONS, Actions
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.hypervisor.folders import REBOOT_WITHIN_S, Folders
@@ -92,7 +93,7 @@ class Hypervisor(Source):
         reading.say("unseen", "vcpus")  # It counts CPUs, and cannot tell how far the site overcommits them.
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.
         add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)
-        self._hold_kept_addresses(reading, look)
+        self._hold_kept_addresses(reading, look, around)
         add_links(reading, "migration", (domain.destination for domain in domains))
         if around.hidden_ports and any(domain.manager == "nova" for domain in domains):
             reading.doubt("ports", around.hidden_ports)
@@ -161,11 +162,12 @@ class Hypervisor(Source):
         if watch:
             watch.close()
 
-    def _hold_kept_addresses(self, reading: Reading, look: Look) -> None:
+    def _hold_kept_addresses(self, reading: Reading, look: Look, around: Surroundings) -> None:
         """The host is on its guests' networks too, often as their gateway. Its DHCP server may serve others as well."""
         reported = {row[:2] for row in reading.tables.get("ips", ())}
         for name, network in self._described.networks.items():
-            for ip, role in sorted(look.kept.get(name, {}).items()):
+            devices = (look.kept.get(device, {}) for device in vlans.devices_on(name, around.switch))
+            for ip, role in sorted(ChainMap(*devices).items()):
                 if role == "gateway" or (subnet_id(network, ip), ip) not in reported:
                     reading.hold(subnet_id(network, ip), ip, role=role, device=name)
 

@@ -8,6 +8,7 @@ from string import ascii_lowercase
 from xml.etree.ElementTree import Element, SubElement, tostring
 
 from rollcall.agent.machines import settings
+from rollcall.agent.machines.hypervisor import remote_volumes
 from rollcall.agent.machines.hypervisor.domain import OUR_NAMESPACE
 from rollcall.agent.machines.hypervisor.formats import format_of
 from rollcall.agent.machines.source import Fields, fields_of
@@ -29,7 +30,10 @@ def domain_name(vm: str) -> str:
     return f"rollcall-{as_uuid(vm)}"
 
 
-def domain_xml(rows: Tables, engine: str, wire: Callable[[str], Wiring], volumes: settings.VolumeAccess | None) -> str:
+def domain_xml(
+    rows: Tables, engine: str, wire: Callable[[str], Wiring], volumes: settings.VolumeAccess | None, secret: bytes = b""
+) -> str:
+    """`secret` is the value of the one that `volumes` names. It serves only to read a volume's header."""
     created = {table: fields_of(rows, table) for table in ("vms", "ports", "ips", "attachments")}
     (vm,) = created["vms"]
     root = Element("domain", type=engine)
@@ -48,7 +52,7 @@ def domain_xml(rows: Tables, engine: str, wire: Callable[[str], Wiring], volumes
     for port in created["ports"]:
         _add_interface(devices, port, wire(port["network"]))
     for letter, attachment in zip(ascii_lowercase, created["attachments"], strict=False):
-        _add_disk(devices, f"sd{letter}", attachment["volume"], volumes)
+        _add_disk(devices, f"sd{letter}", attachment["volume"], volumes, secret)
     ours = SubElement(SubElement(root, "metadata"), "rollcall:rows", {"xmlns:rollcall": OUR_NAMESPACE})
     ours.text = json.dumps(created)
     return tostring(root, encoding="unicode")
@@ -68,15 +72,15 @@ def _add_interface(devices: Element, port: Fields, wiring: Wiring) -> None:
         SubElement(SubElement(interface, "vlan"), "tag", id=str(wiring.tag))
 
 
-def _add_disk(devices: Element, device: str, volume: str, access: settings.VolumeAccess | None) -> None:
+def _add_disk(devices: Element, device: str, volume: str, access: settings.VolumeAccess | None, secret: bytes) -> None:
     if access is None:
         raise ActionFailed("this hypervisor's configuration has no `volumes` table to say how to reach a volume")
     if not re.fullmatch(r"\w[\w.+-]*", volume, re.ASCII):
         raise ActionFailed(f"the volume id {volume!r} cannot be part of a path or an image name")
     name = access.source.replace("{volume}", volume)
-    is_remote = access.protocol in ("rbd", "iscsi")
+    is_remote = access.protocol in remote_volumes.PROTOCOLS
     disk = SubElement(devices, "disk", type="network" if is_remote else access.protocol, device="disk")
-    SubElement(disk, "driver", name="qemu", type=format_of(name, access))
+    SubElement(disk, "driver", name="qemu", type=format_of(name, access, secret))
     SubElement(disk, "target", dev=device, bus="scsi")
     SubElement(disk, "serial").text = as_uuid(volume)
     if is_remote:
@@ -86,9 +90,8 @@ def _add_disk(devices: Element, device: str, volume: str, access: settings.Volum
 
 
 def _describe_server(source: Element, access: settings.VolumeAccess) -> None:
-    for server in access.servers:
-        name, _, port = server.rpartition(":")
-        SubElement(source, "host", name=name.strip("[]"), port=port)
+    for host, port in remote_volumes.servers_of(access):
+        SubElement(source, "host", name=host, port=port)
     if access.initiator:
         SubElement(SubElement(source, "initiator"), "iqn", name=access.initiator)
     if access.user:
