@@ -8,7 +8,7 @@ from contextlib import suppress
 from copy import deepcopy
 from dataclasses import dataclass, field
 
-from rollcall.replica.log import storage
+from rollcall.replica.log import members_file, storage
 from rollcall.replica.log.core.member import Diverged
 from rollcall.replica.log.core.messages import lane_of
 from rollcall.replica.log.core.node import Node
@@ -257,7 +257,7 @@ class LogMachine:
         if number < size:
             storage.create(self.folder, number, size, "simulated")
         self.node = self.store = None
-        self.disk_seconds = 0.003
+        self.disk_seconds, self.outside_hangs = 0.003, False
         self.paused_until, self._held = 0.0, deque()
 
     def start(self):
@@ -270,6 +270,9 @@ class LogMachine:
         with suppress(PowerCut, OSError, Damaged):
             while self._jobs:
                 self.storage.perform(self._jobs)
+        with suppress(PowerCut, OSError):
+            while self._outside_jobs and not self.outside_hangs:
+                members_file.perform(self.outside, self._outside_jobs)
         self.folder.fuse = self.outside.fuse = None
         if power_loss:
             self.folder.lose_power(self.random)
@@ -296,7 +299,7 @@ class LogMachine:
 
     def _boot(self):
         self.node = Node(self.storage.open(), self.random, self.storage.snapshots.path_of, self.tuning)
-        self._jobs = deque()
+        self._jobs, self._outside_jobs = deque(), deque()
         self._disk_busy = self._flush_due = False
         self.store = self.new_store(self)
         self._later(0, self._tick)
@@ -349,6 +352,9 @@ class LogMachine:
             self.to_client(client, message)
         for adoption in ready.adoptions:
             self._later(self.random.uniform(0, 0.1), self._adopt, adoption)
+        if ready.outside_jobs and not self._outside_jobs:
+            self._later(self.disk_seconds * self.random.uniform(0.2, 1.8), self._work_outside)
+        self._outside_jobs.extend(ready.outside_jobs)
         self._jobs.extend(ready.jobs)
         if self._jobs and not self._disk_busy:
             self._disk_busy = True
@@ -364,6 +370,16 @@ class LogMachine:
             self.node.disk_failed(error.strerror)
         else:
             self.node.disk_finished(results)
+
+    def _work_outside(self):
+        outside = self.node.member.outside
+        try:
+            if not self.outside_hangs:
+                outside.finish(members_file.perform(self.outside, self._outside_jobs))
+        except members_file.Unwritable as error:
+            outside.fail(error.strerror)
+        if self._outside_jobs:
+            self._later(0.2 if self.outside_hangs or outside.trouble else self.disk_seconds, self._work_outside)
 
     def _adopt(self, adoption):
         self.node.adopted(self.storage.snapshots.adopt(adoption))

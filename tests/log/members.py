@@ -13,16 +13,17 @@ from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.messages import Standing
 from tests.log import simulation
 from tests.log.fakes import FakeFolder, LogMachine
-from tests.log.simulation import TUNING, Violation
+from tests.log.simulation import Violation
 
 OPERATOR = 1  # Among a log's local clients.
 
 
-def change(add=(), remove=()):
-    def documents(kind, numbers):
-        return tuple(Signed(msgspec.json.encode(kind(n, Addresses.on(f"host-{n}"))), b"") for n in numbers)
+def change(add=(), remove=(), spares=(), replaces=None, **rest):
+    def documents(kind, numbers, **more):
+        return tuple(Signed(msgspec.json.encode(kind(n, Addresses.on(f"host-{n}"), **more)), b"") for n in numbers)
 
-    return Change(documents(Admission, add), documents(Removal, remove))
+    admissions = documents(Admission, add, replaces=replaces) + documents(Admission, spares, spare=True)
+    return Change(admissions, documents(Removal, remove), who="ada", **rest)
 
 
 class Cluster(simulation.Cluster):
@@ -34,7 +35,8 @@ class Cluster(simulation.Cluster):
         self.answers, self._led_under = {}, {}
 
     def new_machine(self):
-        machine = LogMachine(len(self.machines), self.size, self.machines, self.network, TUNING, self._new_store)
+        tuning = self.machines[0].tuning
+        machine = LogMachine(len(self.machines), self.size, self.machines, self.network, tuning, self._new_store)
         self.machines.append(machine)
         machine.start()
         return machine
@@ -105,13 +107,20 @@ class Changes(simulation.Chaos):
         more, fewer = random.choice([(1, 1), (1, 1), (2, 2), (3, 3), (1, 0), (2, 0), (0, 1), (0, 2)])
         if len(cluster.machines) + more > 9 or not cluster.up():
             return
-        numbers = [cluster.new_machine().number for _ in range(more)]
-        for number in numbers:
-            self.copies[number], self.records[number] = [FakeFolder()], [FakeFolder()]
-        request = change(numbers, random.sample(wanted, fewer))
+        request = change(self.new_machines(more), random.sample(wanted, fewer))
         for machine in [cluster.leader(), random.choice(cluster.up())]:
             if machine:
                 cluster.ask(machine, request)
+        self.strike_at_a_step()
+
+    def new_machines(self, count):
+        numbers = [self.cluster.new_machine().number for _ in range(count)]
+        for number in numbers:
+            self.copies[number], self.records[number] = [FakeFolder()], [FakeFolder()]
+        return numbers
+
+    def strike_at_a_step(self):
+        cluster, random = self.cluster, self.random
         aim = random.choice([None, lambda now: now.outgoing, lambda now: not now.is_changing and now.number])
         if aim and self.clock.run(2, lambda: (leader := cluster.leader()) and aim(leader.node.member.configuration)):
             self.clock.run(random.choice([0, 0.005, 0.02]) * random.random())

@@ -3,6 +3,10 @@
 Each step is atomic, and any set of replicas may take part in it, so partitions need no state. A run is a seeded walk.
 It stays within the promise: the bad disks are a minority of the voters in force, and the replicas that lost their
 whole folder are a minority of every set of voters that there ever was. A removed replica's disk may be anything.
+
+With `--spares`, a replica that lost its vote stays and may get it again, so a set of voters can recur. The leader swaps
+any voters for any others, even for ones that have just lost their disks, so that no policy's timing matters. The folder
+of the record may also hang, while the replica goes on with the configuration in its log alone.
 """
 
 import sys
@@ -23,6 +27,7 @@ class Rule(NamedTuple):
     restamp: bool = True  # A leader installs the configuration under its own term before it changes it.
     entries_first: bool = True  # It commits an entry under one configuration before it makes the next.
     rejoin_takes_it: bool = True  # A replica rejoins only with the leader's configuration.
+    record_counts: bool = True  # A configuration counts as saved only once it is in the record too.
 
 
 RULES = {
@@ -75,6 +80,7 @@ class Replica:
     record: Configuration
     copies: list
     current: bool = False
+    record_hangs: bool = False
     lead: Lead | None = None
 
 
@@ -83,7 +89,8 @@ def majority(half):
 
 
 class Model:
-    def __init__(self, rule, founders, newcomers):
+    def __init__(self, rule, founders, newcomers, spares=False):
+        self.spares = spares
         self.rule, self.first = rule, Configuration(0, 0, frozenset(range(founders)))
         disks = [Disk(self.first, empty=number >= founders) for number in range(founders + newcomers)]
         self.replicas = [Replica(disk, self.first, [(disk, self.first)]) for disk in disks]
@@ -95,7 +102,12 @@ class Model:
     def save(self, number, **changes):
         replica = self.replicas[number]
         replica.disk = replace(replica.disk, **changes)
-        replica.record = replica.disk.configuration
+        if not replica.record_hangs:
+            replica.record = replica.disk.configuration
+
+    def saved(self, number):
+        replica = self.replicas[number]
+        return (replica.record if self.rule.record_counts else replica.disk.configuration).version
 
     def enter(self, number, term):
         if term > self.replicas[number].disk.term:
@@ -172,7 +184,7 @@ class Model:
             self.meet(leader, number)
             if configuration:
                 self.tell(leader, number)
-                lead.configured[number] = self.replicas[number].disk.configuration.version
+                lead.configured[number] = self.saved(number)
             if entries:
                 self.save(number, log=own.disk.log)
                 lead.held[number] = len(own.disk.log)
@@ -180,7 +192,8 @@ class Model:
         for number in {leader, *followers}:
             self.rejoin(leader, number)
         if self.is_installed(leader) and own.disk.configuration.version > self.in_force.version:
-            self.in_force = own.disk.configuration
+            before, self.in_force = self.in_force, own.disk.configuration
+            self.counts["sets of voters that recurred"] += before.voters != self.in_force.voters in self.ever
             self.ever.add(self.in_force.voters)
 
     def commit(self, leader):
@@ -200,9 +213,9 @@ class Model:
     def rejoin(self, leader, number):
         own, replica = self.replicas[leader], self.replicas[number]
         members = own.disk.configuration.voters | own.disk.configuration.outgoing
-        is_removed = number not in members and any(number in voters for voters in self.ever)
+        is_removed = not self.spares and number not in members and any(number in voters for voters in self.ever)
         has_entries = 0 < own.lead.rejoin_at.get(number, 0) <= min(own.lead.commit, own.lead.held.get(number, 0))
-        has_members = replica.disk.configuration.version >= own.disk.configuration.version
+        has_members = self.saved(number) >= own.disk.configuration.version
         if has_entries and (has_members or not self.rule.rejoin_takes_it) and not is_removed:
             replica.current = True
             self.save(number, empty=False)
@@ -211,7 +224,8 @@ class Model:
 
     def is_installed(self, leader):
         lead, disk = self.replicas[leader].lead, self.replicas[leader].disk
-        holders = [leader, *(n for n, version in lead.configured.items() if version == disk.configuration.version)]
+        saved = lead.configured | {leader: self.saved(leader)}
+        holders = [number for number, version in saved.items() if version == disk.configuration.version]
         return self.warm(disk.configuration, holders) and (lead.commit >= lead.marker or not self.rule.entries_first)
 
     def change(self, leader, voters):
@@ -243,7 +257,8 @@ class Model:
             self.bad, self.lost, (disk, record) = bad, lost, copy
             record = (record if whole else replica.record) if self.rule.record else disk.configuration
             newest = max(disk.configuration, record, key=lambda each: each.version)
-            replica.disk, replica.record = replace(disk, configuration=newest, term=max(disk.term, newest.term)), newest
+            replica.disk, replica.record = disk, record
+            self.save(number, configuration=newest, term=max(disk.term, newest.term))
             self.counts["lost folders" if whole else "empty disks" if disk.empty else "old disks"] += 1
         replica.current, replica.lead = False, None
         for lead in (each.lead for each in self.replicas if each.lead):
@@ -257,21 +272,25 @@ class Model:
 STEPS = {"lead": 6, "change": 4, "elect": 2, "tell": 0.5, "restart": 0.5, "cut": 0.2, "copy": 0.3, "part": 0.7}
 
 
-def walk(rule, seed, steps=200):
+def walk(rule, seed, spares=False, steps=200):
     """Each run has its own mix of steps, and of what is lost on the way."""
     random = Random(seed)
-    model = Model(rule, random.choice([3, 3, 3, 5]), 3)
+    model = Model(rule, random.choice([3, 3, 3, 5]), random.choice([1, 2, 3]) if spares else 3, spares)
     everyone = range(len(model.replicas))
     weights = [random.choice([1, 2, 4] if usual > 1 else [0, 1, 4]) * usual for usual in STEPS.values()]
     reach, entries, configurations = (random.choice([0.5, 0.8, 1]) for _ in range(3))
-    side = []
+    side, hangs = [], spares and random.choice([0, 0.02, 0.2])
     for step in random.choices(list(STEPS), weights, k=steps):
         leaders = [number for number in everyone if model.replicas[number].lead] if step in ("lead", "change") else []
         one = random.choice(leaders or everyone)
         others = [n for n in everyone if (n in side) == (one in side) and n != one and random.random() < reach]
+        if hangs and random.random() < hangs:
+            number = random.choice(everyone)
+            model.replicas[number].record_hangs = random.random() < 0.5
+            model.save(number)
         if leaders:
             if step == "change":
-                model.change(one, _other_voters(model, one, random))
+                model.change(one, (_swapped if spares else _other_voters)(model, one, random))
             else:
                 model.append(one)
             model.exchange(one, others, random.random() < entries, random.random() < configurations)
@@ -296,18 +315,25 @@ def _other_voters(model, leader, random):
     return frozenset(random.sample(ready, min(len(ready), random.choice([3, 3, 3, 4, 5]))))
 
 
-def check(rule, seeds):
+def _swapped(model, leader, random):
+    voters = model.replicas[leader].disk.configuration.voters
+    spares = [number for number in range(len(model.replicas)) if number not in voters]
+    count = random.randint(1, min(len(spares), 2))
+    return voters.difference(random.sample(sorted(voters), count)).union(random.sample(spares, count))
+
+
+def check(rule, seeds, spares=False):
     """What happened in the runs that passed, and the seeds of those that did not."""
     counts, failed = Counter(), []
     for seed in seeds:
         try:
-            counts += walk(rule, seed)
+            counts += walk(rule, seed, spares)
         except Violation:
             failed.append(seed)
     return counts, failed
 
 
 if __name__ == "__main__":
-    for name in sys.argv[2:] or RULES:
-        counts, failed = check(RULES[name], range(int(sys.argv[1])))
+    for name in [name for name in sys.argv[2:] if name != "--spares"] or RULES:
+        counts, failed = check(RULES[name], range(int(sys.argv[1])), "--spares" in sys.argv)
         print(f"{name}: {len(failed)} runs failed, first {failed[:3]}; {dict(counts)}", flush=True)

@@ -3,6 +3,7 @@
 import errno
 import os
 from collections import deque
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from rollcall.replica.log import members_file
 from rollcall.replica.log.core.configuration import Configuration, Invalid
 from rollcall.replica.log.core.disk import Save, State
+from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import STAMP_BITS, Beat
 from rollcall.replica.log.core.overrides import NoOverride
 from rollcall.replica.log.storage import Storage
@@ -19,8 +21,7 @@ from tests.log.members import Changes, Cluster, change
 
 
 def asked(configuration, add=(), remove=()):
-    wanted = change(add, remove)
-    return configuration.asked(wanted.admissions, wanted.removals)
+    return configuration.asked(change(add, remove))
 
 
 def test_newcomers_get_their_votes_together_and_through_both_sets_of_voters():
@@ -79,11 +80,17 @@ def test_the_log_and_the_members_file_make_up_for_each_other():
     def reopen(data):
         return Storage(data, 0, 3, simulation.TUNING, outside)
 
+    def start(data):
+        member = Member(reopen(data).open(), Random(0), simulation.TUNING)
+        members_file.perform(outside, deque(member.outside.take()))
+        return member
+
     reopen(folder).perform(deque([Save(State("ours", 0, 3, term=7, changed=changed))]))
+    start(folder)
     assert reopen(FakeFolder()).open().state == State("", 0, 3, term=7, empty=True, changed=changed)
     outside.files[members_file.NAME].data[-1] ^= 1
     assert members_file.read(outside) is None
-    assert reopen(folder).open().state.changed == changed == members_file.read(outside)
+    assert start(folder).state.changed == changed == members_file.read(outside)
 
 
 def running(size, newcomers=0):

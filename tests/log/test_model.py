@@ -70,6 +70,21 @@ def a_rejoin_that_forgets_the_change(rule):
     story.lead(1, [2])
 
 
+def a_swap_that_only_the_logs_saved(rule):
+    story = Story(rule, 3, 3, spares=True)
+    story.lead(0, range(1, 6))
+    copies = [(replica.disk, replica.record) for replica in story.replicas[:3]]
+    for replica in story.replicas[:3]:
+        replica.record_hangs = True
+    story.move(0, {3, 4, 5}, range(1, 6))
+    for number in (3, 4, 5):
+        story.tell(0, number)
+    story.lead(3, [4, 5])
+    for number, copy in enumerate(copies):
+        story.restart(number, copy)
+    story.lead(0, [1, 2])
+
+
 @pytest.mark.parametrize(
     ("story", "rule"),
     [
@@ -77,6 +92,7 @@ def a_rejoin_that_forgets_the_change(rule):
         (the_old_five_beside_the_new, "without record"),
         (a_change_that_two_leaders_left_behind, "without restamp"),
         (a_rejoin_that_forgets_the_change, "without rejoin_takes_it"),
+        (a_swap_that_only_the_logs_saved, "without record_counts"),
     ],
 )
 def test_a_story_loses_an_entry_only_under_a_weaker_rule(story, rule):
@@ -89,6 +105,12 @@ def test_random_walks_lose_nothing():
     counts, failed = model.check(RULES["chosen"], range(300))
     assert not failed
     assert all(counts[each] > 20 for each in ("changes", "cold starts in a change", "old disks", "lost folders"))
+
+
+def test_random_walks_with_spares_lose_nothing():
+    counts, failed = model.check(RULES["chosen"], range(300), spares=True)
+    assert not failed
+    assert all(counts[each] > 20 for each in ("sets of voters that recurred", "old disks", "empty disks"))
 
 
 @pytest.mark.parametrize(

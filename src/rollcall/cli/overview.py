@@ -185,7 +185,9 @@ def queue(
 
 
 def audit(
-    kind: Annotated[Literal["decision", "provision", "refused-command", "turned-away"] | None, typer.Option()] = None,
+    kind: Annotated[
+        Literal["decision", "members", "provision", "refused-command", "turned-away"] | None, typer.Option()
+    ] = None,
     limit: Annotated[int, typer.Option(min=1, max=100_000, help="How many of the newest records.")] = 100,
     config: ConfigOption = None,
     json: JsonOption = False,

@@ -1,4 +1,4 @@
-"""Changing the replicas of a cluster that serves. All but `list` and `wait` run beside the site's authority/ folder."""
+"""Changing the replicas of a cluster that serves. Those that sign run beside the site's authority/ folder."""
 
 import shlex
 import time
@@ -92,13 +92,17 @@ def _admit(
     bind: str,
     gateways: int,
     json: bool,
+    spare: bool = False,
 ) -> None:
     """No folder is written until the cluster has taken its number, so no two machines ever hold one."""
     cluster, members = _open(site, client)
     removals = [_removal(cluster, members, number) for number in replaced]
     if gone := set(replaced).intersection([*members.removed, *cluster.changes.removed]):
         raise BadInput(f"replica {min(gone)} is removed or replaced already", next_step="See `rollcall replicas list`.")
-    admissions = _admissions(cluster, members, hosts, port, zone)
+    admissions = [
+        msgspec.structs.replace(each, spare=spare, replaces=next(iter(replaced), None))
+        for each in _admissions(cluster, members, hosts, port, zone)
+    ]
     if not gateways:
         admissions = [msgspec.structs.replace(a, addresses=_without_gateways(a.addresses)) for a in admissions]
     configs = [cluster.server_config(each.replica) for each in admissions]
@@ -114,6 +118,8 @@ def _admit(
     say("Move (never copy) each new replica's folder to its machine, and start it there:")
     for host, config in zip(hosts, configs, strict=True):
         say(f"  {shlex.join(['rollcall', 'server', '--config', str(config)])}    # on {host}")
+    if any(each.replica == admissions[0].replica and each.role == "spare" for each in members.members):
+        return say("Once a spare has caught up, it takes the vote of any replica that stays dead.")
     say("They vote once all have caught up. Then `rollcall replicas wait` ends.")
     for number in replaced:
         say(f"Until then replica {number} keeps its vote, so leave it running if it works. Then it is out for good.")
@@ -140,6 +146,7 @@ def list_replicas(config: ConfigOption = None, json: JsonOption = False) -> None
 @app.command()
 def add(
     hosts: Annotated[list[str], typer.Option("--host", metavar="HOST", help="Its name or address. Repeatable.")],
+    spare: Annotated[bool, typer.Option("--spare", help="They vote only in place of replicas that stay dead.")] = False,
     port: Port = None,
     zone: Zone = "",
     bind: BindOption = "",
@@ -149,7 +156,7 @@ def add(
     json: JsonOption = False,
 ) -> None:
     """Add replicas, and write a folder for each. They get their votes together, once all have caught up."""
-    _admit(connect(config), site, hosts, (), port, zone, bind, gateways, json)
+    _admit(connect(config), site, hosts, (), port, zone, bind, gateways, json, spare)
 
 
 @app.command()
@@ -176,13 +183,26 @@ def remove(
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Remove replicas for good, and wait until they may be stopped. Three voters always stay."""
+    """Remove replicas for good, and wait until they may be stopped. Spares take their votes. Three voters stay."""
     client = connect(config)
     cluster, members = _open(site, client)
     removals = [_removal(cluster, members, number) for number in numbers]
     client.change_members(_forgotten(cluster, members, numbers), removals)
     cluster.changes.learn(removals)
     _wait(client, timeout, json)
+
+
+@app.command("zone")
+def set_zone(
+    name: Annotated[str, typer.Argument(help="What can fail as one, such as a site or a room.")],
+    numbers: Annotated[list[int], typer.Argument(min=0, help="The replicas' numbers.")],
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Say which zone replicas are in, so that spares keep the votes spread over the zones."""
+    client = connect(config)
+    members = client.change_members(zones=dict.fromkeys(numbers, name), after=client.change_members().configuration)
+    (print_json if json else _show)(members)
 
 
 @app.command()

@@ -93,9 +93,11 @@ def members() -> Call[Members]:
     return Call("GET", "/v1/members", Members)
 
 
-def change_members(add: Sequence[Signed] = (), remove: Sequence[Signed] = ()) -> Call[Members]:
+def change_members(
+    add: Sequence[Signed] = (), remove: Sequence[Signed] = (), zones: dict[int, str] | None = None, after: int = 0
+) -> Call[Members]:
     """Takes signed admissions and removals. The change goes on by itself until the answer waits for nothing."""
-    request = requests.ChangeMembers(add=list(add), remove=list(remove))
+    request = requests.ChangeMembers(add=list(add), remove=list(remove), zones=zones or {}, after=after)
     return Call("POST", "/v1/change-members", Members, _json(request), patience_s=0.75, attempt_s=5)
 
 

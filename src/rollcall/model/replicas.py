@@ -33,8 +33,8 @@ class Addresses(msgspec.Struct, frozen=True, kw_only=True):
 
 class MemberView(msgspec.Struct, frozen=True, kw_only=True):
     replica: int
-    role: Literal["voter", "learner"]
-    becomes: Literal["", "voter", "learner", "removed"]  # What the change under way will make of it.
+    role: Literal["voter", "learner", "spare"]  # A learner is on its way to a vote, or out.
+    becomes: Literal["", "voter", "spare", "removed"]  # What the change under way will make of it.
     health: Literal["working", "unready", "silent"]  # As in `ReplicaView`.
     zone: str
     addresses: Addresses | None  # None for the replicas that `init` made. Each server.toml has theirs.

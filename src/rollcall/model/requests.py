@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from rollcall.model.signed import Signed
+from rollcall.model.signed import ReplicaNumber, Signed, Zone
 from rollcall.model.tables import MAX_FIELD_BYTES
 
 MAX_TEXT = 1024
@@ -234,7 +234,10 @@ class Goal(Request, frozen=True, kw_only=True):
 
 
 class ChangeMembers(Request, frozen=True, kw_only=True):
-    """With neither, it asks only how far the change under way has come."""
+    """With nothing, it asks only how far the change under way has come."""
 
     add: Annotated[list[Signed], Meta(max_length=15)] = []  # Each of an `Admission`,
     remove: Annotated[list[Signed], Meta(max_length=15)] = []  # and of a `Removal`.
+    zones: Annotated[dict[ReplicaNumber, Zone], Meta(max_length=15)] = {}
+    # With `zones`: the `configuration` that the sender saw. If that is past, they are refused, so a late copy is void.
+    after: Annotated[int, Meta(ge=0, lt=2**62)] = 0

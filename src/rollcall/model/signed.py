@@ -58,6 +58,7 @@ class Revocation(msgspec.Struct, frozen=True, tag="revocation/1"):
 
 
 ReplicaNumber = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
+Zone = Annotated[str, msgspec.Meta(max_length=100)]
 
 
 class Admission(msgspec.Struct, frozen=True, tag="admission/1"):
@@ -65,7 +66,9 @@ class Admission(msgspec.Struct, frozen=True, tag="admission/1"):
 
     replica: ReplicaNumber
     addresses: Addresses
-    zone: Annotated[str, msgspec.Meta(max_length=100)] = ""  # What can fail as one, such as a site.
+    zone: Zone = ""  # What can fail as one, such as a site.
+    spare: bool = False  # It gets a vote only in another's place.
+    replaces: ReplicaNumber | None = None  # If so, it is a spare just if that one is.
 
 
 class Removal(msgspec.Struct, frozen=True, tag="removal/1"):

@@ -133,7 +133,7 @@ class ReplicaView(View, kw_only=True):
     unready: tuple[int, ...] = ()  # Those that it hears, but that are rejoining, cannot write or have no working store.
     can_fail: int = 0  # How many more can fail with a quorum and a working store left.
     change_waits_for: str = ""  # While the members are being changed.
-    troubles: tuple[str, ...] = ()  # For people: replicas that are up but kept out, and clocks that are wrong.
+    troubles: tuple[str, ...] = ()  # For people: refused links, wrong clocks, missing spares and crowded zones.
     expiring: tuple[Expiry, ...] = ()  # Of the gateways that use this replica and of their agents, the first of each.
     slow: bool = False  # Its link or its disk keeps it far behind the others.
     longest_step_s: float = 0  # That its store's thread has taken since it started. Every request waits for a step.
@@ -241,7 +241,7 @@ class Decided(View, kw_only=True):
 class AuditRecord(View, kw_only=True):
     index: int
     at: float
-    kind: Literal["decision", "provision", "refused-command", "turned-away"]
+    kind: Literal["decision", "members", "provision", "refused-command", "turned-away"]
     who: str
     what: str
     why: str = ""

@@ -82,6 +82,13 @@ class Change(msgspec.Struct, frozen=True, array_like=True):
 
     admissions: tuple[Signed, ...] = ()
     removals: tuple[Signed, ...] = ()
+    zones: dict[int, str] = {}
+    after: int = 0  # As in `ChangeMembers`.
+    who: str = ""
+
+    @property
+    def only_asks(self) -> bool:
+        return not (self.admissions or self.removals or self.zones)
 
 
 class AskMembers(Message, frozen=True):
@@ -158,7 +165,7 @@ class Presence(Message, frozen=True):
     unready: tuple[int, ...] = ()  # Heard, but rejoining, unable to write or without a working store.
     can_fail: int = 0  # How many of the rest can go with a quorum and a working store left.
     change_waits_for: str = ""  # While the members are being changed.
-    troubles: tuple[str, ...] = ()  # For people: links that are refused, and clocks that are wrong.
+    troubles: tuple[str, ...] = ()  # For people: refused links, wrong clocks, missing spares and crowded zones.
 
 
 class LogStatus(Message, frozen=True):

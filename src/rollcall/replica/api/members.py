@@ -39,7 +39,8 @@ class Membership:
         for addresses in (each.addresses for each in added):
             for address in (addresses.log, addresses.api, addresses.store, *filter(None, [addresses.agents])):
                 split_address(address)
-        answer = await self._ask(log.Change(tuple(request.add), tuple(request.remove)))
+        change = log.Change(tuple(request.add), tuple(request.remove), request.zones, request.after, who)
+        answer = await self._ask(change)
         if answer.refusal:
             raise Refused(f"{answer.refusal}. Nothing was changed.", next_step="See `rollcall replicas list`.")
         if added or removed:

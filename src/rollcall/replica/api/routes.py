@@ -40,7 +40,7 @@ class Search(Request, frozen=True, kw_only=True):
 
 
 class AuditQuery(Request, frozen=True, kw_only=True):
-    kind: Literal["", "decision", "provision", "refused-command", "turned-away"] = ""
+    kind: Literal["", "decision", "members", "provision", "refused-command", "turned-away"] = ""
     limit: Annotated[int, Meta(ge=1, le=100_000)] = 100
 
 
@@ -174,7 +174,7 @@ ROUTES = (
     Route("POST", "/v1/rebuild", "Order the rebuild. Repeating it changes nothing.",
           lambda c: c.service.rebuild(c.body, c.who, serial=c.serial), views.Decided, "decide", "operate",
           body=requests.Rebuild),
-    Route("POST", "/v1/change-members", "Add and remove replicas. Answers once that is saved. Safe to repeat.",
+    Route("POST", "/v1/change-members", "Add and remove replicas, or set zones. Answers once saved. Safe to repeat.",
           lambda c: c.service.change_members(c.body, c.who), Members, "decide", "operate",
           body=requests.ChangeMembers),
     Route("PUT", "/v1/backup", "Save one part of the backup that the order names.",

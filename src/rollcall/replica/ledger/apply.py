@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from rollcall.model.protocol import gateway, leases, log
+from rollcall.model.protocol import gateway, leases, log, notes
 from rollcall.model.protocol.agent import Proof, Report
 from rollcall.model.views import AuditRecord
 from rollcall.replica.decide import gaps, history, loading, proving
@@ -36,6 +36,8 @@ def apply(world: World, entry: log.Entry) -> None:
         world.effects.everyone = True
         if entry.kind == "cold":
             gaps.start_cold(world)
+    elif note := notes.decode(entry.data):
+        state.audit.add_note(entry.index, note)
     elif holders := leases.decode(entry.data):
         sessions.keep_leases(world, holders)
         clock.tick(state, holders)

@@ -4,11 +4,14 @@ A replica that comes back with an old or empty `data` still knows from it that t
 such replicas, with some that were removed, could start the old cluster beside the new one.
 """
 
+from collections import deque
+from typing import Any
+
 import msgspec
 
 from rollcall.replica.log import frames
 from rollcall.replica.log.core.configuration import Configuration
-from rollcall.replica.log.core.disk import NO_ROOM
+from rollcall.replica.log.core.disk import NO_ROOM, OutsideJob, SaveOutside
 from rollcall.replica.log.folder import FULL, Folder
 
 NAME, _FRESH = "members", "members.new"
@@ -35,7 +38,18 @@ def write(folder: Folder, configuration: Configuration) -> None:
         raise Unwritable(error.errno, f"{folder.path(NAME)}: {error.strerror}") from error
 
 
-def trouble(folder: Folder) -> str:
+def perform(folder: Folder, jobs: deque[OutsideJob]) -> list[Any]:
+    """As `Storage.perform`."""
+    result = None
+    if isinstance(job := jobs[0], SaveOutside):
+        write(folder, job.configuration)
+    else:
+        result = _trouble(folder)
+    jobs.popleft()
+    return [result]
+
+
+def _trouble(folder: Folder) -> str:
     """Why `write` would fail, if it would."""
     try:
         _write_fresh(folder, bytes(frames.HEADER_BYTES))

@@ -23,7 +23,7 @@ from rollcall.common.config import ServerConfig
 from rollcall.common.net.directory import Directory
 from rollcall.model.errors import BadInput
 from rollcall.model.protocol.log import LogStatus
-from rollcall.replica.log import admin
+from rollcall.replica.log import admin, members_file
 from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.disk import Adopt
 from rollcall.replica.log.core.member import Diverged
@@ -71,13 +71,13 @@ async def _serve(config: ServerConfig, tuning: Tuning) -> None:
     storage = Storage(folder, config.replica, len(config.peers), tuning, outside)
     while True:
         try:
-            return await _Driver(config, storage, tuning).run()
+            return await _Driver(config, storage, outside, tuning).run()
         except (Damaged, Diverged) as error:
             storage.set_aside(str(error))
 
 
 class _Driver:
-    def __init__(self, config: ServerConfig, storage: Storage, tuning: Tuning) -> None:
+    def __init__(self, config: ServerConfig, storage: Storage, outside: RealFolder, tuning: Tuning) -> None:
         self._config, self._storage = config, storage
         self._loop = asyncio.get_running_loop()
         self._node = node = Node(storage.open(), random.SystemRandom(), storage.snapshots.path_of, tuning)
@@ -85,7 +85,10 @@ class _Driver:
             logger.warning("log storage", note=storage.notes.pop(0))
         self._ended: asyncio.Future[None] = self._loop.create_future()
         self._peers = Peers(config, self._event(node.from_peer), self._event(node.peer_lost))
-        self._worker = Worker(storage, self._event(node.disk_finished), self._event(node.disk_failed), self._end)
+        finished, stuck = self._event(node.disk_finished), self._event(node.disk_failed)
+        self._worker = Worker(storage.perform, finished, stuck, self._end, storage.check)
+        finished, stuck = self._event(node.member.outside.finish), self._event(node.member.outside.fail)
+        self._outside_worker = Worker(partial(members_file.perform, outside), finished, stuck, self._end)
         self._locals = Locals(node, self._handle)
         self._flush_due = False
         self._followed: Configuration | None = None
@@ -112,6 +115,7 @@ class _Driver:
                 task.cancel()
             await asyncio.gather(*self._tasks, return_exceptions=True)
             self._worker.stop()
+            self._outside_worker.stop()
 
     def _fresh_socket(self, name: str) -> str:
         (self._config.data / name).unlink(missing_ok=True)
@@ -160,6 +164,8 @@ class _Driver:
             self._follow(configuration)
         if ready.jobs:
             self._worker.submit(ready.jobs)
+        if ready.outside_jobs:
+            self._outside_worker.submit(ready.outside_jobs)
         for envelope in ready.to_peers:
             self._peers.send(envelope)
         self._locals.send(ready)

@@ -12,6 +12,7 @@ import msgspec
 
 from rollcall.model.errors import BadInput
 from rollcall.replica.log import frames, members_file
+from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.disk import (
     Install,
     Job,
@@ -23,7 +24,6 @@ from rollcall.replica.log.core.disk import (
     State,
     Stored,
     Trim,
-    TryOutside,
     Verify,
     Write,
     WriteChunk,
@@ -88,25 +88,10 @@ class Storage:
         except Damaged as damage:
             self.set_aside(str(damage))
             stored = Stored(self._header.state)
-        stored.state = self._with_newest_members(stored.state)
+        if recorded := self._outside and members_file.read(self._outside):
+            stored.state, stored.recorded = _with_newest_members(stored.state, recorded), recorded.version
         self._header = _Header(stored.state, self._header.snapshot)
         return stored
-
-    def _with_newest_members(self, state: State) -> State:
-        """The log and the `members_file` each make up for the other. No configuration is newer than the term."""
-        recorded = self._outside and members_file.read(self._outside)
-        if recorded and recorded.version > state.configuration.version:
-            term = max(state.term, term_of(recorded.stamp))
-            return msgspec.structs.replace(
-                state, changed=recorded, term=term, vote=state.vote if term == state.term else None
-            )
-        if state.changed != recorded:
-            self._record_members(state)
-        return state
-
-    def _record_members(self, state: State) -> None:
-        if self._outside and state.changed:
-            members_file.write(self._outside, state.changed)
 
     def set_aside(self, reason: str) -> None:
         """Leaves an empty disk that still knows its cluster."""
@@ -157,8 +142,6 @@ class Storage:
                 return self._install(job.snapshot)
             case Verify():
                 self.snapshots.verify(job.snapshot)
-            case TryOutside():
-                return members_file.trouble(self._outside) if self._outside else ""
             case Trim():
                 self._append([], _Header(self._header.state, job.snapshot))
                 self._drop_through(job.base)
@@ -176,8 +159,6 @@ class Storage:
     def _write(self, jobs: list[Save | Write]) -> None:
         states = [job.state for job in jobs if isinstance(job, Save)]
         entries = [pair for job in jobs if isinstance(job, Write) for pair in enumerate(job.records, job.first)]
-        if states and states[-1].changed != self._header.state.changed:
-            self._record_members(states[-1])
         if states and states[-1].empty != self._header.state.empty and entries:
             # The state is written first, so that no entry outlives its term. But "not empty" must follow its entries.
             self._append(entries, _Header(msgspec.structs.replace(states[-1], empty=True), self._header.snapshot))
@@ -303,6 +284,14 @@ class Storage:
             self.notes.append(f"dropped a torn write of {torn} bytes from the end of {name}")
             self._folder.truncate(name, self._end)
         self._folder.sync(name)  # A killed process leaves writes that are readable but not yet safe.
+
+
+def _with_newest_members(state: State, recorded: Configuration) -> State:
+    """The log and the `members_file` each make up for the other. No configuration is newer than the term."""
+    if recorded.version <= state.configuration.version:
+        return state
+    term = max(state.term, term_of(recorded.stamp))
+    return msgspec.structs.replace(state, changed=recorded, term=term, vote=state.vote if term == state.term else None)
 
 
 def can_wait(error: OSError) -> bool:

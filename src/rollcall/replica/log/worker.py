@@ -7,34 +7,36 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from queue import Empty, SimpleQueue
-from typing import Any
+from typing import Any, Generic
 
 from rollcall.common import heap
-from rollcall.replica.log.core.disk import Job
-from rollcall.replica.log.storage import Storage, can_wait
+from rollcall.replica.log.core.disk import J
+from rollcall.replica.log.storage import can_wait
 
 _RETRY_SECONDS = 0.2
 _TRIM_EVERY_SECONDS = 5
 _CHECK_EVERY_SECONDS = 0.5
 
 
-class Worker:
+class Worker(Generic[J]):
     def __init__(
         self,
-        storage: Storage,
+        perform: Callable[[deque[J]], list[Any]],
         finished: Callable[[list[Any]], None],
         stuck: Callable[[str], None],
         failed: Callable[[BaseException], None],
+        check: Callable[[], None] = lambda: None,
     ) -> None:
-        self._storage, self._finished, self._stuck, self._failed = storage, finished, stuck, failed
+        self._do, self._check_files = perform, check
+        self._finished, self._stuck, self._failed = finished, stuck, failed
         self._loop = asyncio.get_running_loop()
-        self._queue: SimpleQueue[list[Job]] = SimpleQueue()
+        self._queue: SimpleQueue[list[J]] = SimpleQueue()
         self._stopping = False
         self._trimmed_at = self._checked_at = time.monotonic()
         self._thread = threading.Thread(target=self._run, name="disk", daemon=True)
         self._thread.start()
 
-    def submit(self, jobs: list[Job]) -> None:
+    def submit(self, jobs: list[J]) -> None:
         self._queue.put(jobs)
 
     def stop(self) -> None:
@@ -43,7 +45,7 @@ class Worker:
         self._thread.join()
 
     def _run(self) -> None:
-        jobs: deque[Job] = deque()
+        jobs: deque[J] = deque()
         try:
             while not self._stopping:
                 self._check()
@@ -60,7 +62,7 @@ class Worker:
         """A replica with nothing to write must notice too: it may be waiting on a bare mount point for its disk."""
         if (now := time.monotonic()) >= self._checked_at + _CHECK_EVERY_SECONDS:
             self._checked_at = now
-            self._storage.check()
+            self._check_files()
 
     def _trim_heap(self) -> None:
         """The arrays that hold a number for each entry move as they grow, and each move leaves a hole."""
@@ -68,9 +70,9 @@ class Worker:
             self._trimmed_at = now
             heap.trim()
 
-    def _perform(self, jobs: deque[Job]) -> None:
+    def _perform(self, jobs: deque[J]) -> None:
         try:
-            self._loop.call_soon_threadsafe(self._finished, self._storage.perform(jobs))
+            self._loop.call_soon_threadsafe(self._finished, self._do(jobs))
         except OSError as error:
             if not can_wait(error):
                 raise

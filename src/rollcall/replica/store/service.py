@@ -201,7 +201,8 @@ class StoreService:
 
     async def audit(self, kind: str, limit: int) -> list[views.AuditRecord]:
         state = (await self._world()).state
-        records = [record for record in state.audit.decisions + state.audit.refusals if kind in ("", record.kind)]
+        others = state.audit.decisions + state.audit.members + state.audit.refusals
+        records = [record for record in others if kind in ("", record.kind)]
         if kind in ("", "provision") and (room := limit - len(records)) > 0:  # They push nothing else off the list.
             records += state.audit.provisions[-room:]
         return sorted(records, key=lambda record: record.index)[-limit:]

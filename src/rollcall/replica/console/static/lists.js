@@ -113,6 +113,7 @@ export function audit(parameters) {
   const kinds = [
     ["", "All"],
     ["decision", "Decisions"],
+    ["members", "Changes of members"],
     ["refused-command", "Commands that agents refused"],
     ["turned-away", "Callers turned away"],
     ["provision", "Provisions"],

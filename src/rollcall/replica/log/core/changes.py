@@ -10,25 +10,28 @@ from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
+from rollcall.model.protocol import notes
 from rollcall.model.protocol.log import Change, Opaque
 from rollcall.replica.log.core import roll
 from rollcall.replica.log.core.configuration import Configuration, Invalid
 from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import AskChange, Changed, Kind
 from rollcall.replica.log.core.rehearsal import Rehearsal
+from rollcall.replica.log.core.spares import Spares
 
 _MOST_ASKED = 100
 
 
 class Changes:
-    def __init__(self, member: Member, stamp: int, add: Callable[[Kind, Opaque], int]) -> None:
-        self._member, self._stamp, self._add = member, stamp, add
+    def __init__(self, member: Member, spares: Spares, stamp: int, add: Callable[[Kind, Opaque], int]) -> None:
+        self._member, self._spares, self._stamp, self._add = member, spares, stamp, add
         self.asked: deque[tuple[int, AskChange]] = deque(maxlen=_MOST_ASKED)
         self.answers: list[tuple[int, Changed]] = []
         self.is_contested = False  # Some replica has a higher configuration, which an earlier leader never installed.
         self.rehearsal: Rehearsal | None = None
         self._rehearsals = itertools.count()
-        self._marker = 0
+        self._marker = self._note_at = 0
+        self._noted: notes.Note | None = None  # The last that this leader put in the log.
 
     def step(self, stalled: Callable[[], Collection[int]]) -> Configuration | None:
         """The next configuration, if one is due. The caller must make it this replica's at once."""
@@ -36,7 +39,8 @@ class Changes:
             self.rehearsal = None
             return None
         rehearsal = self.rehearsal = self.rehearsal or Rehearsal(self._member, (self._stamp, next(self._rehearsals)))
-        if rehearsal.allows(due):
+        now = self._member.configuration
+        if rehearsal.allows(due, urgent=bool(self._spares.is_due or now.outgoing or now.note)):
             self.rehearsal = None
             return self._issue(due)
         rehearsal.ask_the_rest()
@@ -47,23 +51,32 @@ class Changes:
 
     def _due(self, stalled: Callable[[], Collection[int]]) -> Configuration | None:
         member, now = self._member, self._member.configuration
-        if not (self.asked or self.is_contested or now.is_changing):
+        if not (self.asked or self.is_contested or now.is_changing or now.note or self._spares.is_due):
             return None
         if now.stamp != self._stamp:  # Or one that an earlier leader left on a few disks could outrank the next.
             return replace(now, stamp=self._stamp)
         self.is_contested = False
         if not self._is_installed():
             return None
-        wished = now.following(roll.ready(member).difference(stalled()))
+        if now.note and now.note != self._noted and not now.outgoing:  # Both sets vote no longer than they must.
+            self._noted, self._note_at = now.note, self._add("member", notes.encode(now.note))
+        if member.commit < self._note_at:
+            return None
+        ready, told = roll.ready(member).difference(stalled()), now if now.outgoing else replace(now, note=None)
+        if (wished := told.following(ready)) == told:
+            wished = self._spares.swap(ready.intersection(self._holders())) or told
         while self.asked and wished == now:
-            wished = self._take_request(now)
-        return None if wished == now else replace(wished, number=now.number + 1)
+            wished = self._take_request(now, ready)
+        if wished == now:
+            return None
+        note = wished.note and replace(wished.note, at=wished.note.at or member.unix_time)
+        return replace(wished, number=now.number + 1, note=note)
 
-    def _take_request(self, now: Configuration) -> Configuration:
+    def _take_request(self, now: Configuration, ready: Collection[int]) -> Configuration:
         """It is answered only once it changes nothing, that is, once an installed configuration has it."""
         (asker, ask), refusal = self.asked[0], ""
         try:
-            if (wished := now.asked(ask.change.admissions, ask.change.removals)) != now:
+            if (wished := now.asked(ask.change, ready)) != now:
                 return wished
         except Invalid as error:
             refusal = str(error)
@@ -77,9 +90,9 @@ class Changes:
         members = replace(members, waiting_for=obstacle if now.number else "")
         while self.asked:
             asker, ask = self.asked.popleft()
-            if ask.change == Change((), ()):
+            if ask.change.only_asks:
                 self.answers.append((asker, Changed(ask.token, members, "")))
-            elif refusal := _refusal(now, ask.change, f"a change of members needs {obstacle}"):
+            elif refusal := _refusal(self._member, ask.change, f"a change of members needs {obstacle}"):
                 self.answers.append((asker, Changed(ask.token, members, refusal)))
 
     def _issue(self, configuration: Configuration) -> Configuration:
@@ -88,14 +101,18 @@ class Changes:
 
     def _is_installed(self) -> bool:
         member = self._member
+        return member.commit >= self._marker and member.warm(member.standings(self._holders()))
+
+    def _holders(self) -> list[int]:
+        member = self._member
         saved = {number: peer.hello.recorded for number, peer in member.peers.items() if peer.hello}
         saved[member.id] = member.recorded
-        holders = [number for number, version in saved.items() if version == member.configuration.version]
-        return member.commit >= self._marker and member.warm(member.standings(holders))
+        return [number for number, version in saved.items() if version == member.configuration.version]
 
 
-def _refusal(now: Configuration, change: Change, obstacle: str) -> str:
+def _refusal(member: Member, change: Change, obstacle: str) -> str:
+    now = member.configuration
     try:
-        return obstacle if now.asked(change.admissions, change.removals) != now else ""
+        return obstacle if now.asked(change, roll.ready(member)) != now else ""
     except Invalid as error:
         return str(error)

@@ -6,15 +6,15 @@ Only reading may overtake, while the disk is full. It asks for nothing that is n
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from rollcall.model.protocol.log import Opaque
-from rollcall.replica.log.core.configuration import Configuration
+from rollcall.replica.log.core.configuration import Configuration, Version
 from rollcall.replica.log.core.messages import Override, Record, Snapshot
 
-NO_ROOM = "no room"
+NO_ROOM, HUNG = "no room", "a sync does not return"
 
 
 class State(msgspec.Struct, frozen=True):
@@ -39,6 +39,7 @@ class Stored:
     state: State
     snapshot: Snapshot | None = None
     entries: list[tuple[int, int]] = field(default_factory=list)  # Stamp and length of each one after the snapshot.
+    recorded: Version = (0, 0)  # Of the configuration in the `members_file`.
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,6 +102,13 @@ class Trim:
 
 
 @dataclass(frozen=True, slots=True)
+class SaveOutside:
+    """Writes the `members_file`."""
+
+    configuration: Configuration
+
+
+@dataclass(frozen=True, slots=True)
 class TryOutside:
     """Tries the folder of the `members_file`. Gives "" if it can be written, or else `NO_ROOM` or another reason."""
 
@@ -114,7 +122,9 @@ class Adopt:
     path: str
 
 
-Job = Save | Write | Read | ReadChunk | WriteChunk | Install | Verify | Trim | TryOutside
+Job = Save | Write | Read | ReadChunk | WriteChunk | Install | Verify | Trim
+OutsideJob = SaveOutside | TryOutside
+J = TypeVar("J")
 Reading = Read | ReadChunk | Verify
 
 
@@ -126,12 +136,12 @@ class Overtook:
     result: Any
 
 
-class Jobs:
+class Jobs(Generic[J]):
     def __init__(self) -> None:
-        self._new: list[Job] = []
+        self._new: list[J] = []
         self._waiting: deque[Callable[[Any], None] | None] = deque()
 
-    def submit(self, job: Job, then: Callable[[Any], None] | None = None) -> None:
+    def submit(self, job: J, then: Callable[[Any], None] | None = None) -> None:
         self._new.append(job)
         self._waiting.append(then)
 
@@ -139,7 +149,7 @@ class Jobs:
     def busy(self) -> bool:
         return bool(self._waiting)
 
-    def take(self) -> list[Job]:
+    def take(self) -> list[J]:
         jobs, self._new = self._new, []
         return jobs
 
@@ -150,3 +160,24 @@ class Jobs:
             del self._waiting[place]
             if then:
                 then(value)
+
+
+class OutsideJobs(Jobs[OutsideJob]):
+    """The `members_file` may be on another file system. Its jobs stand in a line of their own, and hold up no entry."""
+
+    trouble = ""
+    _busy_since: float | None = None
+
+    def finish(self, results: list[Any]) -> None:
+        self.trouble, self._busy_since = "", None
+        super().finish(results)
+
+    def fail(self, reason: str) -> None:
+        """The driver keeps trying the same job."""
+        self.trouble = reason
+
+    def watch(self, now: float, patience_s: float) -> None:
+        if not self.busy or self._busy_since is None:
+            self._busy_since = now
+        elif now > self._busy_since + patience_s:
+            self.trouble = self.trouble or HUNG

@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from rollcall.replica.log.core.disk import Jobs, Read, Stored, Write
+from rollcall.replica.log.core.disk import Job, Jobs, Read, Stored, Write
 from rollcall.replica.log.core.messages import Record, Ref, Snapshot
 from rollcall.replica.log.core.tuning import Tuning
 
@@ -17,7 +17,7 @@ _READS_KEPT = 10  # Two each for the store and four followers.
 class History:
     last: int
 
-    def __init__(self, stored: Stored, jobs: Jobs, tuning: Tuning) -> None:
+    def __init__(self, stored: Stored, jobs: Jobs[Job], tuning: Tuning) -> None:
         self._jobs, self._tuning = jobs, tuning
         self._cuts = 0  # A write submitted before the latest cut says nothing of the entries now at its indexes.
         self._reading: set[int] = set()

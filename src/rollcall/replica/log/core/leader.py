@@ -23,6 +23,7 @@ from rollcall.replica.log.core.messages import (
 )
 from rollcall.replica.log.core.pace import Pace
 from rollcall.replica.log.core.progress import Progress
+from rollcall.replica.log.core.spares import Spares
 from rollcall.replica.log.core.spread import Spread
 
 _MOST_READS = 10_000
@@ -38,7 +39,7 @@ class _Read(NamedTuple):
 
 
 class Leader:
-    def __init__(self, member: Member, spread: Spread, cold: bool, override: bool) -> None:
+    def __init__(self, member: Member, spread: Spread, spares: Spares, cold: bool, override: bool) -> None:
         self.member, self._override = member, override
         self.followers: dict[int, Progress] = {}
         self.intake = Intake(member, spread)
@@ -54,7 +55,7 @@ class Leader:
         self._beat_due = True
         self._kept_up_at = member.now  # When this disk last had all that was committed.
         self.leases, self.pace = Leases(member, self._first, self._add), Pace(member)
-        self.changes = Changes(member, self._stamp, self._add)
+        self.changes = Changes(member, spares, self._stamp, self._add)
         self._nonce = member.random.randbytes(16)
         self._add("cold" if cold else "lead", self._nonce)
         if not cold:  # A cold start ends every lease.

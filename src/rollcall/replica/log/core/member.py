@@ -10,14 +10,13 @@ from msgspec.structs import replace
 from rollcall.model.protocol import leases
 from rollcall.replica.log.core import quorum
 from rollcall.replica.log.core.configuration import Configuration
-from rollcall.replica.log.core.disk import Jobs, Save, Stored
+from rollcall.replica.log.core.disk import HUNG, Job, Jobs, OutsideJobs, Save, SaveOutside, Stored
 from rollcall.replica.log.core.history import History
 from rollcall.replica.log.core.messages import Body, Envelope, Hello, Lineage, Record, Standing, StoreProgress
 from rollcall.replica.log.core.pool import Pool
 from rollcall.replica.log.core.tuning import Tuning
 
 NEVER = float("-inf")
-HUNG = "a sync does not return"
 _BOOTS_REMEMBERED = 4
 
 
@@ -67,10 +66,10 @@ class Member:
         self.random, self.tuning = random, tuning
         self.state = stored.state
         self.id, self.configuration = self.state.replica, self.state.configuration
-        self.recorded = self.configuration.version  # Of the last one that is on the disk.
+        self.recorded = stored.recorded  # Of the last one that is in the `members_file`.
         self.boot = random.getrandbits(62) + 1
         self.standing = Standing.EMPTY if self.state.empty else Standing.RESTARTED
-        self.jobs = Jobs()
+        self.jobs, self.outside = Jobs[Job](), OutsideJobs()
         self.log = History(stored, self.jobs, tuning)
         self.pool = Pool(tuning)
         self.found = self.log.last
@@ -100,6 +99,8 @@ class Member:
         self.slow_at = NEVER  # When it was last far behind the others.
         self.pull_rate = 0.0
         self._rejoined = False
+        if self.recorded < self.configuration.version:
+            self._record(self.configuration)
 
     @property
     def term(self) -> int:
@@ -162,13 +163,16 @@ class Member:
         self.jobs.submit(Save(self.state), saved)
 
     def configure(self, configuration: Configuration) -> None:
-        def saved() -> None:
+        self.configuration = configuration
+        self.peers = {number: self.peers.get(number) or Peer() for number in configuration.numbers if number != self.id}
+        self.save(lambda: self._record(configuration), changed=configuration)
+
+    def _record(self, configuration: Configuration) -> None:
+        def recorded(_: None) -> None:
             self.recorded = configuration.version
             self.broadcast(self.hello())
 
-        self.configuration = configuration
-        self.peers = {number: self.peers.get(number) or Peer() for number in configuration.numbers if number != self.id}
-        self.save(saved, changed=configuration)
+        self.outside.submit(SaveOutside(configuration), recorded)
 
     def rejoin_if_reached(self, index: int) -> None:
         """`index` holds this boot's rejoin entry, so the log up to it has all that earlier boots promised."""

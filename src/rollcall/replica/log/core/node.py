@@ -30,7 +30,7 @@ from rollcall.model.protocol.log import (
     ToStore,
 )
 from rollcall.replica.log.core import overrides, quorum, roll
-from rollcall.replica.log.core.disk import Adopt, Job, Overtook, Stored, Trim
+from rollcall.replica.log.core.disk import Adopt, Job, OutsideJob, Overtook, Stored, Trim
 from rollcall.replica.log.core.feed import Feed
 from rollcall.replica.log.core.member import Chase, Member
 from rollcall.replica.log.core.messages import (
@@ -60,6 +60,7 @@ class Ready:
     to_store: list[ToStore] = field(default_factory=list)
     to_clients: list[tuple[int, ToClient]] = field(default_factory=list)  # For those that joined.
     jobs: list[Job] = field(default_factory=list)  # Answer with `disk_finished`.
+    outside_jobs: list[OutsideJob] = field(default_factory=list)  # Answer with `member.outside.finish`.
     adoptions: list[Adopt] = field(default_factory=list)  # Answer with `adopted`.
 
 
@@ -243,7 +244,7 @@ class Node:
                 ready.to_clients.append((client, message))
         needs = self.raft.leading.needs() if self.raft.leading else []
         member.log.evict(min([self._feed.sent if self._feed else member.commit, *needs]) + 1)
-        ready.to_peers, ready.jobs = member.outbox, member.jobs.take()
+        ready.to_peers, ready.jobs, ready.outside_jobs = member.outbox, member.jobs.take(), member.outside.take()
         member.outbox, self._adoptions = [], []
         return ready
 

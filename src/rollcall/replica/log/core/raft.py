@@ -5,9 +5,10 @@ from functools import partial
 
 from rollcall.replica.log.core import overrides, rehearsal
 from rollcall.replica.log.core.configuration import Configuration
+from rollcall.replica.log.core.disk import HUNG
 from rollcall.replica.log.core.follower import Follower
 from rollcall.replica.log.core.leader import Leader
-from rollcall.replica.log.core.member import HUNG, NEVER, Chase, Diverged, Member
+from rollcall.replica.log.core.member import NEVER, Chase, Diverged, Member
 from rollcall.replica.log.core.messages import (
     NO_STORE,
     Ack,
@@ -35,6 +36,7 @@ from rollcall.replica.log.core.messages import (
     Vote,
     term_of,
 )
+from rollcall.replica.log.core.spares import Spares
 from rollcall.replica.log.core.spread import Spread
 
 
@@ -52,6 +54,7 @@ class Raft:
     def __init__(self, member: Member) -> None:
         self.member = member
         self.spread = Spread(member)
+        self._spares = Spares(member)
         self.slow = False
         self._disk, self._store = Chase(), Chase()
         self.store_moves = True
@@ -82,6 +85,7 @@ class Raft:
             self.spread.heartbeat()
             self._watch_speed()
             self._watch_disk()
+            self._spares.watch()
             if self.leading:
                 self.leading.heartbeat()
         if self.leading:
@@ -226,6 +230,8 @@ class Raft:
             return True
         if member.disk_full and not leading.is_opening and not member.is_alone:
             return True
+        if member.outside.trouble and not member.current and leading.can_be_spared():  # It cannot rejoin.
+            return True
         if leading.unreached() and leading.can_be_spared():
             member.slow_at = member.now
             return True
@@ -233,6 +239,7 @@ class Raft:
 
     def _watch_disk(self) -> None:
         member = self.member
+        member.outside.watch(member.now, member.tuning.hung)
         if not member.jobs.busy:
             member.disk_moved_at = member.now
         elif member.now > member.disk_moved_at + member.tuning.hung:
@@ -449,4 +456,4 @@ class Raft:
         elif not override or member.override_among() <= {*campaign.votes, *campaign.no_longer}:
             # An override's majority may be all bad disks, so it proves nothing of the logs outside it.
             self.campaign, self._fruitless = None, 0
-            self.leading = Leader(member, self.spread, cold, override)
+            self.leading = Leader(member, self.spread, self._spares, cold, override)

@@ -1,6 +1,6 @@
 """Before a leader issues a configuration, it asks every replica to try the folder in which that would be saved.
 
-A replica that cannot save a configuration acknowledges nothing more, and a configuration cannot be called back. A
+A replica that cannot save a configuration cannot rejoin after a restart, and a configuration cannot be called back. A
 rehearsal only ever holds one up, so nothing that is committed depends on it.
 """
 
@@ -13,8 +13,10 @@ from rollcall.replica.log.core.messages import Rehearse, Rehearsed
 
 
 def take_part(member: Member, ask: Rehearse, answer: Callable[[Rehearsed], None]) -> None:
-    if not member.disk_trouble:
-        member.jobs.submit(TryOutside(), lambda trouble: answer(Rehearsed(ask.token, trouble)))
+    if member.outside.trouble:
+        answer(Rehearsed(ask.token, member.outside.trouble))
+    elif not member.disk_trouble:
+        member.outside.submit(TryOutside(), lambda trouble: answer(Rehearsed(ask.token, trouble)))
 
 
 class Rehearsal:
@@ -39,10 +41,11 @@ class Rehearsal:
                 if number != member.id:
                     member.send(number, Rehearse(self._token))
 
-    def allows(self, configuration: Configuration) -> bool:
-        """A full disk is borne while a quorum has room, as at any other time. Any other trouble would not pass."""
+    def allows(self, configuration: Configuration, urgent: bool) -> bool:
+        """A quorum must be able to save it. A full disk is borne beyond that, as at any other time. Any other trouble
+        would not pass, so it holds up all but an `urgent` step: a swap, or the end of one begun."""
         able = [number for number, trouble in self._troubles.items() if not trouble]
-        lasting = any(trouble not in ("", NO_ROOM) for trouble in self._troubles.values())
+        lasting = not urgent and any(trouble not in ("", NO_ROOM) for trouble in self._troubles.values())
         return self._has_ended() and not lasting and configuration.is_majority(able)
 
     def obstacle(self) -> str:

@@ -21,14 +21,14 @@ def _heard(member: Member) -> list[int]:
     return [member.id, *filter(member.hears, member.peers)]
 
 
-def _with_working_logs(member: Member) -> set[int]:
+def with_working_logs(member: Member) -> set[int]:
     stuck = {number for number, peer in member.peers.items() if peer.hello and peer.hello.disk_trouble}
     stuck |= {member.id} if member.disk_trouble else set()
     return {n for n, standing in member.standings(_heard(member)).items() if standing is Standing.CURRENT} - stuck
 
 
 def _working(member: Member) -> set[int]:
-    return _with_working_logs(member) & member.with_working_stores()
+    return with_working_logs(member) & member.with_working_stores()
 
 
 def ready(member: Member) -> set[int]:
@@ -40,18 +40,28 @@ def ready(member: Member) -> set[int]:
 
 def presence(member: Member) -> Presence:
     configuration, voting = member.configuration, member.configuration.voting
-    heard, logs = voting.intersection(_heard(member)), _with_working_logs(member)
+    heard, logs = voting.intersection(_heard(member)), with_working_logs(member)
     working = logs & member.with_working_stores() & voting
     spare = min(len(half & logs) - quorum.majority(len(half)) for half in configuration.halves)
     can_fail = max(min(spare, len(working) - 1), 0)  # One store can answer for all.
     silent, unready = tuple(sorted(voting - heard)), tuple(sorted(heard - working))
     troubles = [f"Replica {number} {why}. {MEND}." for number, why in kept_out(member).items()] + _clocks(member)
+    troubles += _reserves(member)
     return Presence(len(voting), silent, unready, can_fail, _change_waits_for(member), tuple(troubles))
 
 
 def kept_out(member: Member) -> dict[int, str]:
     unheard = (number for number in sorted(member.refusals) if number in member.peers and not member.hears(number))
     return {n: f"is up, but has no link with replica {member.id} ({member.refusals[n]})" for n in unheard}
+
+
+def _reserves(member: Member) -> list[str]:
+    configuration = member.configuration
+    missing = configuration.spares and configuration.spares - ready(member)
+    told = [f"Replica {number} is a spare, but could not take a vote now." for number in sorted(missing)]
+    if (zone := configuration.vital_zone) and set(configuration.zones.values()) != {zone}:
+        told.append(f"The loss of zone {zone} would stop the store. See `rollcall replicas list`.")
+    return told
 
 
 def _clocks(member: Member) -> list[str]:
@@ -79,8 +89,9 @@ def members(member: Member) -> Members:
 
     def view(replica: Replica) -> MemberView:
         number = replica.number
-        role: Literal["voter", "learner"] = "voter" if number in configuration.voting else "learner"
-        goal: Literal["voter", "learner"] = "voter" if number in configuration.wanted else "learner"
+        idle: Literal["spare", "learner"] = "spare" if number in configuration.spares else "learner"
+        role: Literal["voter", "spare", "learner"] = "voter" if number in configuration.voting else idle
+        goal: Literal["voter", "spare"] = "voter" if number in configuration.wanted else "spare"
         return MemberView(
             replica=number,
             role=role,

@@ -16,6 +16,8 @@ class Tuning:
     slow_store: float = 1.5  # One this far behind most others loses its gateways, and after as long again its lead.
     store_hung: float = 3.0  # If most stores are this far behind another, that one sets the pace.
     override_lasts: float = 60.0
+    dead_after: float = 10.0  # A voter whose log has not worked for this long gives its vote to a spare.
+    steady_for: float = 30.0  # A spare must have worked this long to take a working voter's. Each lapse doubles it.
     slower: float = 3.0  # A link counts as slow only if most others carry this many times as much.
     slow: float = 1.0  # A leader is slow while its link keeps it this far behind the others, a follower twice as far,
     slow_disk: float = 3.0  # or its disk this far.

@@ -1,7 +1,8 @@
 """Says in plain words why a replica is not serving."""
 
 from rollcall.replica.log.core import overrides, quorum
-from rollcall.replica.log.core.member import HUNG, Member
+from rollcall.replica.log.core.disk import HUNG
+from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import Override, Standing
 from rollcall.replica.log.core.raft import Raft
 from rollcall.replica.log.core.roll import MEND, kept_out, names
@@ -26,12 +27,14 @@ def waiting_for(raft: Raft) -> str:
         return f"entries to reach {names(unreached)}, although heartbeats do: check the links, and their MTU"
     if leader is not None and member.current and raft.behind_s > 2 * member.tuning.hung:
         return f"entries from leader {leader}, whose heartbeats do arrive: check the link, and its MTU"
+    if leader is not None and member.outside.trouble:
+        return f"a working credentials folder: replica {member.id} cannot save the members ({member.outside.trouble})"
     if leader is not None:
         return (
             "" if member.current else f"its copy of the log to catch up with leader {leader}, and its rejoin to commit"
         )
     if not member.votes:
-        return "the voters to elect a leader. It is a learner, and has no vote"
+        return "the voters to elect a leader. This replica has no vote"
     if overrides.need_a_choice(member, overrides.present_logs(member)):
         return f"an operator: {choice(member)}"
     if member.warm(present):
