@@ -58,3 +58,21 @@ where it takes 3 alone, so more workers cannot help. **The goal of 20 minutes is
 and a fast test in place of each slow one that needs no processes.
 
 The machines' labs now start before the clouds', so that their failures show early.
+
+## A lab that failed by chance
+
+At that load a whole run failed in one lab. The fourth of twelve provisions was refused, because both hosts had been unreachable for over 10 s.
+The refusal was right, and the lab's logs had ended with it. **What silenced the hosts is not known.**
+
+| Tried on that lab | Result |
+| --- | --- |
+| A quarter of a core for the whole lab, four times | Passes |
+| One core shared with 48 busy loops for 30 s | Passes. The leader does not count its own stalls against a request |
+| Its agents, its replicas, or libvirtd and OVSDB paused for 8 s | Passes |
+| libvirtd paused for 22 s on both hosts | The same refusal, word for word |
+
+So the hosts' scans stalled while the store did not. One wrong guess was that the scheduler gives each of a drill's processes, which lead sessions,
+as much as all the labs together. A busy loop beside 16 others got more of a core, not less, when half of them led sessions.
+
+Since then each stage has cores of its own, so that a drill cannot take the labs', and eight labs run in place of ten. CI uses Debian's Python after all:
+a command starts in 0.19 s of CPU against 0.23 s. A failed lab prints the end of each of Rollcall's logs, and the suite names a failure when it happens.

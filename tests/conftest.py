@@ -1,8 +1,16 @@
 import os
 import signal
+import sys
 
 # A run started in the background inherits an ignored SIGINT, and so would the programs that tests send Ctrl-C to.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
 # As the command line does. Otherwise numpy starts a spinning thread for each core, in every process that a test starts.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+
+def pytest_runtest_logreport(report):
+    """Tells of a worker's failure at once, and not only when the whole suite has ended."""
+    if report.failed and hasattr(report, "node"):
+        errors = [line[:300] for line in report.longreprtext.splitlines() if line.startswith(("E ", "[XPASS"))]
+        print(f"\nFailed: {report.nodeid}", *errors[:4], sep="\n", file=sys.stderr, flush=True)
