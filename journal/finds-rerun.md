@@ -62,3 +62,11 @@ another reason than its own. The environment needs `libvirt-python`, also for fi
 | --- | --- | --- | --- |
 | real-clouds/ovs_guest_address_is_released | `seal --all` after the rebuild, and the last refusal must be `ip-taken` | Its first provision is beside [an unfiltered guest](unfiltered-ports.md) | Shows its bug on 0.4.0, and is right now. The control passes on both. A second reader (a model) found the change sound |
 | guards/multiattach_from_backup_refused | `volume kind multi` before its provision | [The backup gives no volume a second VM](whose-volume.md) | Right. Unchanged, it exits with 1 |
+| ledger/false_subnet_full | 60 tries for each request, not 3 | Its 60 requests at once get 429 `queue-full`, which a caller must send again | Right: all 60 are created. So is its control. Unchanged, it cannot run |
+| clients/killed_convert_passes_for_backup | `backup convert --unchecked` | Its dump has 300,000 addresses of ports that it lacks, and [is refused](partial-dumps.md) | Right: the folder is refused as unfinished. So is its control. Unchanged, it cannot run |
+
+At f874442 the other ten scripts of real-clouds were right unchanged, with their controls, and so was machines/dnsmasq_second_server_closes_subnet.
+
+**Why ovs_guest_address_is_released cannot pass unchanged.** Its set-up asks for 10.0.0.60 beside a guest with no filter, no lease and no ARP entry. Only the backup says that this guest
+has 10.0.0.50 and no more. Had its controller given it 10.0.0.60 a minute after the backup, every report would be the same, and the grant would be that address's second.
+The script newer_guest_with_unknown_address demands the refusal for that very reason. So the set-up needs the operator's `seal`, in the control too. What the script checks is unchanged.

@@ -15,7 +15,9 @@ read `unknown` and say why. So an export keeps them. The cloud can still be `com
 
 **Cost.** They stay `unknown` for as long as the guest has that disk. A list judges each unreported volume that has a path by itself.
 
-**Still open.** An image that the backup attaches to no VM, or that another VM now has, still reads `absent`. Like any volume that no storage node reports, it is never
-given out. Finding it needs an index of guests' disks by host and path. `test_a_local_image_that_was_attached_after_the_backup_is_not_absent` is expected to fail.
+**The rest.** That left an image which the backup attaches to no VM, or which another VM has now. The first idea was an index of guests' disks by path. But an image that
+no guest has is no more gone than one that is open: nobody has looked for the file. So libvirt's source now says that it `omits` volumes, unless another source of that agent lists them.
+A volume that no agent has ever reported reads `unknown` if the backup puts it on such a host, or on none. Where storage has agents, it must also have a `path`, since
+a backup may give a storage agent the name of the hypervisor beside it. The cost is that a deleted image stays `unknown`, and in each export, until an `exec` source lists that host's volumes.
 
-**Test.** In `tests/ledger/test_plain_hosting.py`: `test_a_local_image_that_its_guest_has_open_is_not_absent`.
+**Tests.** In `tests/ledger/test_plain_hosting.py`: `test_a_local_image_that_its_guest_has_open_is_not_absent` and `test_an_image_that_no_agent_could_list_is_not_absent`.

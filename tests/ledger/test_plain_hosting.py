@@ -112,12 +112,19 @@ def test_a_local_image_that_its_guest_no_longer_has_is_absent(tmp_path):
     assert (states(desk, "volume"), states(desk, "attachment")) == ({"vol-1": "absent"}, {uuid(1): "absent"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/local-volume-reads-absent.md")
-def test_a_local_image_that_was_attached_after_the_backup_is_not_absent(tmp_path):
-    path = f"{tmp_path}/data-1.qcow2"
-    backup = merged(listed(1), rows(volumes=[{"volume": "vol-1", "host": "a", "path": path}]))
-    disk = f"<disk type='file'><source file='{path}'/><target dev='vdb'/></disk>"
-    assert cloud(backup, a=read("a", card(1) + disk).tables).read("volume", "vol-1") != "absent"
+@pytest.mark.parametrize("has_storage", [False, True])
+def test_an_image_that_no_agent_could_list_is_not_absent(tmp_path, has_storage):
+    """`attached` was given to the guest after the backup. libvirt's source says that it omits volumes."""
+    places = {"attached": "a", "idle": "a", "hostless": "", "listed": "b"}
+    volumes = [{"volume": name, "host": host, "path": f"{tmp_path}/{name}"} for name, host in places.items()]
+    backup = merged(listed(1), rows(volumes=[*volumes, {"volume": "pathless", "host": "a"}]))
+    disk = f"<disk type='file'><source file='{tmp_path}/attached'/><target dev='vdb'/></disk>"
+    desk = cloud(backup, a=read("a", card(1) + disk).tables, **{"st": {}} if has_storage else {})
+    desk.report("a", rows(hosts=[host_row("a") | {"omits": "volumes"}]), rows(hosts=[host_row("a")]))
+    desk.roll_call()
+    gone = {"listed", "pathless"} if has_storage else {"listed"}
+    assert states(desk, "volume") == {name: "absent" if name in gone else "unknown" for name in (*places, "pathless")}
+    assert desk.read("scope", "cloud") == "complete"
 
 
 @pytest.mark.parametrize("host", ["a", ""])

@@ -46,7 +46,7 @@ class Cloud:
     def lists(self, entries):
         self.file.write_text("".join(f"{mac},name,{ip}\n" for ip, mac in entries.items()))
         reading = self.source.read()
-        own = make_row("hosts", host_row("sw") | {"renumbered": reading.about_host.get("renumbered", "")})
+        own = make_row("hosts", host_row("sw") | {"omits": reading.about_host["omits"]})
         told, self.told = self.told, reading.tables | {"hosts": [own]}
         self.desk.report("sw", without(self.told, told), without(told, self.told))
 
@@ -101,8 +101,10 @@ def test_the_heir_may_report_before_dhcp(cloud):
     assert cloud.reads() == "live"
 
 
-@pytest.mark.parametrize("entries", [{OLD: HEIRS_MAC}, {OLD: MAC}, {NEW: MAC}, {NEW: MAC, OLD: "02:00:00:00:00:03"}])
-def test_it_is_a_conflict_unless_dhcp_numbers_both_cards(passed_on, entries):
+@pytest.mark.parametrize(
+    "entries", [{OLD: HEIRS_MAC}, {OLD: MAC}, {OLD: MAC, NEW: MAC}, {OLD: HEIRS_MAC, NEW: "02:00:00:00:00:03"}]
+)
+def test_it_is_a_conflict_unless_dhcp_has_renumbered_the_stopped_vm(passed_on, entries):
     passed_on.reads()
     passed_on.lists(entries)
     assert passed_on.is_in_conflict()
@@ -132,16 +134,6 @@ def test_it_is_not_given_out_once_the_heir_has_gone(passed_on):
     assert passed_on.reads() != "absent"
 
 
-@pytest.mark.parametrize("words", ["x , ,,", f"{SUBNET},{OLD},", f"{SUBNET},{OLD},{HEIRS_MAC}", f"{OLD},{MAC}"])
-def test_a_list_that_makes_no_sense_changes_nothing(cloud, words):
-    cloud.lists(RENUMBERED | {NEW: "02:00:00:00:00:03"})
-    cloud.desk.report("b", HEIR)
-    cloud.desk.join("c", rows(ips=[{"subnet": SUBNET, "ip": OLD, "port": "unreported", "host": "c"}]))
-    cloud.desk.report("c", rows(hosts=[host_row("c") | {"renumbered": words}]), rows(hosts=[host_row("c")]))
-    assert cloud.is_in_conflict()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stopped-vm-keeps-old-address.md")
 def test_an_agent_that_did_not_see_the_renumbering_knows_it_too(passed_on):
     passed_on.source = dnsmasq.Dnsmasq("sw", passed_on.described)
     passed_on.lists(RENUMBERED)

@@ -13,11 +13,13 @@ from rollcall.agent.machines.network.ovs import Plug, SwitchView
 from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.processes import Process
 from rollcall.model.errors import Refused
-from rollcall.model.requests import Goal, Ref, Seal
+from rollcall.model.requests import Goal, Ref, Release, Seal
 from rollcall.replica.queries import plans
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import Desk, host_row, rows
+from tests.ledger.plain import states
 from tests.machines.samples import NETWORK, PORTS, SUBNET, Guest, one, some_uuid
+from tests.sim.truth import merged
 
 A, B = Guest(11), Guest(12)
 VOLUME, IMAGE = some_uuid("volume"), some_uuid("image")
@@ -353,9 +355,35 @@ def test_an_old_reading_of_an_images_watchers_proves_no_attachment_gone():
     assert desk.read("attachment", A.vm, VOLUME) == "unknown unconfirmed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/nova-died-before-the-agent.md")
-def test_a_new_agent_finds_the_folder_that_a_dead_nova_left_on_shared_storage(monkeypatch, tmp_path):
+@pytest.mark.parametrize("was_reported", [False, True])
+def test_a_vm_whose_folder_a_dead_nova_left_on_shared_storage_is_not_gone(monkeypatch, tmp_path, was_reported):
+    """B has no folder, and is gone."""
     (tmp_path / A.vm).mkdir()
-    agent = Watching(monkeypatch, tmp_path, True, B)
+    agent = Watching(monkeypatch, tmp_path, True)
     agent.free(1)
-    assert list(agent.folders.without_domain(agent.view))
+    assert agent.folders.may_miss_one(agent.view)
+    plain = rows(hosts=[host_row("hv1")])
+    listing = rows(hosts=[host_row("hv1") | {"folders": " ".join(agent.folders.shared(agent.view))}])
+    guests = merged(
+        read(A.xml(disks=rbd(f"volume-{VOLUME}", VOLUME))).tables, read(B.xml(), switch(plug(B.tap, B))).tables
+    )
+    places = rows(hosts=[host_row("st1")], subnets=[{"subnet": SUBNET, "network": NETWORK, "cidr": "10.1.0.0/24"}])
+    desk, before = Desk(merged(plain, places, guests)), guests if was_reported else {}
+    desk.join("st1", rows(volumes=[{"volume": VOLUME, "host": "st1"}]))
+    desk.join("hv1", before)
+    desk.report("hv1", listing, removed=merged(plain, before))
+    desk.settle()
+    desk.decide(Seal())
+    desk.decide(Release())
+    desk.restart()
+    desk.roll_call()
+    assert states(desk, "vm") == {A.vm: "unknown", B.vm: "absent"}
+    assert states(desk, "ip") == {A.ip: "unknown", B.ip: "absent"}
+    assert states(desk, "attachment") == {A.vm: "unknown"}
+    assert desk.provision("one", subnet=SUBNET, ip=A.ip).outcome == "refused"
+    assert desk.provision("two", subnet=SUBNET, volume=VOLUME).outcome == "refused"
+    assert desk.provision("three", subnet=SUBNET, ip=B.ip).outcome == "created"
+    assert "folders" in [item.cause for item in queue(desk.world)]
+    desk.report("hv1", plain, removed=listing)
+    desk.roll_call()
+    assert desk.read("vm", A.vm) == "absent"

@@ -19,7 +19,10 @@ def machines():
     heir["ports"][0] |= {"network": "m", "mac": NEW_CARD}
     lease = row("ips", "t", FORMER, "", "dhcp", "false", witness="true", mac=NEW_CARD)
     hypervisors = {"a": ("hypervisor", old), "b": ("hypervisor", heir), "dark": ("hypervisor", {})}
-    return hypervisors | {"dhcp": ("switch", {"ips": [lease]}), "sw": ("switch", {"subnets": SUBNETS[:1]})}
+    return hypervisors | {
+        "dhcp": ("switch", {"ips": [lease], "subnets": SUBNETS[1:]}),
+        "sw": ("switch", {"subnets": SUBNETS[:1]}),
+    }
 
 
 def test_a_restarted_replica_agrees_on_a_provision_after_a_claim_became_a_hold(tmp_path):
@@ -29,7 +32,8 @@ def test_a_restarted_replica_agrees_on_a_provision_after_a_claim_became_a_hold(t
             for number in cloud.replicas:
                 until(lambda number=number: cloud.get(number, "read", kind="ip", id=IP, within="s")[0] == 200)
             with cloud.editing("dhcp") as tables:
-                tables["hosts"] = [{"host": "dhcp", "renumbered": f"t,{FORMER},{OLD_CARD}"}]
+                tables["hosts"] = [{"host": "dhcp", "omits": "service-ports"}]
+                tables["ips"].append(row("ips", "t", "10.1.0.10", "", "dhcp", "false", witness="true", mac=OLD_CARD))
             until(lambda: state(cloud, "ip", FORMER, "t") == "live")
             if not CONTROL:
                 follower = next(number for number in (1, 2) if number != cloud.leader())

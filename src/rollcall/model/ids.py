@@ -41,3 +41,8 @@ def vm_for(store: str, request: str) -> str:
 def mac_for(port: str) -> str:
     """A locally administered address, for a new port that was given none."""
     return "02:" + hashlib.sha256(port.encode()).digest()[:5].hex(":")
+
+
+def folder_mark(vm: str) -> str:
+    """How a host's `folders` names a VM. If two have one mark, a deleted one may read `unknown` needlessly."""
+    return vm[:8] if re.fullmatch(UUID, vm) else ""

@@ -34,7 +34,6 @@ KINDS = ("hypervisor", "switch", "storage")
 POWERS = ("running", "paused", "stopped", "migrating-in", "migrating-out")
 
 MAX_FIELD_BYTES = 65_536
-MAX_RENUMBERED = 32  # Addresses in a host's `renumbered`. The ledger looks at each after every report.
 ANY_NETWORK, NO_NETWORK = "*", "-"  # In a hypervisor's `creates_on`, in place of a list.
 # NUL ends a string in a block; the other two separate attributes. No value may hold them.
 ATTRIBUTE_SEPARATOR, VALUE_SEPARATOR = "\x1e", "\x1f"

@@ -15,7 +15,7 @@ from rollcall.model.signed import Action
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 
 # Attributes of the `hosts` row to which every source may add.
-_LISTS = ("held", "aliases", "known_as", "unsure", "renumbered", "unfiltered", "omits")
+_LISTS = ("held", "aliases", "known_as", "unsure", "unfiltered", "omits")
 _MAX_CHANGES = 100_000
 # What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
 _PLANNED = {
@@ -144,6 +144,8 @@ class Machine:
             fields[name] = " ".join(
                 sorted({*own, *(w for each in readings for w in each.about_host.get(name, "").split())})
             )
+        if any("volumes" in reading.tables for reading in readings):
+            fields["omits"] = " ".join(word for word in fields["omits"].split() if word != "volumes")
         fields |= {"unheld": " ".join(active), "report_format": REPORT_FORMAT} | unnamed_disks(readings)
         fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)
         able = {action for source in self._sources for action in source.actions}

@@ -42,6 +42,16 @@ class Index:
         native.run("link_rows", count, *index._chains(), 0, _KEEP_ALL, grain=count)
         return index
 
+    def extend(self, hashes: Hashes) -> None:
+        """For one that `of` has made."""
+        if len(self.keys) + len(hashes) > len(self.chains.heads):
+            larger = Index.of(np.append(view(self.keys), hashes))
+            self.keys, self.chains = larger.keys, larger.chains
+        elif count := len(hashes):
+            first = self.chains.links.grow(count)
+            self.keys.extend(hashes)
+            native.run("link_rows", count, *self._chains(), first, _KEEP_ALL, grain=count)
+
     def find(self, hashed: int) -> list[int]:
         """Oldest first."""
         heads, chained, shift = self.chains

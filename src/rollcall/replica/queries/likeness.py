@@ -22,7 +22,7 @@ from rollcall.replica.columns.index import Index
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.rows import cards
+from rollcall.replica.facts.rows import cards, second_hand
 from rollcall.replica.facts.rows.chains import Flags, Layer, distinct, layers, within
 from rollcall.replica.facts.rows.reported import BINDING, CURRENT, ENDED
 from rollcall.replica.rules.addresses import unplaced, unseen
@@ -130,6 +130,9 @@ class Likeness:
             self._listed(layer, rows)
         for layer in reported if self._table == "attachments" else ():
             self._migrated(layer)
+        for layer in reported if self._table == "ips" else ():
+            alone = layer.at[second_hand.may_have_lessees(self._world, layer.rows)]
+            self._traits.add(alone, self._keys[alone])
         self._held(np.flatnonzero(unclaimed))
         for side, found in ((self._world.claims.columns, reported), (self._world.backup.columns, listed)):
             if found and len(found[0].at):
@@ -199,6 +202,10 @@ class Likeness:
             self._whereabouts(self._table, layer, fates)
         if self._table == "attachments" and self._written_off:
             self._whereabouts(self._table, layer, self._written_off)
+        omitting = self._world.topology.omitting["volumes"]
+        if self._table == "volumes" and omitting and self._world.state.reports_count:
+            self._whereabouts("volumes", layer, dict.fromkeys(zip(omitting), 1))
+            self._traits.add(at, within(self._keys[at], self._world.joins.with_paths))
         if self._table != "ips":
             return
         ports = listed.hashes("ips", 2, rows)

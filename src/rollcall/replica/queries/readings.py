@@ -32,7 +32,18 @@ EXPORT_COLUMNS = (*VERDICT_COLUMNS, "proof")
 _MARKS = frozenset(
     {"witness", "held", "seen", "via", "needs_witness", "unseen", "unsure", "unsure_why", "cannot", "ghost_ports"}
     | {"leftover", "rescued", "saved", "features", "cut_off", "unclaimed", "allowed_ranges", "trunk_parent"}
-    | {"bases", "shareable", "readonly", "alias_of", "exports", "exact_pairs", "unpaired", "omits", "renumbered"}
+    | {
+        "bases",
+        "shareable",
+        "readonly",
+        "alias_of",
+        "exports",
+        "exact_pairs",
+        "unpaired",
+        "omits",
+        "renumbered",
+        "folders",
+    }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
     | made_up.MARKS
 )

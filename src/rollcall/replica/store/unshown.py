@@ -6,7 +6,7 @@ import numpy as np
 
 from rollcall.model.tables import COLUMNS, Key, gathered, row_fields
 from rollcall.replica.columns.column import view
-from rollcall.replica.facts.rows import renumbered
+from rollcall.replica.facts.rows import second_hand
 from rollcall.replica.facts.rows.reported import BINDING, CURRENT, WITNESS
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
@@ -45,7 +45,7 @@ def _other_words(world: World) -> Rows:
             about = {"state": verdict.state, "reason": verdict.reason}
             for claim in (each for each in current if each not in verdict.shown):
                 role = {"witness": "true"} if claim.role != "claim" else {}
-                role = {"outdated": "true"} if renumbered.is_outdated(claim) else role
+                role = {"outdated": "true"} if second_hand.is_outdated(claim) else role
                 rows.append(row_fields("ips", claim.row) | about | role | {"source": f"agent:{claim.source.host}"})
     return rows
 

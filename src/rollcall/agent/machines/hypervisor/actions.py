@@ -4,6 +4,7 @@ import contextlib
 import os
 import sys
 from functools import partial
+from pathlib import Path
 from xml.etree.ElementTree import fromstring
 
 import libvirt
@@ -29,13 +30,16 @@ _PROGRAM = f"import sys; sys.path[:] = sys.argv[1:]; from {calls.__name__} impor
 
 
 class Actions:
-    def __init__(self, described: settings.Libvirt, surveyor: Surveyor) -> None:
+    def __init__(self, described: settings.Libvirt, surveyor: Surveyor, state: Path) -> None:
+        self._state = str(state.absolute())
         self._described = described
         self._surveyor = surveyor
         self.withdrawn: set[str] = set()  # Domains that we defined, could not start, and undefined. They never were.
 
     def act(self, action: Action, rows: Tables) -> None:
-        call = calls.Call(self._described.uri, action, rows, self._described.shutdown_s, Naming.of(self._described))
+        call = calls.Call(
+            self._described.uri, action, rows, self._described.shutdown_s, Naming.of(self._described), self._state
+        )
         if action == "create":
             fields = row_fields("vms", rows["vms"][0])
             again = fields.pop(AGAIN, "")

@@ -9,12 +9,13 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
+from pathlib import Path
 from xml.etree.ElementTree import Element, fromstring, tostring
 
 import libvirt
 import msgspec
 
-from rollcall.agent.machines.hypervisor import dhcp, logbook, overlays
+from rollcall.agent.machines.hypervisor import deleted, dhcp, logbook, overlays
 from rollcall.agent.machines.hypervisor.disks import Disk
 from rollcall.agent.machines.hypervisor.domain import UNPLUGGED_NAMESPACE, Nic, parse
 from rollcall.agent.machines.hypervisor.naming import Naming
@@ -53,6 +54,7 @@ class Call(msgspec.Struct):
     rows: Tables
     shutdown_s: float
     naming: Naming
+    state: str  # The agent's folder.
     xml: str = ""  # Of the domain to create. Empty: it is defined, and has only to be started.
 
 
@@ -89,7 +91,7 @@ def _carry_out(call: Call) -> None:
             for unplug in [_unplugging(connection, port) for port in fields_of(rows, "ports")]:
                 unplug()
         else:
-            end = partial(_stop, call.shutdown_s) if action == "stop" else _delete
+            end = partial(_stop, call.shutdown_s) if action == "stop" else partial(_delete, Path(call.state))
             for vm, *_ in rows.get("vms", ()):
                 end(_existing(connection, vm))
 
@@ -174,9 +176,11 @@ def _power_off(handle: libvirt.virDomain) -> None:
             raise
 
 
-def _delete(handle: libvirt.virDomain) -> None:
+def _delete(state: Path, handle: libvirt.virDomain) -> None:
     """Its NVRAM and its TPM's state stay: they unlock its disks, and a copy on another host may share them."""
     domain, flags = parse(handle.XMLDesc(), ""), _UNDEFINE
+    with preparing():
+        deleted.keep(state, handle)
     if any(fromstring(handle.XMLDesc(each)).findall("devices/tpm/backend[@type='emulator']") for each in _DEFINITIONS):
         if handle.connect().getLibVersion() < _KEEPS_TPM_SINCE:
             raise ActionFailed("libvirt before 8.9 would erase the state of the VM's TPM; delete the VM by hand")

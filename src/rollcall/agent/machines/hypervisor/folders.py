@@ -5,13 +5,15 @@ import os
 import re
 import time
 from collections.abc import Collection, Iterator, Mapping
+from itertools import filterfalse
 from pathlib import Path
 
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.hypervisor.nova import View
-from rollcall.model.ids import UUID
+from rollcall.model.ids import UUID, folder_mark
 
 MOST_MIGRATED = 1000
+MAX_FOLDERS = 20_000  # On shared storage. Each host that shares it reports them all.
 REBOOT_WITHIN_S = 600  # By `_FreeTime`.
 
 
@@ -81,6 +83,11 @@ class Folders:
             return False
         roots = self._roots_of(nova)
         return not (roots and all(map(nova.is_local, roots)) and all(nova.path(root).is_dir() for root in self._roots))
+
+    def shared(self, nova: View) -> Iterator[str]:
+        """The marks of all folders on shared storage. With its own among them, hosts that share it say the same."""
+        for root in filterfalse(nova.is_local, self._roots_of(nova)):
+            yield from (folder_mark(name) for name in _names_in(nova.path(root)) if re.fullmatch(UUID, name))
 
     def _roots_of(self, nova: View) -> list[Path]:
         return sorted(self._roots | ({nova.instances} if nova.instances else set()))

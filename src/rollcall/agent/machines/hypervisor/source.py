@@ -11,7 +11,7 @@ from rollcall.agent.machines import settings
 from rollcall.agent.machines.hypervisor import departures, disks, logbook, nova, qemu, vlans
 from rollcall.agent.machines.hypervisor.actions import ACTIONS, Actions
 from rollcall.agent.machines.hypervisor.domain import Domain
-from rollcall.agent.machines.hypervisor.folders import REBOOT_WITHIN_S, Folders
+from rollcall.agent.machines.hypervisor.folders import MAX_FOLDERS, REBOOT_WITHIN_S, Folders
 from rollcall.agent.machines.hypervisor.history import MAX_SIGHTINGS, Trace
 from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.naming import Naming
@@ -29,6 +29,7 @@ from rollcall.model.tables import Tables, make_row, spread
 
 # After the last VM that rested on it. That may have moved to a host which had answered the same roll call already.
 _BASE_STAYS_S = 60
+_MINUTES = f"{REBOOT_WITHIN_S // 60 + 1} minutes"
 
 
 class Hypervisor(Source):
@@ -41,7 +42,7 @@ class Hypervisor(Source):
         self._naming = Naming.of(described)
         self._surveyor = Surveyor(described)
         self._describer = Describer(host, described.networks, described.metadata)
-        self._actions = Actions(described, self._surveyor)
+        self._actions = Actions(described, self._surveyor, state)
         self._folders = Folders()
         self._watch: Watch | None = None
         self._previous: dict[str, Tables] | None = None  # By domain UUID.
@@ -91,6 +92,7 @@ class Hypervisor(Source):
         reading.about_host |= spread("bases", " ".join(self._bases(domains)))
         reading.about_host["creates_on"] = self._actions.networks(around.switch, look.networks)
         reading.say("unseen", "vcpus")  # It counts CPUs, and cannot tell how far the site overcommits them.
+        reading.say("omits", "volumes")  # It sees an image only as a guest's disk.
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.
         add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)
         self._hold_kept_addresses(reading, look, around)
@@ -116,24 +118,37 @@ class Hypervisor(Source):
     def add_unfinished(self, reading: Reading, free: Collection[str], held: Collection[str]) -> None:
         if nova.DAEMON in free and not held:
             return
-        minutes = f"{REBOOT_WITHIN_S // 60 + 1} minutes"
         views = nova.views()
         reading.about_host["compute_id"] = views[0].compute_id()
         if folder := next((folder for view in views for folder in self._folders.without_domain(view)), None):
             why = (
                 f"VM {folder.name} has a folder but no domain, as in a hard reboot. Let nova run until it has "
                 f"finished, and hold it again. If nova has left {folder} behind, move it away. If it is another "
-                f"host's, let nova run for {minutes}."
+                f"host's, let nova run for {_MINUTES}."
             )
         elif nova.DAEMON in held and any(map(self._folders.may_miss_one, views)):
             why = (
                 "nova may have been held in a hard reboot that this agent did not see begin, and no folder shows which "
-                f"VMs are this host's. Unhold for {minutes} with this agent running, and hold again."
+                f"VMs are this host's. Unhold for {_MINUTES} with this agent running, and hold again."
             )
-        else:
+        elif not (why := self._add_shared_folders(reading, views)):
             return
         for table in ("vms", "ports", "ips", "attachments"):
             reading.doubt(table, why)
+
+    def _add_shared_folders(self, reading: Reading, views: list[nova.View]) -> str:
+        """nova may have died in a hard reboot. Only the store can tell which of these VMs no host has.
+        Returns why they cannot be listed, if so."""
+        try:
+            marks = {mark for view in filter(self._folders.may_miss_one, views) for mark in self._folders.shared(view)}
+        except OSError as error:
+            return f"nova may have died in a hard reboot, and its folders cannot be listed: {error}."
+        if len(marks) > MAX_FOLDERS:
+            return (
+                f"nova may have died in a hard reboot, and has over {MAX_FOLDERS:,} folders. Let it run for {_MINUTES}."
+            )
+        reading.about_host |= spread("folders", " ".join(sorted(marks)))
+        return ""
 
     def _look(self, reading: Reading) -> Look:
         try:

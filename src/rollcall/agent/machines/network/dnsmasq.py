@@ -29,7 +29,7 @@ from rollcall.model.dhcp import Options
 from rollcall.model.ids import UUID, subnet_id
 from rollcall.model.machine import ActionFailed
 from rollcall.model.signed import Action
-from rollcall.model.tables import MAX_RENUMBERED, Tables
+from rollcall.model.tables import Tables
 
 # Our own bindings, in dnsmasq's syntax. They cannot go in `host`, which neutron rewrites.
 BINDINGS = "rollcall-hosts"
@@ -52,7 +52,6 @@ class Dnsmasq(Source):
         self._directory = Path(described.directory)
         # Only the command line has a network's ranges, and neutron restarts dnsmasq at will.
         self._commands: dict[Path, list[str]] = {}
-        self._given: set[tuple[str, str, str]] = set()  # Network, address and MAC: the cards' present and former ones.
 
     def read(self) -> Reading:
         reading, folders = Reading(self._host), sorted(_folders(self._directory))
@@ -68,22 +67,9 @@ class Dnsmasq(Source):
         entries = {folder: list(host_entries(_text(folder / "host"))) for folder in folders}
         for network, own in groupby(sorted(folders, key=attrgetter("name")), attrgetter("name")):
             self._read_network(reading, network, {folder: entries[folder] for folder in own}, servers)
-        reading.say("renumbered", *self._renumbered(entries))
         reading.say("omits", "service-ports")
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
         return reading
-
-    def _renumbered(self, folders: _Entries) -> list[str]:
-        """As `SUBNET,IP,MAC`: an address that has passed to another card, while this one has a different one there."""
-        now = {(each.name, ip, about["mac"]) for each in folders for ip, about in folders[each] if about["mac"]}
-        gone, self._given = self._given - now, now
-        if not gone:
-            return []
-        cards, taken = {(network, ":" in ip, mac) for network, ip, mac in now}, {each[:2] for each in now}
-        former = {(network, ip, mac) for network, ip, mac in gone if (network, ":" in ip, mac) in cards}
-        self._given |= former
-        words = (f"{subnet_id(network, ip)},{ip},{mac}" for network, ip, mac in former if (network, ip) in taken)
-        return sorted(words)[:MAX_RENUMBERED]
 
     def _read_network(self, reading: Reading, network: str, folders: _Entries, servers: dict[Path, Process]) -> None:
         ranges, held, kept, mtu = set[Range](), defaultdict[str, Fields](dict), set[str](), ""

@@ -10,7 +10,7 @@ from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.moves import stays
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.facts.proofs import NO_PROOF
-from rollcall.replica.facts.rows import renumbered
+from rollcall.replica.facts.rows import second_hand
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
 from rollcall.replica.rules.world import World
@@ -164,11 +164,11 @@ def retired(world: World, chore: Chore) -> Result:
 
 def _retire_source(world: World, source: Source) -> None:
     state, claims = world.state, world.claims
-    world.topology.remove_source(source)
-    if connection := sessions.connection_of(state, source):
-        sessions.drop(world, connection, "it was retired")
-    source.retired = True
-    jobs.abandon_tasks(world, source)
-    proven = state.evidence.proofs.get("vms", NO_PROOF).round
-    claims.retire(source, Ending(state.index, "retired", source.round, state.at, proven))
-    renumbered.recast(world)
+    with second_hand.following(world, source):
+        world.topology.remove_source(source)
+        if connection := sessions.connection_of(state, source):
+            sessions.drop(world, connection, "it was retired")
+        source.retired = True
+        jobs.abandon_tasks(world, source)
+        proven = state.evidence.proofs.get("vms", NO_PROOF).round
+        claims.retire(source, Ending(state.index, "retired", source.round, state.at, proven))

@@ -11,7 +11,7 @@ from functools import partial
 from itertools import chain, filterfalse
 
 from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
-from rollcall.model.tables import KINDS, MAX_RENUMBERED, Row, gathered, make_row, row_fields, unpack_attributes
+from rollcall.model.tables import KINDS, Row, gathered, make_row, row_fields, unpack_attributes
 from rollcall.replica.facts.backup.contradictions import safer_host, safer_subnet
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.fleet import ranges
@@ -76,9 +76,8 @@ class Topology:
         self.needs_witness: dict[str, str] = {}  # By host: a port that may have addresses which it cannot see.
         self.on_bases = Pairs()  # By id: the hosts where a VM rests on an image that may have it.
         self.unfiltered = Pairs()  # By network, or `*`: the hosts where a guest may use an address that nothing names.
-        self.omitting = Pairs()  # By `cables` and `service-ports`: the hosts whose sources do not list them all.
-        self.renumbered = Pairs()  # By `SUBNET,IP`: the MACs that a DHCP server has moved from there.
-        self.no_longer_renumbered: set[str] = set()  # For `renumbered.recast`, which empties it.
+        self.omitting = Pairs()  # By `cables`, `service-ports` and `volumes`: the hosts that do not list them all.
+        self.folders = Pairs()  # By a whole list of VMs' folders on shared storage: the hosts that report it.
         self.unsure_guests = Pairs()  # By host: the tables of which one of its VMs may have more.
         self.reach_changes = 0  # Rises whenever `empty_racks` or `needs_witness` may have changed.
         self._names = Names()
@@ -238,12 +237,8 @@ class Topology:
             if row and name in row.attributes:
                 for word in gathered(unpack_attributes(row.attributes), name):
                     pairs.count(word, row.host, change)
-        if row and "renumbered" in row.attributes:
-            for word in unpack_attributes(row.attributes).get("renumbered", "").split()[:MAX_RENUMBERED]:
-                address, _, mac = word.rpartition(",")
-                self.renumbered.count(address, mac, change)
-                if not self.renumbered[address]:
-                    self.no_longer_renumbered.add(address)
+        if row and "folders" in row.attributes and (marks := gathered(unpack_attributes(row.attributes), "folders")):
+            self.folders.count(" ".join(marks), row.host, change)
 
     def locate(self, name: str) -> None:
         """Call after any change to what is known of a host."""

@@ -14,7 +14,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import SavedReport, Source
 from rollcall.replica.facts.moves import stays
 from rollcall.replica.facts.proofs import NO_PROOF
-from rollcall.replica.facts.rows import cards, removals, renumbered
+from rollcall.replica.facts.rows import cards, removals, second_hand
 from rollcall.replica.facts.rows.state import Ending
 
 _ALTERING = ("subnets", "vms", "ports")
@@ -34,7 +34,8 @@ class _Endings(dict[str, Ending]):
 def change_rows(facts: Facts, saved: SavedReport) -> None:
     source, report = facts.state.fleet.sources[saved.origin.source], saved.report
     known = facts.claims.length("ips")
-    _change_rows(facts, saved)
+    with second_hand.following(facts, source):
+        _change_rows(facts, saved)
     if facts.topology.registrars and not saved.origin.first:
         ports = blocks.decode([*report.removed, *report.added], ("ports",)).get("ports", ())
         cards.changed(facts.claims, source, {row[0] for row in ports}, known)
@@ -43,7 +44,6 @@ def change_rows(facts: Facts, saved: SavedReport) -> None:
     facts.claims.recast_guests(source)
     if facts.claims.may_bind(source):
         _end_guests_claims(facts, source, saved)
-    renumbered.recast(facts)
 
 
 def _note_own_exports(facts: Facts, source: Source, saved: SavedReport) -> None:

@@ -14,7 +14,7 @@ from rollcall.replica.queries.scopes import UNSURE_GUEST
 from rollcall.replica.rules.cover.cables import UNLISTED
 from rollcall.replica.rules.cover.cover import unknown_rack
 from rollcall.replica.rules.grants import proofs
-from rollcall.replica.rules.verdicts import foreign, verdicts
+from rollcall.replica.rules.verdicts import foreign, unsure, verdicts
 from rollcall.replica.rules.world import World
 
 MAX_HINTED = 500  # A hint takes some twenty lookups, and thousands of them were most of the queue's time.
@@ -156,6 +156,8 @@ def host_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem
     items += _dispute_items(world)
     if world.state.map.unsure_vms:
         items.append(_unsure_vms_item(world, scopes))
+    if vms := unsure.vms_with_folder(world) if world.cover.anywhere("hypervisor", table="vms").whole() else []:
+        items.append(_folders_item(vms))
     if silent := [item for item in items if item.cause in ("silent", "blind")]:
         max(silent, key=lambda item: item.weight).evidence += _unconfirmed_vms(world)
     for item in items:
@@ -223,6 +225,15 @@ def _unsure_vms_item(world: World, scopes: dict[str, ScopeView]) -> QueueItem:
     title = f"VMs whose ports or attachments cannot all be seen: {len(vms):,}"
     item = make_item("unsure-vms", "", title, evidence, [command("explain", "vm", vms[0][0])])
     return blocking(item, [scope for scope in scopes.values() if scope.because == UNSURE_GUEST])
+
+
+def _folders_item(vms: list[str]) -> QueueItem:
+    evidence = [
+        f"{some(vms)}: nova may have died in a hard reboot. They read unknown, with their ports and volumes.",
+        "Define each one's domain again. If nova has only left its folder behind, move that out of `instances_path`.",
+    ]
+    title = f"VMs that have a folder on shared storage, but no domain: {len(vms):,}"
+    return make_item("folders", "", title, evidence, [command("explain", "vm", vms[0])])
 
 
 def _unconfirmed_vms(world: World) -> list[str]:

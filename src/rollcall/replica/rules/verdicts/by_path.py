@@ -7,10 +7,11 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from rollcall.model.made_up import attribute, reported_id
-from rollcall.model.rows import VmRow
+from rollcall.model.rows import VmRow, VolumeRow
 from rollcall.model.tables import Key
 from rollcall.replica.facts.backup.joins import is_uuid
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.topology import KIND_CODES
 from rollcall.replica.facts.rows import renaming
 from rollcall.replica.rules.world import World
 
@@ -34,6 +35,23 @@ def user_of_image(facts: Facts, table: str, key: Key) -> VmRow | None:
     return next(
         (vm for vm in vms if any(f"/{path}".endswith(f"/{name}") for name in _nameless(vm) for path in paths)), None
     )
+
+
+def host_not_listing(facts: Facts, backup: list[VolumeRow]) -> str:
+    """For a volume that no agent has ever reported: a hypervisor that may have it as an image, but lists none.
+
+    That is the backup's host for it, or any if it names none. Where storage has agents, the backup must give a path:
+    a hypervisor's name alone may stand for the storage agent beside it.
+    """
+    omitting = facts.topology.omitting["volumes"]
+    for row in backup if omitting else ():
+        if (row.host in omitting or not row.host) and (row.volume in facts.joins.paths or not _has_storage(facts)):
+            return row.host or min(omitting)
+    return ""
+
+
+def _has_storage(facts: Facts) -> bool:
+    return KIND_CODES["storage"] in facts.topology.kinds
 
 
 def _nameless(vm: VmRow) -> list[str]:

@@ -1,34 +1,66 @@
-"""VMs whose host cannot see all their ports or attachments. What the backup or history gives them is not gone."""
+"""VMs whose host cannot see all their ports or attachments, or has only their folder. What the backup or history gives
+them is not gone."""
 
 from collections.abc import Iterator
 from urllib.parse import quote
 
+import numpy as np
+
+from rollcall.model.ids import folder_mark
 from rollcall.model.rows import ExportRow, IpRow, VolumeRow
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
+from rollcall.replica.columns.column import view
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.fleet.topology import unsure_of
+from rollcall.replica.facts.rows.chains import within
+from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.rules.verdicts import by_path
 from rollcall.replica.rules.world import World
 
 
-def hosts_hiding(world: World, table: str, key: Key) -> tuple[str, ...]:
-    """The hosts of VMs that may have this port, address or attachment without its being reported."""
-    if not world.state.map.unsure_vms or table not in PARENT_COLUMN:
+def hosts_with_folder(world: World, vm: str) -> tuple[str, ...]:
+    """For a VM that no host reports: those where nova may have died while it had no domain."""
+    lists, mark = world.topology.folders.by_owner, folder_mark(vm)
+    if not (lists and mark) or vm in world.state.operator.abandoned or world.claims.current("vms", (vm,)):
         return ()
+    return tuple(sorted({host for marks, hosts in lists.items() if mark in marks for host in hosts}))
+
+
+def vms_with_folder(world: World) -> list[str]:
+    """Those of the backup or of history for which `hosts_with_folder` names a host."""
+    if not (lists := world.topology.folders.by_owner):
+        return []
+    claims, marks = world.claims, {mark for text in lists for mark in text.split()}
+    present, found = view(claims.columns.keys["vms"])[view(claims.status["vms"]) == CURRENT], set[str]()
+    for side in (claims.columns, world.backup.columns):
+        found.update(side.values("vms", 0, np.flatnonzero(~within(view(side.keys["vms"]), present)))[0])
+    return sorted(vm for vm in found - world.state.operator.abandoned.keys() if folder_mark(vm) in marks)
+
+
+def hosts_hiding(world: World, table: str, key: Key) -> tuple[str, ...]:
+    """The hosts that may have this VM, or a VM with this port, address or attachment, without its being reported."""
+    if not (world.state.map.unsure_vms or world.topology.folders.by_owner) or table == "volumes":
+        return ()
+    if table == "vms":
+        return hosts_with_folder(world, key[0])
     parents = {key[1]} if table == "attachments" else {row[PARENT_COLUMN[table]] for row in _rows(world, table, key)}
     if table == "ips":
         return tuple(sorted({host for port in parents - {""} for host in hosts_hiding(world, "ports", (port,))}))
     rows = (row for vm in parents for row in world.state.map.unsure_vms.get(vm, ()))
-    return tuple(sorted({row.host for row in rows if table in unsure_of(row)}))
+    hosts = {row.host for row in rows if table in unsure_of(row)}
+    return tuple(sorted(hosts.union(*(hosts_with_folder(world, vm) for vm in parents))))
 
 
 def hidden_keys(world: World, table: str) -> Iterator[Key]:
-    """Every key of the table for which `hosts_hiding` names a host."""
+    """Every known key of the table for which `hosts_hiding` names a host."""
+    if table not in PARENT_COLUMN:
+        yield from zip(vms_with_folder(world)) if table == "vms" else ()
+        return
     if table == "ips":
         parents = [port for (port,) in hidden_keys(world, "ports")]
     else:
-        unsure = world.state.map.unsure_vms.items() if table in PARENT_COLUMN else ()
-        parents = [vm for vm, rows in unsure if any(table in unsure_of(row) for row in rows)]
+        unsure = world.state.map.unsure_vms.items()
+        parents = [vm for vm, rows in unsure if any(table in unsure_of(row) for row in rows)] + vms_with_folder(world)
     for parent in parents:
         rows = [claim.row for claim in world.claims.children_of(table, parent)] + world.backup.children(table, parent)
         yield from (row_key(table, row) for row in rows)

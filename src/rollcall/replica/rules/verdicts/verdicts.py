@@ -9,7 +9,7 @@ from rollcall.model.views import State
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.proofs import Proof
-from rollcall.replica.facts.rows import cards
+from rollcall.replica.facts.rows import cards, second_hand
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.rules.addresses import service_ports, unfiltered, unplaced, unseen
 from rollcall.replica.rules.conflicts import latest
@@ -72,15 +72,23 @@ def judge(world: World, table: str, key: Key) -> Verdict:
         return Verdict("unknown", "unreachable", "a host that reported it does not answer", shown, backup, silent)
     if claims:
         return Verdict("live", "", "reachable agents report it, and all reports agree", shown, backup)
+    for entry in rows if table == "ips" else ():
+        for port in second_hand.lessees(world, entry) if entry.source.reachable else ():
+            if judge(world, "ports", port.row[:1]).state == "live":
+                return Verdict("live", "", f"DHCP gives it to port {port.row.port}, which is live", [entry], backup)
     if not world.state.reports_count:
         return Verdict("unknown", "unconfirmed", "no agent reports it, and " + why_not_counting(world), shown, backup)
     if hosts := unsure.hosts_hiding(world, table, key):
-        because = f"no agent reports it, but {hosts[0]} cannot see all that its VM has"
+        doubt = "sees its folder, and may lack only its domain" if table == "vms" else "cannot see all that its VM has"
+        because = f"no agent reports it, but {hosts[0]} {doubt}"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
     if pair := world.lookalikes.of(table, key, backup):
         return Verdict("unknown", "unconfirmed", f"no agent reports it, but {lookalikes.describe(pair)}", shown, backup)
     if user := by_path.user_of_image(world, table, key):
         because = f"no agent reports it, but VM {user.vm} on {user.host} has a disk at the volume's path"
+        return Verdict("unknown", "unconfirmed", because, shown, backup)
+    if table == "volumes" and not rows and (host := by_path.host_not_listing(world, backup)):
+        because = f"no agent reports it, but it may be an image on {host}, whose agent lists no volumes"
         return Verdict("unknown", "unconfirmed", because, shown, backup)
     if table == "ips":
         verdict = _unclaimed_address(world, key, rows, shown, backup)
