@@ -33,12 +33,19 @@ The expected-to-fail test gave the first machine no place, which is also what an
 **Cost.** One `retire --host` after a change of board or first card, or if the folder above the credentials is made anew with no reboot. A host whose
 agent sees neither a UUID nor a real card needs it after every reboot.
 
-**What nothing tells.** A copy of the whole disk on a machine that shows the same UUID and the same burnt-in MAC sends, byte for byte, what the first sends
-after a reboot. A mark on the disk is copied with it, and one in memory is lost in a reboot. An older mark proves nothing either, since a host may come back
-with an old disk. The only rule left is a command after every reboot of every host. Likewise, an agent of 0.3.0 names no place, so a second machine
-that follows one looks like its upgrade. The first case is expected to fail in `tests/ledger/test_beyond_evidence.py`.
+**The perfect clone.** A copy of the whole disk on a machine that shows the same UUID and the same burnt-in MAC sends, byte for byte, what the first sends
+after a reboot. A mark on the disk is copied with it, and one in memory is lost in a reboot. So a rule that is right for the clone asks an operator after a true reboot too.
+0.4.0 took that for a command after every reboot, and left the wrong answer. That was a wrong guess: only a reboot that *loses* something need ask.
 
-**Why the reports do not help.** For any rule, take the first machine itself in place of the second. Its agent is down for a reboot or an upgrade, and meanwhile its VMs
-are deleted, or end with the reboot because they were transient. It then sends the second machine's hello and report, at the same moment, and the old connection
-ends or hangs in the same way. There the VMs are gone, and promise 6 wants `absent` with no human. So a rule that is right for the clone asks an operator there.
-Doubting only a report that lacks *all* of the VMs narrows nothing: that is what a reboot does to transient ones, and a copied disk brings the definitions along.
+Now every new run of a kernel displaces the last (`facts/fleet/displaced.py`), as does an agent that follows one with no place. What its first report lacks with no cause is held until it turns up,
+that very run reports again, or `abandon HOST`. The same hardware no longer counts as a return, or the clone's own reboot would end the doubt.
+
+| A reboot after which | Costs |
+| --- | --- |
+| Domains are persistent, volumes and bindings are there, or only tgt's or Ceph's exports are gone | Nothing |
+| Transient VMs, volumes, exports or bindings come back later | Doubt until they do. With over 10,000 rows of the last three, one command |
+| They stay away, or a VM that ran is deleted before it has started again | One command for all such hosts, which the queue prints |
+
+**What stays assumed.** A VM that the first machine gains while it is cut off is in no report, so nothing holds it. docs/promises.md states that.
+
+**Tests.** `test_what_a_new_run_of_the_kernel_lacks_is_held` and the three after it, in `tests/ledger/test_second_machine.py`.

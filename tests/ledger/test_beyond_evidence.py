@@ -4,7 +4,6 @@ import pytest
 
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_cables import SHARED, fleet, rack_of_one, without
-from tests.ledger.test_second_machine import WEB, first_machine, succeed
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
 unseen = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/what-nobody-knows.md")
@@ -28,14 +27,6 @@ def test_a_rack_is_not_complete_without_a_silent_host_that_its_switch_misses():
     desk.join("hv")
     desk.settle()
     assert desk.read("scope", "rack:r1") != "complete"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clone-of-a-paused-host.md")
-def test_a_second_machine_that_shows_the_firsts_hardware_does_not_prove_its_vms_gone():
-    """The first is cut off, and still runs the VM."""
-    desk = first_machine("hv1", WEB)
-    succeed(desk, "hv1", "other/7/board", removed=WEB)
-    assert desk.read("vm", "web") != "absent"
 
 
 def test_a_volume_that_moved_to_a_silent_hypervisor_as_its_first_is_not_absent():

@@ -83,12 +83,54 @@ def test_a_first_machine_that_only_said_hello_is_waited_for():
     assert desk.read("vm", "web") == "unknown unconfirmed"
 
 
-@pytest.mark.parametrize(("first", "then"), [(FIRST, FIRST), (FIRST, REBOOTED), (FIRST, REINSTALLED), ("", SECOND)])
 @pytest.mark.parametrize(("host", "held", "thing", "gone"), THINGS[:2])
-def test_the_same_machine_needs_no_operator(host, held, thing, gone, first, then):
-    desk = first_machine(host, held, first)
-    succeed(desk, host, then, removed=held)
+def test_the_same_run_of_the_kernel_needs_no_operator(host, held, thing, gone):
+    desk = first_machine(host, held)
+    succeed(desk, host, FIRST, removed=held)
     assert (desk.read(*thing), desk.read("scope", "cloud")) == (gone, "complete")
+
+
+def offered(desk):
+    return [command for item in queue.queue(desk.world) if item.cause == "displaced" for command in item.commands]
+
+
+@pytest.mark.parametrize("turns_up", [False, True])
+@pytest.mark.parametrize(("first", "then"), [(FIRST, REBOOTED), (FIRST, REINSTALLED), ("", SECOND)])
+@pytest.mark.parametrize(("host", "held", "thing", "gone"), THINGS)
+def test_what_a_new_run_of_the_kernel_lacks_is_held(host, held, thing, gone, first, then, turns_up):
+    """It may be a perfect clone, while the first machine is cut off. The clone's own reboot proves nothing either."""
+    desk, lost = first_machine(host, held, first), {table: held[table] for table in held.keys() - {"subnets"}}
+    succeed(desk, host, then, removed=lost)
+    succeed(desk, host, "third" + then[then.index("/") :])
+    assert desk.read(*thing).startswith("unknown") and desk.read("scope", "cloud") != "complete"
+    assert offered(desk) == [f"rollcall abandon {host}"]
+    report(desk, host, lost) if turns_up else desk.decide(requests.Abandon(vm=host))
+    desk.roll_call()
+    assert (desk.read(*thing), offered(desk)) == ("live" if turns_up and gone == "absent" else gone, [])
+    assert desk.read("scope", "cloud") == "complete"
+
+
+def test_a_reboot_with_persistent_domains_needs_no_operator():
+    desk = first_machine("hv1", WEB)
+    succeed(desk, "hv1", REBOOTED, {"vms": vm("web", "hv1", "stopped")["vms"]}, removed={"vms": WEB["vms"]})
+    assert (desk.read("vm", "web"), desk.read("scope", "cloud"), offered(desk)) == ("live", "complete", [])
+
+
+@pytest.mark.parametrize(("exports", "commands"), [("volatile", []), ("", ["rollcall abandon st1"])])
+def test_a_reboot_that_loses_exports_counts_only_if_they_prove_something(exports, commands):
+    export = rows(exports=[{"volume": "vol", "host": "st1", "client": "st1"}])
+    desk = first_machine("st1", rows(volumes=[{"volume": "vol", "host": "st1", "exports": exports}]) | export)
+    succeed(desk, "st1", REBOOTED, removed=export)
+    assert offered(desk) == commands
+
+
+def test_one_command_covers_all_rebooted_hosts():
+    desk = first_machine("hv1", WEB)
+    start(desk, "hv2", FIRST)
+    report(desk, "hv2", other := vm("db", "hv2"))
+    for host, held in (("hv1", WEB), ("hv2", other)):
+        succeed(desk, host, REBOOTED, removed=held)
+    assert offered(desk) == ["rollcall abandon hv1 hv2"]
 
 
 @pytest.mark.parametrize(("first", "then"), [(FIRST, SECOND), ("kernel/7/", "later/7/")])

@@ -84,7 +84,7 @@ def emptied(host, held, place):
     return desk
 
 
-@pytest.mark.parametrize("place", OTHERS)
+@pytest.mark.parametrize("place", [*OTHERS, REBOOTED, REINSTALLED, "later/7/", ""])
 def test_a_copy_of_a_disconnected_agent_does_not_prove_its_vms_gone(place):
     desk = emptied("hv1", WEB, place)
     assert desk.read("vm", "web") == desk.read("ip", IP, "s") == "unknown moving"
@@ -92,19 +92,17 @@ def test_a_copy_of_a_disconnected_agent_does_not_prove_its_vms_gone(place):
     assert desk.read("vm", "web") == "absent"
 
 
-@pytest.mark.parametrize("place", [FIRST, REBOOTED, REINSTALLED, "later/7/", ""])
-def test_the_same_machine_needs_no_operator(place):
-    assert emptied("hv1", WEB, place).read("vm", "web") == "absent"
-    assert emptied("st1", VOLUME, place).read("volume", "vol") == "absent"
+def test_the_same_run_of_the_kernel_needs_no_operator():
+    assert emptied("hv1", WEB, FIRST).read("vm", "web") == "absent"
+    assert emptied("st1", VOLUME, FIRST).read("volume", "vol") == "absent"
 
 
-@pytest.mark.parametrize("place", [FIRST, REBOOTED])
-def test_the_first_machine_says_what_became_of_its_vm(place):
+def test_the_first_machine_says_what_became_of_its_vm():
     desk = emptied("hv1", WEB, OTHERS[0])
-    succeed(desk, "hv1", place)
+    succeed(desk, "hv1", FIRST)
     assert (desk.read("vm", "web"), desk.read("scope", "cloud")) == ("absent", "complete")
     desk = emptied("hv1", WEB, OTHERS[0])
-    succeed(desk, "hv1", place, passed=WEB, why="migrated")
+    succeed(desk, "hv1", FIRST, passed=WEB, why="migrated")
     assert desk.read("vm", "web") == "unknown moving"
 
 
@@ -142,7 +140,7 @@ def test_volumes_and_bindings_wait_for_the_first_machine_or_the_operator(host, h
     assert desk.read(*thing) == "unknown unconfirmed"
     assert [f"rollcall abandon {host}"] in [item.commands for item in queue.queue(desk.world)]
     if returns:
-        succeed(desk, host, REBOOTED)
+        succeed(desk, host, FIRST)
     else:
         desk.decide(requests.Abandon(vm=host))
     assert desk.read(*thing) == gone

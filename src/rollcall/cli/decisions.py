@@ -300,10 +300,12 @@ def match(
 
 
 def abandon(
-    vm: Annotated[str, typer.Argument(help="The id of the VM or of a port with no VM, or a displaced host.")],
+    ids: Annotated[list[str], typer.Argument(help="VMs, ports with no VM, or hosts that came back without some.")],
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Declare that a VM, or a port with no VM, which left its host and was not seen deleted is gone."""
-    _decide(connect(config), requests.Abandon(vm=vm), why, json)
+    client = connect(config)
+    for id in ids:
+        _decide(client, requests.Abandon(vm=id), why, json)

@@ -5,7 +5,7 @@ import shlex
 # By a command's first words, where its one id stands. Other ids are values of options, which may begin with anything.
 _ID_AT: dict[tuple[str, ...], int] = {
     **{(verb,): 2 for verb in ("explain", "get", "resolve")},
-    **{(verb,): 1 for verb in ("abandon", "seal", "search", "approve", "apply")},
+    **{(verb,): 1 for verb in ("seal", "search", "approve", "apply")},
     **dict.fromkeys((("plan", "stop"), ("plan", "delete"), ("plan", "detach"), ("subnet", "add")), 2),
 }
 
@@ -13,7 +13,9 @@ _ID_AT: dict[tuple[str, ...], int] = {
 def command(*words: str) -> str:
     """For a POSIX shell. Give the id before the options. One that looks like an option goes last, after `--`."""
     at = _ID_AT.get(words[:1]) or _ID_AT.get(words[:2]) or len(words)
-    if at < len(words) and words[at].startswith("-"):
+    if words[0] == "abandon":  # It takes several.
+        words = ("abandon", *["--"] * any(word.startswith("-") for word in words), *words[1:])
+    elif at < len(words) and words[at].startswith("-"):
         words = (*words[:at], *words[at + 1 :], "--", words[at])
     return for_shell("rollcall", *words)
 

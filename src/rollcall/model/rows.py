@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, NamedTuple
 
-from rollcall.model.tables import Row
+from rollcall.model.tables import Row, unpack_attributes
 
 
 class HostRow(NamedTuple):
@@ -96,3 +96,8 @@ ROW_TYPES: dict[str, type[Row]] = {
 }
 # By table: gives a whole plain row its type, with no call of Python.
 TYPED: dict[str, Callable[[Row], Any]] = {table: partial(tuple.__new__, kind) for table, kind in ROW_TYPES.items()}
+
+
+def may_hide_clients(volume: VolumeRow) -> bool:
+    """Its exports do not show a client that has it closed, are lost when its server restarts, or are not listed."""
+    return unpack_attributes(volume.attributes).get("exports") in ("open-only", "volatile", "unlisted")

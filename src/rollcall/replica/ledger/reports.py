@@ -39,9 +39,12 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
     if resumed:
         stays.settle(world, source, saved, resumed)
     if former:
+        displaced.note_awaited(world, source, former)
         displaced.keep(world, source.host, replace(former, is_interim=bool(own)))
     if state.map.displaced and (alters or former):
-        displaced.note_renamed(world)
+        displaced.note_returns(world, source)
+        if own or len(world.claims.numbers_of("volumes", source)):
+            displaced.note_renamed(world)
     source.place = hello.place
     restarted = not source.heard or source.heard[0] != source.boot
     source.heard = source.boot, report.version

@@ -21,6 +21,18 @@ HOSTS_PER_SLICE = 10_000
 MOST_DESCRIBED = 3000  # Hosts that `host_view` describes in one step.
 
 
+def lacking(world: World, host: str) -> list[str]:
+    """The kinds of thing that a new run of its kernel lacked, and that have not turned up."""
+    if not (records := world.state.map.displaced.get(host)):
+        return []
+    tables = set(world.topology.displaced_tables(host))
+    for table, name in (thing for record in records for thing in record.travellers):
+        if not world.claims.current(table, (name,)) and (name,) in world.troubles_of(table, (name,)).found[table]:
+            tables.add(table)
+    nouns = {"vms": "VMs", "ports": "ports", "volumes": "volumes", "ips": "bindings"}
+    return [noun for table, noun in nouns.items() if table in tables]
+
+
 def why_unsure(row: Row) -> str:
     """Of a host or a VM."""
     why = unpack_attributes(row[-1]).get("unsure_why", "")[:500].rstrip(".")
@@ -68,11 +80,8 @@ def _host_view(world: World, name: str, can_be_fenced: bool) -> HostView:
             view.detail = "takes no commands until the epoch is renewed"
     if len(sources) > 1 and (silent := sum(source.stage == "silent" for source in sources)):
         view.detail = f"{len(sources)} machines have reported under this name, with no answer now from {silent}"
-    if (tables := world.topology.displaced_tables(name)) and world.topology.answers(name):
-        lacking = " and ".join(word for table, word in (("volumes", "volumes"), ("ips", "bindings")) if table in tables)
-        view.detail = (
-            f"another machine may have reported under this name before, and still have {lacking} that it lacks"
-        )
+    if world.topology.answers(name) and (words := " and ".join(lacking(world, name))):
+        view.detail = f"it came back without some {words}, which another machine of this name may still have"
     if not view.detail and name in world.topology.unsure and world.topology.answers(name):
         view.detail = why_unsure(known.row)
     if not sources:

@@ -1,7 +1,7 @@
 """An agent has taken over rows that may be another machine's. What its first report lacks may be on that one.
 
-A second machine gets a source of its own (see `stand_ins`). So this is for agents that name no place, and for a host
-that has too many sources.
+A second machine mostly gets a source of its own (see `stand_ins`). But a perfect clone says just what its original
+would after a reboot, so this is for every new run of a kernel.
 
 Each such VM or port gets a flight. If it lacks volumes or bindings, the host is unsure of those. Both end when the
 first machine reports again, or by the operator's word.
@@ -11,14 +11,21 @@ from msgspec.structs import replace
 
 from rollcall.model.places import Place
 from rollcall.model.protocol.agent import Hello
+from rollcall.model.rows import may_hide_clients
+from rollcall.model.tables import Key, row_key
+from rollcall.replica.columns.column import view
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Displaced, Source
+from rollcall.replica.facts.rows.reported import ENDED
 
 MOST_MACHINES = 8  # For one host. An earlier one can no longer be told from a stranger.
+MOST_AWAITED = 10_000
 
 
 def _is_same(boot: str, place: str, hello: Hello) -> bool | None:
-    return boot == hello.boot or Place.parse(place).is_same_machine(Place.parse(hello.place))
+    """The same machine, in the same run of its kernel. None if neither agent names a place."""
+    before, now = Place.parse(place), Place.parse(hello.place)
+    return boot == hello.boot or (before.kernel == now.kernel and before.is_same_machine(now))
 
 
 def by(facts: Facts, source: Source, hello: Hello) -> Displaced | None:
@@ -51,10 +58,42 @@ def keep(facts: Facts, host: str, record: Displaced) -> None:
             second.stopped |= first.stopped
             tables, travellers = sorted({*first.tables, *second.tables}), first.travellers | second.travellers
             records = [
-                replace(second, boot="", place="", tables=tables, travellers=travellers, is_interim=False),
+                replace(second, boot="", place="", tables=tables, travellers=travellers, is_interim=False, awaited=[]),
                 *rest,
             ]
         _set(facts, host, records)
+
+
+def note_awaited(facts: Facts, source: Source, record: Displaced) -> None:
+    """After the report that lacked them. With too many to keep, their return ends no doubt."""
+    claims = facts.claims
+    for table in ("volumes", "exports", "ips") if record.tables else ():
+        endings, rows = claims.notes.endings[table], claims.numbers_of(table, source, ended=True)
+        ended = rows[view(claims.status[table])[rows] == ENDED].tolist()
+        lacking = [row for row in ended if (endings[row].log_index, endings[row].why) == (record.index, "")]
+        if len(record.awaited) + len(lacking) > MOST_AWAITED:
+            record.awaited = []
+            return
+        found = (c for c in claims.at(table, lacking) if table != "ips" or c.role == "binding")
+        record.awaited += [(table, claim.row[: 1 if table == "volumes" else 3]) for claim in found]
+
+
+def note_returns(facts: Facts, source: Source) -> None:
+    """Once it reports all those rows again, its host is sure."""
+    records = facts.state.map.displaced.get(source.host, [])
+    for record in (record for record in records if record.awaited):
+        while record.awaited and _is_back(facts, source, *record.awaited[-1]):
+            record.awaited.pop()
+        if not record.awaited:
+            record.volumes, record.tables = [], []
+            _set(facts, source.host, list(filter(_has_doubts, records)))
+
+
+def _is_back(facts: Facts, source: Source, table: str, start: Key) -> bool:
+    """An export is not waited for if its volume says that exports prove nothing, as under tgt or Ceph."""
+    volumes = facts.claims.current("volumes", start[:1]) if table == "exports" else []
+    own = (claim.row for claim in facts.claims.current(table, row_key(table, start)) if claim.source is source)
+    return any(row[: len(start)] == start for row in own) or any(may_hide_clients(each.row) for each in volumes)
 
 
 def note_renamed(facts: Facts) -> None:

@@ -6,6 +6,7 @@ import msgspec
 
 from rollcall.model.protocol.agent import Hello, Order, Report
 from rollcall.model.rows import HostRow, SubnetRow, VmRow
+from rollcall.model.tables import Key
 from rollcall.model.travellers import Traveller
 from rollcall.replica.facts.rows.state import Provenance
 
@@ -21,6 +22,7 @@ class Displaced(msgspec.Struct, array_like=True):
     volumes: list[str] = []  # Those that the report lacked, or lacked an export of.
     stopped: dict[Traveller, str] = {}  # VMs that ran there, each with its power. The successor has them stopped.
     is_interim: bool = False  # It was a machine's return that displaced it.
+    awaited: list[tuple[str, Key]] = []  # The first columns of the rows behind `tables` that have yet to come back.
 
 
 class SavedReport(msgspec.Struct, frozen=True, array_like=True):

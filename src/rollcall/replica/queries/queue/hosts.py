@@ -45,7 +45,7 @@ _HOST_ADVICE = {
     ],
     "displaced": [
         "If a second machine has its credentials, enrol that under its own name. This clears when the first is back.",
-        "If the first is gone for good, or there was only one, `abandon` it. Whatever only it held then reads absent.",
+        "If it only rebooted, start again what it lacks, or `abandon` it. Whatever is still missing then reads absent.",
     ],
     "declined": ["If a newer store exists, use that one. `epoch advance` fences every other store out."],
     "returned": ["Addresses given out while it was attested may now be claimed twice. They will appear here."],
@@ -119,8 +119,8 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
     if view.attested:
         return "returned", view.rack
     source = world.topology.agent(view.host)
-    if source and source.reachable and world.topology.displaced_tables(view.host):
-        return "displaced", view.host
+    if source and source.reachable and status.lacking(world, view.host):
+        return "displaced", ""
     if source and source.reachable and source.unfit:
         return "unfit", ""
     if source and source.reachable and world.state.epoch.signed and (source.legacy or not source.obeys):
@@ -187,7 +187,7 @@ def _is_lone_switch(world: World, views: list[HostView]) -> bool:
 
 def _host_item(world: World, cause: str, name: str, views: list[HostView]) -> QueueItem:
     names = [view.host for view in views]
-    in_rack = bool(name) and cause not in ("clone", "displaced")
+    in_rack = bool(name) and cause != "clone"
     away = world.cover.absentees(name) if in_rack and cause == "silent" else {}
     whole_rack = in_rack and world.topology.racks.get(name, {}).keys() - away == set(names)
     which = ["--rack", name] if whole_rack else [word for host in names for word in ("--host", host)]
@@ -207,7 +207,7 @@ def _host_item(world: World, cause: str, name: str, views: list[HostView]) -> Qu
         "unsure": (f"{who}: the agent cannot see everything", [command("explain", "host", names[0])]),
         "unfit": (f"{who}: the agent takes no commands", [command("explain", "host", names[0])]),
         "clone": (f"Two machines report as {who}", [command("retire", *which)]),
-        "displaced": (f"Another machine may have taken the place of {who}", [command("abandon", names[0])]),
+        "displaced": (f"{who}: rebooted or replaced, and something is missing", [command("abandon", *names)]),
         "declined": (f"{who}: the agent refuses this store", [command("epoch", "advance")]),
         "returned": (f"{who}: back after being attested as off", [command("readmit", *which)]),
         "legacy": (f"{who}: old management daemons could still act", [command("plan", "hold", "--out", "hold.json")]),

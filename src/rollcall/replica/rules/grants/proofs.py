@@ -7,7 +7,7 @@ from xxhash import xxh3_128_hexdigest
 
 from rollcall.model.commands import command
 from rollcall.model.requests import Provision
-from rollcall.model.rows import IpRow, SubnetRow
+from rollcall.model.rows import IpRow, SubnetRow, may_hide_clients
 from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.model.views import Problem
 from rollcall.replica.facts.fleet import ranges
@@ -404,7 +404,7 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
     if hosts := may_have_volume(world, row):
         message = f"{hosts[0]} cannot see which volumes its VMs have, and one could have {volume}"
         return Obstacle("volume-unknown", message, "See `rollcall queue`.", passing=not world.state.epoch.has_settled)
-    if verdicts.may_hide_clients(row) or "attachments" in world.topology.unsure.get(row.host, ()):
+    if may_hide_clients(row) or "attachments" in world.topology.unsure.get(row.host, ()):
         message = f"{row.host} does not see every client, so a VM on a silent host could have volume {volume}"
         if silent := _silent_hypervisors(world, "attachments"):
             return Obstacle("volume-unknown", message, next_step, silent)

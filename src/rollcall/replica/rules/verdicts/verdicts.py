@@ -3,7 +3,7 @@
 from collections.abc import Collection
 from typing import Any, NamedTuple
 
-from rollcall.model.rows import AttachmentRow, ExportRow, IpRow, VolumeRow
+from rollcall.model.rows import AttachmentRow, ExportRow, IpRow, VolumeRow, may_hide_clients
 from rollcall.model.tables import ANY_SUBNET, KINDS, Key, unpack_attributes
 from rollcall.model.views import State
 from rollcall.replica.facts.fleet.catalogue import Subnet
@@ -200,11 +200,6 @@ def former_clients(world: World, volume: str, exports: list[Claim[ExportRow]]) -
 
 def shows_open_clients_only(volume: VolumeRow) -> bool:
     return unpack_attributes(volume.attributes).get("exports") == "open-only"
-
-
-def may_hide_clients(volume: VolumeRow) -> bool:
-    """Its exports do not show a client that has it closed, are lost when its server restarts, or are not listed."""
-    return unpack_attributes(volume.attributes).get("exports") in ("open-only", "volatile", "unlisted")
 
 
 class _Parties(NamedTuple):
