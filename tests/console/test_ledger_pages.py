@@ -7,7 +7,7 @@ import pytest
 from playwright.sync_api import expect
 
 from rollcall.cli import recovery_report as report
-from rollcall.model.views import Listing, Reading
+from rollcall.model.views import AuditRecord, Listing, Reading
 from rollcall.replica.queries import diff, explain, queue, search, status
 from rollcall.replica.queries.queue import troubles
 from tests.ledger.desk import Desk, host_row, merged, new_id, rows, vm
@@ -15,6 +15,19 @@ from tests.report.test_report import serving
 
 WEB, HIDDEN, PROJECT = new_id("web"), new_id("hidden"), "9f1c" * 8
 MANY = 450
+# Those in a table that lie on two lines. An id may be too long for its cell, but no word or date is.
+BROKEN_WORDS = """() => {
+  const texts = document.createTreeWalker(document.body, NodeFilter.SHOW_TEXT), range = new Range(), broken = [];
+  for (let text; (text = texts.nextNode()); ) {
+    if (!text.parentElement.closest("td")) continue;
+    for (const word of text.data.matchAll(/(?<![^ ])([a-z]{2,12}|[0-9:-]{8,10})(?![^ ,.])/gi)) {
+      range.setStart(text, word.index);
+      range.setEnd(text, word.index + word[0].length);
+      if (range.getClientRects().length > 1) broken.push(word[0]);
+    }
+  }
+  return broken;
+}"""
 
 
 def web(host, power):
@@ -161,6 +174,8 @@ def written(browser, client, replicas, tmp_path):
     changes = {"created": 1_234_567, "changed": 234_567, "gone": 234_567, "unknown": 234_567}
     large = {"totals": {"ip": changes}, "projects": {PROJECT: {f"ip {name}": n for name, n in changes.items()}}}
     replicas.script(diff=msgspec.structs.replace(client.diff(), **large))
+    wordy = {"who": "operator", "what": "retire the hosts of a rack, " * 40, "why": "flooded overnight"}
+    replicas.script(audit=[AuditRecord(index=1, at=1e9, kind="decision", **wordy)])
     report.write(client, tmp_path / "report.html")
     with browser.new_context(viewport={"width": 390, "height": 800}) as context:
         page = context.new_page()
@@ -174,6 +189,24 @@ def test_every_column_of_the_report_fits_a_phone(written):
     expect(written.get_by_role("cell", name=HIDDEN)).to_be_visible()
     assert written.locator("th, td").evaluate_all("all => all.every(e => e.getBoundingClientRect().right <= 390)")
     assert written.evaluate("document.documentElement.scrollWidth") <= 390
+
+
+@pytest.mark.parametrize("width", [390, 1000])
+def test_the_report_breaks_no_short_word_and_no_time(written, width):
+    written.set_viewport_size({"width": width, "height": 800})
+    for summary in written.locator("summary").all():
+        summary.click()
+    expect(written.get_by_role("cell", name="operator", exact=True).first).to_be_visible()
+    assert written.evaluate(BROKEN_WORDS) == []
+
+
+@pytest.mark.parametrize("place", ["hosts", "scopes", "changes", "changes?project=shop", f"explain?kind=vm&id={WEB}"])
+def test_every_cell_of_the_console_is_in_view_on_a_phone(page, place):
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.goto(f"#/{place}")
+    expect(page.locator("td:visible").first).to_be_visible()
+    assert page.locator("td").evaluate_all("all => all.every(e => e.getBoundingClientRect().right <= 390)")
+    assert page.evaluate(BROKEN_WORDS) == []
 
 
 def test_the_printed_report_has_what_is_folded_on_screen(written):

@@ -42,7 +42,10 @@ def world():
         ("spare", ["spare"]),
         ("r1", ["rack:r1"]),
         ("large", [f"v{n}" for n in range(100)]),
-        ("WEB", []),
+        *((text, [WEB]) for text in ("WEB", "Shop", WEB[:8], WEB[:13].upper())),
+        ("hidd", ["hidden", "hidden-port"]),
+        ("hidden", ["hidden"]),
+        *((text, []) for text in ("hid", "idden", "larg")),
     ],
 )
 def test_search_leads_to_the_vm(world, text, ids):

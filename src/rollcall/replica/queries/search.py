@@ -1,9 +1,11 @@
 """From whatever a ticket quotes to the VM. It scans columns, so it belongs in a forked child."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import islice
+
+import numpy as np
 
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
@@ -13,12 +15,13 @@ from rollcall.model.views import MAX_FOUND, Reading
 from rollcall.replica.queries import readings, related
 from rollcall.replica.rules.world import World
 
+SHORTEST_BEGINNING = 4
+_WITH_IDS = ("vms", "ports", "volumes")
 _UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}", re.IGNORECASE)
 _MAC = re.compile(r"([0-9a-f]{2}[:.-]?){5}[0-9a-f]{2}", re.IGNORECASE)
 
 
 def _spellings(text: str) -> list[str]:
-    """Ids and names are opaque, so only hexadecimal ones are also tried in the other case."""
     if _MAC.fullmatch(text):
         usual = bytes.fromhex(re.sub("[:.-]", "", text)).hex(":")
     elif _UUID.fullmatch(text):
@@ -43,7 +46,7 @@ def _places(world: World, text: str) -> Iterator[Ref]:
 
 def _candidates(world: World, text: str) -> Iterator[tuple[str, Key]]:
     """The closest matches come first, so that a large project pushes nothing else off the list."""
-    yield from ((table, (text,)) for table in ("vms", "ports", "volumes"))
+    yield from ((table, (text,)) for table in _WITH_IDS)
     with suppress(BadInput):
         ip, sides = canonical_ip(text.strip()), (world.claims.columns, world.backup.columns)
         keys = {key for columns in sides for key in columns.rows("ips", columns.scan("ips", 1, ip), 2)}
@@ -54,14 +57,31 @@ def _candidates(world: World, text: str) -> Iterator[tuple[str, Key]]:
             yield from ((table, columns.row(table, number)[:1]) for number in rows.tolist())
 
 
+def _where(world: World, table: str, column: str, fits: Callable[[str], bool]) -> Iterator[tuple[str, Key]]:
+    for columns in (world.claims.columns, world.backup.columns):
+        values, places = columns.values(table, COLUMNS[table].index(column))
+        rows = np.flatnonzero(np.array([fits(value.casefold()) for value in values], np.bool_)[places])
+        yield from ((table, columns.row(table, number)[:1]) for number in rows.tolist())
+
+
 def _matches(world: World, text: str) -> Iterator[Ref]:
-    seen = set[tuple[str, Key]]()
-    for spelling in _spellings(text):
-        yield from _places(world, spelling)
-        for name in _candidates(world, spelling):
+    seen, folded = set[tuple[str, Key]](), text.casefold()
+
+    def new(names: Iterator[tuple[str, Key]]) -> Iterator[Ref]:
+        for name in names:
             if name not in seen and (world.claims.find(*name) or world.backup.find(*name)):
                 seen.add(name)
                 yield readings.ref_of(*name)
+
+    places = [place for spelling in _spellings(text) for place in _places(world, spelling)]
+    yield from places
+    for spelling in _spellings(text):
+        yield from new(_candidates(world, spelling))
+    for column in ("name", "project"):
+        yield from new(_where(world, "vms", column, lambda value: value == folded))
+    if not (places or seen) and len(text) >= SHORTEST_BEGINNING:
+        for table in _WITH_IDS:
+            yield from new(_where(world, table, COLUMNS[table][0], lambda value: value.startswith(folded)))
 
 
 def search(world: World, text: str) -> list[Reading]:

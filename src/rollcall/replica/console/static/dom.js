@@ -62,12 +62,13 @@ export function problem({ message, evidence = [], next_step }) {
 // A heading that ends in # is a column of numbers.
 export function table(headings, rows) {
   const kinds = headings.map((heading) => (heading.endsWith("#") ? ".number" : ""));
-  const head = headings.map((heading, at) => el(`th${kinds[at]}`, { scope: "col" }, heading.replace(/#$/, "")));
+  const labels = headings.map((heading) => heading.replace(/#$/, ""));
+  const head = labels.map((label, at) => el(`th${kinds[at]}`, { scope: "col" }, label));
   const body = rows.map((row) =>
     el(
       "tr",
       {},
-      row.map((cell, at) => el(`td${kinds[at]}`, {}, cell)),
+      row.map((cell, at) => el(`td${kinds[at]}`, { "data-label": labels[at] }, cell)),
     ),
   );
   return el("div.table", {}, el("table", {}, el("thead", {}, el("tr", {}, head)), el("tbody", {}, body)));
