@@ -260,8 +260,11 @@ class LogMachine:
         self.disk_seconds, self.outside_hangs = 0.003, False
         self.paused_until, self._held = 0.0, deque()
 
+    def open(self):
+        return storage.Storage(self.folder, self.number, self.size, self.tuning, self.outside)
+
     def start(self):
-        self.storage = storage.Storage(self.folder, self.number, self.size, self.tuning, self.outside)
+        self.storage = self.open()
         self._boot()
 
     def kill(self, power_loss=False, reset=True):

@@ -33,10 +33,13 @@ class Swaps(members.Changes):
 
     def lose_a_zone(self):
         self.network.heal()
+        self.clock.run(5, lambda: len(self.cluster.up()) == len(self.cluster.machines) and self.cluster.serving())
         zones = self.cluster.in_force.zones
         lost = self.random.choice(sorted(zones.values()))
         for number in (number for number in zones if zones[number] == lost):
-            self.kill(self.cluster.machines[number])
+            if (machine := self.cluster.machines[number]).node:
+                machine.kill(power_loss=True)
+                self.clock.after(self.random.uniform(0.4, 3), self.restart, machine)
         self.strike_at_a_step()
 
     def hang_credentials(self):

@@ -15,6 +15,7 @@ from rollcall.replica.rules.conflicts import judging
 from tests.log.fakes import FakeFolder
 from tests.sim import estates
 from tests.sim.agents import OLD_MEMORY, Zombie
+from tests.sim.members import Reshuffles
 from tests.sim.owed import Violation
 from tests.sim.profiles import PROFILES
 from tests.sim.restores import Episodes, copy_of_store, roll_back
@@ -75,7 +76,7 @@ class Chaos:
         with ExitStack() as stack:
             for limit in self.limits:
                 stack.enter_context(patch.object(*limit))
-            story = {"restores": Episodes, "stalls": Stalls}.get(self.profile.story)
+            story = {"restores": Episodes, "stalls": Stalls, "members": Reshuffles}.get(self.profile.story)
             (story(self) if story else self).play()
             try:
                 self._recover()
@@ -321,7 +322,7 @@ class Chaos:
             return
         how = self.random.choice(["kept", "kept", "old", "empty", "corrupt"])
         others = [each.spoiled for each in self.sim.replicas if each.spoiled and each is not replica]
-        allowed = len(others) < len(self.sim.replicas) // 2 and (how == "empty" or set(others) <= {"empty"})
+        allowed = len(others) < replica.size // 2 and (how == "empty" or set(others) <= {"empty"})
         if how != "kept" and allowed and (how != "old" or replica.copies):
             replica.spoiled = how
             self.sim.counts[f"{how} disks"] += 1

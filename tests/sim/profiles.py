@@ -60,6 +60,7 @@ ABORTS = KINDS | {"aborted": 1, "libvirt": 0.3}
 # For the rules of a first rebuild: most kinds at once, and faults only on hosts.
 DENSE = dict.fromkeys(KINDS, 0.6) | {"unlisted": 0.4, "moved": 0.4, "misused-ids": 0.9, "vanishing": 0.2, "remade": 0.2}
 BESIDE_RESTORES = ("cut_agents", "slow", "kill_agent", "lose_events", "actuator", "pause", "kill_gateway", "kill_store")
+BESIDE_MEMBERS = ("black_out", "isolate", "pause", "garble", "full_disk", "kill_store", "kill_gateway", "kill_agent")
 ON_HOSTS = ("cut_agents", "slow", "kill_agent", "lose_events", "blind", "clone", "pause", "copy_disks")
 
 
@@ -79,7 +80,7 @@ class Profile:
     kinds: dict[str, float] = field(default_factory=KINDS.copy)
     only: tuple[str, ...] = ()  # The faults to draw from, if not all.
     gap_s: float = 0  # How much longer a cold migration may take.
-    story: str = "faults"  # Or restores, or stalls.
+    story: str = "faults"  # Or restores, stalls or members.
     episodes: int = 0  # Of restores.
 
 
@@ -114,5 +115,6 @@ PROFILES = {
     "dense": Profile(
         3, 6, 3, 14, 8, 3, (3, 4), (3,), 5, thorough=True, kinds=DENSE, only=("cut_agents", "slow", "kill_agent")
     ),
+    "members": Profile(10, 14, 3, 12, 8, 2, (3,), (3, 3, 5), 3, thorough=True, only=BESIDE_MEMBERS, story="members"),
     "stalls": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="stalls"),
 }

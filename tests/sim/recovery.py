@@ -106,19 +106,21 @@ class Recovery:
         return code == "subnet-full" and usable <= named
 
     def _serving(self):
-        replicas = self.sim.replicas
-        statuses = [replica.store.node.status for replica in replicas]
+        replicas, now = self.sim.replicas, self.sim.configuration()
+        statuses = [replicas[number].store.node.status for number in now.voting]
         members = [replica.node.member for replica in replicas]
-        standings = [member.standing for member in members]
+        halves = [[members[number].standing for number in half] for half in now.halves]
         # Nobody stayed up, and too few disks are left for a cold start.
-        due = Standing.CURRENT not in standings and standings.count(Standing.EMPTY) == len(standings) // 2
-        ready = all(len(each.present()) == len(members) and not each.overridden() for each in members)
+        due = any(Standing.CURRENT not in half and half.count(Standing.EMPTY) == len(half) // 2 for half in halves)
+        ready = all(members[n].present().keys() == now.voting and not members[n].overridden() for n in now.voting)
         if due and ready and all(OVERRIDE in status.waiting_for for status in statuses):
-            self._override(replicas[0].node, members)
+            self._override(replicas[min(now.voting)].node, members)
         return self.is_serving()
 
     def is_serving(self):
-        return all(replica.store and replica.store.node.status.serving for replica in self.sim.replicas)
+        now = self.sim.configuration()
+        members = [replica for replica in self.sim.replicas if not now or replica.number in now.numbers]
+        return all(replica.store and replica.store.node.status.serving for replica in members)
 
     def _override(self, node, members):
         """A late Hello of a dead process passes for a replica that stayed up, until the next one of the living process.

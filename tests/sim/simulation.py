@@ -100,6 +100,11 @@ class Simulation:
         leaders = [each for each in self.replicas if each.node and each.node.raft.leading]
         return max(leaders, key=lambda each: each.node.member.term, default=None)
 
+    def configuration(self):
+        """The newest that a running replica has."""
+        known = [each.node.member.configuration for each in self.replicas if each.node]
+        return max(known, key=lambda each: each.version, default=None)
+
     def cut(self, *hosts):
         for host in hosts:
             self.network.isolate(host, [gateway.name for gateway in self.gateways])

@@ -22,6 +22,7 @@ COMMANDS = {
         "enroll": "enroll.app",
         "server": "setup.server",
         "replicas": "replicas.app",
+        "snapshot": "snapshot.app",
         "gateway": "setup.gateway",
         "agent": "setup.agent",
         "override": "setup.override",
@@ -73,7 +74,7 @@ COMMANDS = {
     },
     "Rehearse": {"drill": "drill.drill", "fleet": "drill.fleet"},
 }
-_WITH_SCRATCH_FILES = ("backup", "doctor", "export", "rebuild", "report")
+_WITH_SCRATCH_FILES = ("backup", "doctor", "export", "rebuild", "report", "snapshot")
 _PLACES = {name: (section, place) for section, commands in COMMANDS.items() for name, place in commands.items()}
 
 

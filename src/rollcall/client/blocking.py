@@ -29,7 +29,6 @@ T = TypeVar("T")
 
 MOST_IDLE = 64  # Connections to one replica.
 STREAM_TIMEOUT_S = 120
-_EXPORT = Call("GET", "/v1/export", BaseHTTPResponse, attempt_s=STREAM_TIMEOUT_S, costly=True, streams=True)
 
 
 class _NotSent(Exception):
@@ -127,14 +126,22 @@ class Client(BaseClient):
 
     def export(self) -> Iterator[bytes]:
         """The stream that `rollcall.export.unpack` reads. If it breaks off, this raises `Unavailable`."""
+        return self._stream("export")
+
+    def snapshot(self) -> Iterator[bytes]:
+        """The file that `rollcall snapshot restore` reads. If it breaks off, this raises `Unavailable`."""
+        return self._stream("snapshot")
+
+    def _stream(self, what: str) -> Iterator[bytes]:
+        call = Call("GET", f"/v1/{what}", BaseHTTPResponse, attempt_s=STREAM_TIMEOUT_S, costly=True, streams=True)
         self.status(allow_stale=False)  # Without a quorum, this gives up sooner than the wait for a free replica.
-        with self._conclude(_EXPORT, max(self.timeout_s, STREAM_TIMEOUT_S)) as response:
+        with self._conclude(call, max(self.timeout_s, STREAM_TIMEOUT_S)) as response:
             server = self.preferred
             try:
                 while chunk := response.read1(1 << 20):
                     yield chunk
             except HTTPError as error:
-                message = f"the export from {server} broke off: {error!r}"
+                message = f"the {what} from {server} broke off: {error!r}"
                 raise Unavailable(message, next_step="Run it again.") from error
 
     def _send(self, server: str, call: Call[Any]) -> Reply | Failure:

@@ -11,14 +11,25 @@ from rollcall.model.machine import Change, Why
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 
 Seconds = Annotated[float, Meta(ge=0, le=1e6)]
-Disk = Literal["keep", "empty", "old"]
+Disk = Literal["keep", "empty", "old", "snapshot"]
 AgentFaultName = Literal[
     "cut", "heal", "slow", "blind", "unblind", "kill_agent", "start_agent", "pause_agent", "zombie"
 ]
+Admitting = Literal["add_replica", "add_spare_replica", "replace_replica"]
 ReplicaFaultName = Literal[
-    "kill_replica", "start_replica", "pause_replica", "cut_replica", "stall_replica", "kill_gateway", "pause_gateway"
+    "kill_replica",
+    "start_replica",
+    "pause_replica",
+    "cut_replica",
+    "stall_replica",
+    "kill_gateway",
+    "pause_gateway",
+    "snapshot_replica",
+    Admitting,
 ]
 Which = int | Literal["leader", "follower", "all"] | None
+MOST_REPLICAS = 10  # With those that a drill adds.
+_UNNAMED = ("start_replica", "add_replica", "add_spare_replica", "snapshot_replica")
 _READS = ({"vm"}, {"port"}, {"volume"}, {"scope"}, {"subnet", "ip"})
 _TIMED = ("slow", "pause_agent", "zombie", "pause_replica", "cut_replica", "stall_replica", "pause_gateway")
 
@@ -85,6 +96,10 @@ class Script(msgspec.Struct):
             (event.at for events in (self.on_hosts, self.on_store, self.requests) for event in events[-1:]), default=0
         )
 
+    @property
+    def newcomers(self) -> int:
+        return sum(event.fault in get_args(Admitting) for event in self.replica_faults)
+
     def has(self, fault: ReplicaFaultName) -> bool:
         return any(event.fault == fault for event in self.replica_faults)
 
@@ -127,14 +142,29 @@ def parse(lines: Iterable[bytes], hosts: Sequence[Row], replicas: int | None) ->
     script.on_hosts.sort(key=lambda event: event.at)
     script.on_store.sort(key=lambda event: event.at)
     script.requests.sort(key=lambda event: event.at)
+    _check_members(script, replicas or 0)
     return script
+
+
+def _check_members(script: Script, replicas: int) -> None:
+    if replicas + script.newcomers > MOST_REPLICAS:
+        raise BadInput(f"events.jsonl: a drill has at most {MOST_REPLICAS} replicas, with those that it adds")
+    if script.newcomers and script.has("cut_replica"):
+        raise BadInput("events.jsonl: cut_replica cannot part replicas that were added")
+    is_saved = False
+    for event in script.replica_faults:
+        is_saved |= event.fault == "snapshot_replica"
+        if event.disk == "snapshot" and not is_saved:
+            raise BadInput(f"events.jsonl, line {event.line + 1}: no snapshot_replica comes before it")
 
 
 def _add(script: Script, line: _Line, racks: Mapping[str, str], replicas: int | None) -> None:
     if line.fault in _TIMED and line.seconds is None:
         raise BadInput(f"{line.fault} needs `seconds`")
+    if line.disk == "snapshot" and (line.fault, line.replica) != ("start_replica", "all"):
+        raise BadInput("only start_replica of `all` takes the disk `snapshot`")
     if line.fault in get_args(ReplicaFaultName):
-        script.on_store.append(_replica_fault(line, replicas))
+        script.on_store.append(_replica_fault(line, replicas and replicas + script.newcomers))
     elif line.fault:
         script.on_hosts += _agent_faults(line, racks)
     elif line.operator is not None:
@@ -150,8 +180,10 @@ def _add(script: Script, line: _Line, racks: Mapping[str, str], replicas: int | 
 
 
 def _replica_fault(line: _Line, replicas: int | None) -> ReplicaFault:
-    if line.replica is None and line.fault != "start_replica":
+    if line.replica is None and line.fault not in _UNNAMED:
         raise BadInput(f"{line.fault} needs `replica`")
+    if (line.fault, line.replica) == ("replace_replica", "all"):
+        raise BadInput("replace_replica takes one replica")
     if isinstance(line.replica, int) and replicas and not 0 <= line.replica < replicas:
         raise BadInput(f"there is no replica {line.replica}: this drill has {replicas}, see --replicas")
     fault: Any = line.fault

@@ -92,6 +92,8 @@ def prepare(
     with tempfile.TemporaryDirectory(prefix="rollcall-") as scratch:
         generate.write_control(Path(scratch), recipe.preset, recipe.seed, recipe.scale, recipe.script)
         estate = Estate(Path(scratch), len(replicas))
+        if estate.script.newcomers or estate.script.has("snapshot_replica"):
+            raise BadInput("a fleet cannot play changes of members or snapshots: choose another script")
         if estate.script.has("cut_replica"):
             raise BadInput("a fleet cannot play cut_replica: choose another script, and partition the real network")
         partitioned = [row[0] for part in dark for row in _part_estate(recipe, part, Path(scratch) / str(part)).hosts]

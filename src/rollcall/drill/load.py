@@ -66,7 +66,7 @@ class _Sender:
 
     def __init__(self, client_config: Path) -> None:
         first = AsyncClient.from_file(client_config, _PATIENCE_S)
-        self._servers = first.config.servers
+        self._servers = list(first.config.servers)
         self._clients = [first, *(AsyncClient(first.config, _PATIENCE_S) for _ in self._servers[1:])]
         self.clock = Clock()
 
@@ -92,7 +92,7 @@ class _Sender:
         sent = self.clock.stamp()
         answer = await (_read(client, request.read) if request.read else _provision(client, request.provision or {}))
         line = {"id": request.id, "sent": sent, "done": self.clock.stamp(), **answer}
-        return line | {"via": self._servers.index(client.preferred)}
+        return line | {"via": self._servers.index(client.preferred) if client.preferred in self._servers else None}
 
 
 async def _read(client: AsyncClient, wanted: dict[str, str]) -> Line:

@@ -19,6 +19,7 @@ from rollcall.common.config import Peer, ServerConfig
 from rollcall.drill import stall
 from rollcall.drill.events import Disk, ReplicaFault, Which
 from rollcall.drill.janitor import Child, Janitor, signal_group
+from rollcall.drill.members import Members
 from rollcall.drill.partition import Partitions
 from rollcall.drill.waiting import DrillFailed, last_lines, wait_for
 from rollcall.replica.server.layout import LOOPBACK, Addresses
@@ -54,8 +55,10 @@ def _is_free(port: int) -> bool:
 
 
 class Replicas:
-    def __init__(self, janitor: Janitor, configs: Mapping[int, Path], logs: Path) -> None:
-        self._janitor, self._configs, self._logs = janitor, configs, logs
+    def __init__(
+        self, janitor: Janitor, configs: Mapping[int, Path], logs: Path, members: Members | None = None
+    ) -> None:
+        self._janitor, self._configs, self._logs, self._members = janitor, dict(configs), logs, members
         self._running: dict[int, Child] = {}
         self._killed: list[int] = []  # Those that are down, the latest last.
         self._dying: dict[int, int] = {}  # Their process groups.
@@ -99,6 +102,8 @@ class Replicas:
     async def play(self, event: ReplicaFault, leader: int) -> list[int]:
         """Returns the replicas that it hit."""
         hit = self._to_start(event.replica) if event.fault == "start_replica" else self._named(event.replica, leader)
+        if self._members:
+            hit = await self._operate(self._members, event, hit)
         for number in hit:
             match event.fault:
                 case "kill_replica":
@@ -117,6 +122,33 @@ class Replicas:
                 case "kill_gateway" | "pause_gateway":
                     self._hit_gateway(number, event)
         return hit
+
+    async def _operate(self, members: Members, event: ReplicaFault, hit: list[int]) -> list[int]:
+        """The part of an event that takes an operator's commands."""
+        match event.fault:
+            case "add_replica" | "add_spare_replica":
+                return [await self._admit(members, "add", *["--spare"] * (event.fault == "add_spare_replica"))]
+            case "replace_replica" if hit:
+                await self._admit(members, "replace", old := hit[0])
+                self._kill(old)
+                self._killed.remove(old)
+                del self._configs[old]
+            case "snapshot_replica":
+                await members.save()
+                return list(self._running)
+            case "start_replica" if event.disk == "snapshot":
+                for number in hit:
+                    await self._wait_until_gone(number)
+                await asyncio.gather(*(members.restore(self._configs[number]) for number in hit))
+        return hit
+
+    async def _admit(self, members: Members, *command: object) -> int:
+        number, path = await members.admit(*command)
+        self._configs[number], self.peak_bytes[number] = path, 0
+        self._data(number).with_name("old").mkdir()
+        self._start(number)
+        await members.wait()
+        return number
 
     async def faults_over(self) -> None:
         await asyncio.gather(*self._undoing)
@@ -157,13 +189,13 @@ class Replicas:
 
     async def _wait_until_gone(self, number: int) -> None:
         """Until then, its processes hold the ports and the lock on the disk."""
-        group = self._dying.pop(number)
+        group = self._dying[number]
         if await wait_for(lambda: "" if self._janitor.is_gone(group) else "gone", _DYING_S, every_s=0.005):
             raise DrillFailed(f"the processes of replica {number} are still there {_DYING_S} s after SIGKILL")
 
     def _swap_disk(self, number: int, disk: Disk) -> None:
         data = self._data(number)
-        if disk != "keep":
+        if disk in ("empty", "old"):
             shutil.rmtree(data, ignore_errors=True)
         if disk == "old":
             shutil.copytree(data.with_name("old"), data)

@@ -18,6 +18,7 @@ from rollcall.drill.conductor import Conductor, Record
 from rollcall.drill.estate import Estate
 from rollcall.drill.files import SiteFiles
 from rollcall.drill.janitor import Janitor
+from rollcall.drill.members import Members
 from rollcall.drill.replicas import Replicas, free_addresses
 from rollcall.drill.site import Site
 from rollcall.drill.waiting import Say
@@ -45,14 +46,15 @@ def drill(folder: Path, out: Path, options: Options, say: Say) -> Iterator[Finis
     """Runs the drill and writes `out`, which `rollcall.drill.out.clear` has prepared. Leaving stops everything."""
     estate = Estate(folder, options.replicas)
     with contextlib.ExitStack() as stack:
-        addresses = stack.enter_context(free_addresses(options.replicas))
+        addresses = stack.enter_context(free_addresses(options.replicas + estate.script.newcomers))
         janitor = stack.enter_context(Janitor())
         gateways = options.gateways or sizing.gateways_per_replica(len(estate.hosts), options.replicas)
-        cluster = layout.init(janitor.folder / "store", addresses, gateways=gateways)
+        cluster = layout.init(janitor.folder / "store", addresses[: options.replicas], gateways=gateways)
         site = _set_up(estate, janitor, cluster, options, gateways, say)
         stack.callback(site.files.copy_logs, out / "logs" / "agents.log")
         configs = {number: cluster.server_config(number) for number in range(options.replicas)}
-        replicas = Replicas(janitor, configs, out / "logs")
+        members = Members(janitor, cluster, addresses[options.replicas :], gateways)
+        replicas = Replicas(janitor, configs, out / "logs", members)
         runner = stack.enter_context(asyncio.Runner(loop_factory=uvloop.new_event_loop))
         stack.callback(replicas.stop)
 

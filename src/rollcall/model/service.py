@@ -57,6 +57,9 @@ class Service(Protocol):
         subnets.csv also has `proof`: why an unnamed address there is free, or empty if nothing shows that.
         """
 
+    def snapshot(self) -> AsyncIterator[bytes]:
+        """The whole ledger at one log position, as `rollcall.replica.ledger.snapshot` writes it."""
+
     async def members(self) -> Members:
         """As this replica's log knows them, with no quorum. This and the next never reach the store."""
 

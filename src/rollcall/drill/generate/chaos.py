@@ -4,6 +4,7 @@ from rollcall.drill.generate.stage import Stage
 
 DISKS = ("keep", "old", "empty")
 REJOIN_S = 4  # How long a restarted replica is left alone, so that two lost disks never count as one fault.
+COMMAND_S, SWAP_S = 8, 15  # For an operator's commands, and for a spare to take a dead replica's vote.
 CALM_S = 14  # Longer than answers may lag, so that for a while the store has no excuse.
 
 
@@ -35,6 +36,44 @@ def replica_faults(stage: Stage, replicas: int, start: float, end: float) -> Non
             for replica in victims[1:]:
                 stage.emit(at + seconds, fault="start_replica", replica=replica, disk="keep")
         at += seconds + random.choice((REJOIN_S, REJOIN_S, CALM_S)) + random.uniform(0, 2)
+
+
+def changes_of_members(stage: Stage, replicas: int, at: float) -> float:
+    """Each kind of episode once, in any order, and each spoils one disk at most. Returns when the last has ended."""
+    random = stage.random
+
+    def then(seconds: float, **event: object) -> None:
+        nonlocal at
+        stage.emit(at, **event)
+        at += seconds + random.uniform(0, 1)
+
+    then(COMMAND_S, fault="add_spare_replica")
+    for episode in random.sample(("lose", "move", "grow", "restore"), 4):
+        who, disk = random.choice(("leader", "follower")), random.choice(("old", "empty"))
+        if episode == "lose":  # One is dead, and then the others lose power.
+            then(SWAP_S, fault="kill_replica", replica=who)
+            then(0.5, fault="kill_replica", replica="all")
+            for _ in range(replicas):
+                stage.emit(at, fault="start_replica")
+            at += COMMAND_S
+        elif episode == "restore":
+            then(COMMAND_S, fault="snapshot_replica")
+            then(0, fault="kill_replica", replica="all")
+            then(2 * COMMAND_S, fault="start_replica", replica="all", disk="snapshot")
+            then(CALM_S + REJOIN_S, operator=["epoch", "advance"])
+        elif episode == "grow":
+            for _ in range(2):
+                then(COMMAND_S, fault="add_replica")
+            replicas += 2
+        else:
+            moved = random.randrange(3)
+            if random.random() < 0.5:
+                then(0, fault="kill_replica", replica=moved)
+            then(COMMAND_S + REJOIN_S, fault="replace_replica", replica=moved)
+        if episode != "lose":
+            then(1, fault="kill_replica", replica=who)
+        then(CALM_S, fault="start_replica", disk=disk)
+    return at
 
 
 def stalled_disks(stage: Stage, at: float) -> float:

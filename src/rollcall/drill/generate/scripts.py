@@ -129,6 +129,16 @@ def chaos_script(stage: Stage, planted: Planted, options: Options) -> None:
     _contend(clients, options, seconds, end)
 
 
+def members(stage: Stage, planted: Planted, options: Options) -> None:
+    """The store loses a machine, moves one, grows, and is restored from a snapshot, while clients contend."""
+    quiet(stage, planted, options)
+    restless = stage.cast(stage.cloud.vm_live, 8)
+    clients = Clients(stage, planted, restless + churn.during_the_scan(stage, SCAN_S)[:8])
+    end = chaos.changes_of_members(stage, options.replicas, _calm_from(stage))
+    churn.keep_moving(stage, restless, 0.1, end - 5)
+    _contend(clients, options, 0, max(end, options.seconds))
+
+
 def _contend(clients: Clients, options: Options, start: float, end: float) -> None:
     vias = options.replicas
     clients.stream("provision", clients.provision_contended, options.provisions or 15, start + 0.05, end, vias)
@@ -144,4 +154,5 @@ SCRIPTS: dict[str, Script] = {
     "load": load,
     "recovery": recovery,
     "chaos": chaos_script,
+    "members": members,
 }

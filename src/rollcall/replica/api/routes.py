@@ -111,6 +111,10 @@ async def _export(call: Call) -> object:
     return call.service.export()
 
 
+async def _snapshot(call: Call) -> object:
+    return call.service.snapshot()
+
+
 async def _provision(call: Call) -> views.Provisioned:
     try:
         return await call.service.provision(call.body, call.who, serial=call.serial)
@@ -161,6 +165,8 @@ ROUTES = (
           lambda c: c.relay.progress(c.query.plan), views.Progress, "read", query=PlanQuery),
     Route("GET", "/v1/export", "Every table, from one log position, as a zstd-compressed tar stream.",
           _export, bytes, "export"),
+    Route("GET", "/v1/snapshot", "The whole store, from one log position, for `rollcall snapshot restore`.",
+          _snapshot, bytes, "export", "operate"),
     Route("POST", "/v1/provision", "Create a VM. Safe to repeat, at any replica, with the same `request`.",
           _provision, views.Provisioned, "provision", "provision", body=requests.Provision),
     Route("POST", "/v1/draft", "Draft a plan. Changes nothing.",

@@ -10,6 +10,7 @@ import msgspec
 from rollcall.model.protocol.agent import Message
 from rollcall.model.protocol.gateway import Batch, Probe, Renew, Turned
 from rollcall.model.requests import Decision, Provision, Rebuild
+from rollcall.model.signed import Signed
 from rollcall.model.views import Problem
 from rollcall.replica.facts.requests.state import Choice
 
@@ -118,9 +119,19 @@ class Migrated(Message, frozen=True):
     """Does nothing. Being of this format, it ends the part of the log that a released version wrote."""
 
 
+class Restored(Message, frozen=True):
+    """Follows a snapshot that an operator restored, with what must not go back."""
+
+    who: str
+    snapshot: int = 0  # Its index. 0 in an entry that is proposed later.
+    revoked: list[str] = msgspec.field(default_factory=list)
+    revocations: list[Signed] = msgspec.field(default_factory=list)
+    highest_generation: int = 0
+
+
 Planned = Reserve | Refuse | Confirm | Waited | CallRound | Warm | Withdraw | Overdue | Forget | Continue
 Written = Begin | BackupPart | Decide | Ask
-Entry = Written | ByClient | Renew | Probe | Batch | Turned | BeginReceipts | Migrated | Planned
+Entry = Written | ByClient | Renew | Probe | Batch | Turned | BeginReceipts | Migrated | Restored | Planned
 
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(tuple[float, Entry])

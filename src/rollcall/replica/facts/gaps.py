@@ -6,6 +6,8 @@ agent that remembers a later position can. Each index here is that of such a col
 
 import msgspec
 
+BY_AN_OPERATOR = "*"  # In place of a host in `rolled_back`.
+
 
 class Gaps(msgspec.Struct):
     cold: int = 0  # The last one.

@@ -12,7 +12,7 @@ from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import clock, entries
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.requests import terms
-from rollcall.replica.ledger import prefetch, reports
+from rollcall.replica.ledger import prefetch, reports, restored
 from rollcall.replica.rules.world import World
 
 
@@ -111,6 +111,8 @@ def _apply(world: World, entry: entries.Entry) -> None:
                 doubted[entry.subnet] = entry.evidence
         case entries.BeginReceipts():
             sessions.begin_receipts(world, entry.secret)
+        case entries.Restored():
+            restored.carry_over(world, entry)
         case entries.Overdue():
             sessions.mark_overdue(world, entry.sources)
         case entries.Forget():

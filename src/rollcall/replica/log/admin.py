@@ -1,8 +1,10 @@
 """What other processes on a replica's machine need of its log."""
 
+import fcntl
 import os
 import socket
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from rollcall.model.errors import BadInput, Unavailable
@@ -25,6 +27,17 @@ def create(data: Path, replica: int, size: int, cluster: str) -> None:
     if folder.names():
         raise BadInput(f"{data / 'log'} already holds a log")
     storage.create(folder, replica, size, cluster)
+
+
+@contextmanager
+def locked(data: Path) -> Iterator[None]:
+    data.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with open(data / "log.lock", "ab") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise BadInput(f"another log process is using {data}") from error
+        yield
 
 
 def check_place(replica: int, size: int) -> None:

@@ -1,7 +1,6 @@
 """The log process: joins one `Node` to its disk, its peers and its store."""
 
 import asyncio
-import fcntl
 import gc
 import itertools
 import os
@@ -10,10 +9,8 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import structlog
@@ -21,7 +18,6 @@ import uvloop
 
 from rollcall.common.config import ServerConfig
 from rollcall.common.net.directory import Directory
-from rollcall.model.errors import BadInput
 from rollcall.model.protocol.log import LogStatus
 from rollcall.replica.log import admin, members_file
 from rollcall.replica.log.core.configuration import Configuration
@@ -51,19 +47,8 @@ def run(config: ServerConfig, tuning: Tuning | None = None) -> None:
     admin.check_place(0, len(config.peers))
     sys.setswitchinterval(0.0005)  # The disk thread needs the interpreter briefly, and every commit waits for it.
     gc.freeze()  # Or a full collection would go through every module, and hold up each commit and read meanwhile.
-    with _locked(config.data):
+    with admin.locked(config.data):
         uvloop.run(_serve(config, tuning or Tuning()))
-
-
-@contextmanager
-def _locked(data: Path) -> Iterator[None]:
-    data.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with open(data / "log.lock", "ab") as lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            raise BadInput(f"another log process is using {data}") from error
-        yield
 
 
 async def _serve(config: ServerConfig, tuning: Tuning) -> None:

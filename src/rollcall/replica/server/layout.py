@@ -148,6 +148,11 @@ def _save(value: config.Config, path: Path) -> Path:
     return path
 
 
+def cluster_of(credentials: Path) -> str:
+    """The id that `init` put in the authority's name."""
+    return pki.load_certificate(credentials / "ca.pem").subject.rfc4514_string().split()[1]
+
+
 def require_empty(folder: Path) -> None:
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise BadInput(f"{folder} is not an empty folder. Nothing was changed.", next_step="Name a new folder.")

@@ -35,6 +35,7 @@ from rollcall.replica.log.admin import socket_address
 from rollcall.replica.rules.world import JUDGED_KEYS, World
 from rollcall.replica.store import child
 from rollcall.replica.store.feeds import Feeds
+from rollcall.replica.store.going_back import Kept
 from rollcall.replica.store.inlet import Inlet
 from rollcall.replica.store.log_watch import LogWatch
 from rollcall.replica.store.pages import HugePages, provide_for
@@ -88,7 +89,7 @@ class Driver:
         self._inbox, self._credit = Inbox(), Credit()
         self._told, self._indexing, self._giving_way = log.Applied(0), False, False
         self.steps, self._log_watch = StepWatch(), LogWatch(self.node)
-        self._restoring = Restoring(config.data)
+        self._restoring, self._kept = Restoring(config.data), Kept(config.data)
         self._pages = HugePages()
         self._upgrade, self._converted = Upgrade(), False
         self._scheduled, self._judge_at = False, 0.0
@@ -313,6 +314,8 @@ class Driver:
             return
         if node.status.role == "leader" and node.world.state.epoch.signed and not node.world.state.epoch.secret:
             node.propose(entries.BeginReceipts(secrets.token_bytes(entries.SECRET_BYTES)), time.time(), urgent=True)
+        if node.status.serving and (missing := self._kept.missing_from(node.world.state.epoch)):
+            node.propose(missing, time.time(), urgent=True)
         if node.applied_bytes > self._bytes_seen + (2 << 20):
             self._bulk_at = self._busy_at = now
         elif now < self._bulk_at + SETTLING_S and is_gathering(node.world):

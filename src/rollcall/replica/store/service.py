@@ -229,6 +229,9 @@ class StoreService:
     def export(self) -> AsyncIterator[bytes]:
         return self._surveys.export()
 
+    def snapshot(self) -> AsyncIterator[bytes]:
+        return self._surveys.snapshot()
+
     def _not_done(self, serial: str) -> RollcallError:
         return Revoked.certificate(serial) if self.revoked(serial) else self._no_quorum()
 

@@ -11,6 +11,7 @@ import msgspec
 from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 from rollcall.model.requests import Filter
 from rollcall.model.views import Listing, Problem
+from rollcall.replica.ledger import snapshot
 from rollcall.replica.queries import lists
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
@@ -148,6 +149,13 @@ class Surveys:
         name = f"{self._replica()}.{secrets.token_hex(8)}"
         cursor = self._cursors[name] = _Cursor(name, world, wanted, lambda: self._cursors.pop(name, None))
         return cursor
+
+    async def snapshot(self) -> AsyncIterator[bytes]:
+        async with self._children:
+            world = await self._world()
+            async with aclosing(child.stream(lambda out: snapshot.write(world, out))) as chunks:
+                async for chunk in chunks:
+                    yield chunk
 
     async def export(self) -> AsyncIterator[bytes]:
         async with self._children:

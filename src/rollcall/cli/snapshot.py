@@ -1,0 +1,110 @@
+"""Saving the whole store to a file, and going back to one."""
+
+import os
+import random
+import tempfile
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
+from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, say
+from rollcall.cli.setup import OwnConfig
+from rollcall.common import disk
+from rollcall.common.config import ServerConfig, load
+from rollcall.common.display import clock
+from rollcall.common.net.revocations import Revocations
+from rollcall.model.errors import BadInput, Refused
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.state import State
+from rollcall.replica.ledger.snapshot import MAGIC
+from rollcall.replica.log import admin, revoked
+from rollcall.replica.log.core.tuning import Tuning
+from rollcall.replica.log.folder import RealFolder
+from rollcall.replica.log.storage import Storage
+from rollcall.replica.server.layout import cluster_of
+from rollcall.replica.store import going_back
+
+app = typer.Typer(help="Save the whole store to a file while it serves, and restore it from one.")
+
+
+def _facts(state: State) -> dict[str, object]:
+    return {"store": state.store, "index": state.index, "at": state.at, "generation": state.epoch.generation}
+
+
+@app.command()
+def save(
+    file: Annotated[Path, typer.Argument(help="A new file.")], config: ConfigOption = None, json: JsonOption = False
+) -> None:
+    """Save all that the store has acknowledged, with the audit log. The file appears only once it has been loaded."""
+    if os.path.lexists(file):
+        raise BadInput(f"{file} exists. Nothing was changed.", next_step="Name a new file.")
+    try:
+        with tempfile.NamedTemporaryFile(prefix=".rollcall-partial-", dir=file.parent) as partial:
+            saved = b"".join(connect(config).snapshot())
+            state = going_back.state_of(saved)
+            partial.write(saved)
+            partial.flush()
+            os.fsync(partial.fileno())
+            os.link(partial.name, file)
+        disk.sync(file.parent)
+    except OSError as error:
+        raise BadInput(f"cannot write {file}: {error}", code="write-failed") from error
+    if json:
+        return print_json(_facts(state))
+    say(f"Saved the store at log position {state.index:,} to {file} ({len(saved):,} bytes). Keep it private.")
+
+
+def _read(file: Path) -> bytes:
+    try:
+        with file.open("rb") as opened:
+            if opened.read(len(MAGIC)) != MAGIC:
+                raise BadInput(f"{file} is no snapshot of this version. Nothing was changed.", code="bad-snapshot")
+            return MAGIC + opened.read()
+    except OSError as error:
+        raise BadInput(f"cannot read {file}: {error}") from error
+
+
+def _restore(server: ServerConfig, saved: bytes) -> going_back.Restore:
+    with admin.locked(server.data):
+        kept, signed = going_back.Kept(server.data), Revocations(server.credentials)
+        known = kept.entry or entries.Restored(f"an operator at replica {server.replica}")
+        serials = [*known.revoked, *revoked.read(server.data), *signed.serials]
+        known = replace(known, revoked=serials, revocations=known.revocations + signed.documents)
+        folder, outside = RealFolder(server.data / "log"), RealFolder(server.credentials)
+        storage = Storage(folder, server.replica, len(server.peers), Tuning(), outside)
+        cluster = cluster_of(server.credentials)
+        return going_back.restore(storage, cluster, saved, known, time.time(), random.SystemRandom(), kept.write)
+
+
+@app.command()
+def restore(
+    file: Annotated[Path, typer.Argument(help="From `rollcall snapshot save`.")],
+    config: OwnConfig,
+    accept_data_loss: Annotated[bool, typer.Option("--accept-data-loss", help="Required.")] = False,
+    json: JsonOption = False,
+) -> None:
+    """Take a stopped replica back to a snapshot. Stop all, run this for each, start all, and advance the epoch.
+
+    The members, the revocations and the highest generation stay as they are now.
+    """
+    server, saved = load(config, ServerConfig), _read(file)
+    if not accept_data_loss:
+        raise Refused(
+            "a restore loses the decisions that were made since the snapshot. Nothing was changed.",
+            code="needs-consent",
+            next_step="If you mean it, add --accept-data-loss.",
+        )
+    try:
+        done = _restore(server, saved)
+    except OSError as error:
+        raise BadInput(f"cannot write in {server.data}: {error}", next_step="Mend that, and run it again.") from error
+    if json:
+        return print_json(_facts(done.state) | {"given_up": done.given_up, "unread": done.unread})
+    say(f"Replica {server.replica} is back at log position {done.state.index:,}, of {clock(done.state.at)}.")
+    say(f"Its own log, which had reached {done.given_up:,}, is in {server.data / 'log.aside-TIME'}.")
+    if done.unread:
+        say(f"That log could not be read beyond there: {done.unread}", color="yellow")
+    say("Start the replicas once every one is restored. Then run `rollcall epoch advance`.")

@@ -1,0 +1,123 @@
+"""Takes a stopped replica back to a saved snapshot, with the revocations and the highest generation that it knows now.
+
+Those go into an entry after the snapshot. A cold start keeps only one replica's entry, and that replica may have been
+behind. So each also keeps its own in the file `restored`, and its store proposes it until the ledger has it all.
+"""
+
+import io
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from rollcall.model.errors import BadInput, Refused
+from rollcall.model.protocol import log
+from rollcall.replica.facts import entries
+from rollcall.replica.facts.epoch import Epoch
+from rollcall.replica.facts.state import State
+from rollcall.replica.ledger import snapshot
+from rollcall.replica.ledger.apply import apply
+from rollcall.replica.log.begin_at import begin_at
+from rollcall.replica.log.core.disk import Read, ReadChunk, Stored
+from rollcall.replica.log.core.messages import term_of
+from rollcall.replica.log.folder import RealFolder
+from rollcall.replica.log.storage import Storage
+from rollcall.replica.rules.world import World
+
+_NAME = "restored"
+_READ_AT_ONCE = 64
+
+
+class Restore(NamedTuple):
+    state: State  # The snapshot's.
+    given_up: int  # The position that the replica's own log had reached.
+    unread: str  # Why that could not be read to its end, if it could not.
+
+
+def load(saved: bytes) -> World:
+    return snapshot.read(io.BytesIO(saved))
+
+
+def state_of(saved: bytes) -> State:
+    try:
+        return load(saved).state
+    except ValueError as error:
+        raise BadInput(f"{error}. Nothing was changed.", code="bad-snapshot") from error
+
+
+def restore(
+    storage: Storage,
+    cluster: str,
+    saved: bytes,
+    known: entries.Restored,
+    at: float,
+    random: Random,
+    keep: Callable[[bytes], None],
+) -> Restore:
+    """`known` has what the replica knows outside its log. `keep` gets the entry before the log is touched."""
+    state, stored, present, unread = state_of(saved), storage.open(), State(), ""
+    try:
+        for world in _replay(storage, stored):
+            present = world.state
+    except Exception as error:  # Data that cannot be applied is one reason for a restore.
+        unread = repr(error)
+    if present.store not in ("", state.store):
+        raise Refused("That snapshot is of another store. Nothing was changed.", code="other-store")
+    keep(entries.encode(known := _with(known, present.epoch), at))
+    entry = entries.encode(replace(known, snapshot=state.index), at)
+    begin_at(storage, stored, stored.state.cluster or cluster, saved, (state.term, state.index), entry, random)
+    return Restore(state, present.index, unread)
+
+
+def _replay(storage: Storage, stored: Stored) -> Iterator[World]:
+    """Entries that may not be committed count too: a revocation or a generation too many does no harm."""
+    own = stored.snapshot
+    yield (world := load(bytes(storage.perform(deque([ReadChunk(own, 0, own.size)]))[0])) if own else World())
+    last = world.state.index + len(stored.entries)
+    for first in range(world.state.index + 1, last + 1, _READ_AT_ONCE):
+        records = storage.perform(deque([Read(first, min(first + _READ_AT_ONCE - 1, last))]))[0]
+        for index, record in enumerate(records, first):
+            apply(world, log.Entry(index, term_of(record.stamp), record.kind, bytes(record.data)))
+
+
+def _with(known: entries.Restored, epoch: Epoch) -> entries.Restored:
+    return replace(
+        known,
+        revoked=sorted({*known.revoked, *epoch.revoked}),
+        revocations=list(dict.fromkeys([*known.revocations, *epoch.revocations])),
+        highest_generation=max(known.highest_generation, epoch.highest_generation),
+    )
+
+
+class Kept:
+    """The file `restored`, which holds one entry."""
+
+    def __init__(self, data: Path) -> None:
+        self._data = data
+        self.entry: entries.Restored | None = None
+        with suppress(OSError, ValueError):
+            _, entry = entries.decode((data / _NAME).read_bytes())
+            self.entry = entry if isinstance(entry, entries.Restored) else None
+
+    def write(self, entry: bytes) -> None:
+        folder, fresh = RealFolder(self._data), f"{_NAME}.new"
+        (self._data / fresh).write_bytes(entry)
+        folder.sync(fresh)
+        folder.take(folder.path(fresh), _NAME)
+        folder.sync_names()
+
+    def missing_from(self, epoch: Epoch) -> entries.Restored | None:
+        """The entry, until the ledger has all of it."""
+        entry = self.entry
+        if entry and entry.highest_generation <= epoch.highest_generation and _has_revoked(epoch, entry):
+            self.entry = None
+            (self._data / _NAME).unlink(missing_ok=True)
+        return self.entry
+
+
+def _has_revoked(epoch: Epoch, entry: entries.Restored) -> bool:
+    return epoch.revoked.issuperset(entry.revoked) and set(epoch.revocations).issuperset(entry.revocations)
