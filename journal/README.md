@@ -45,6 +45,8 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | **The log** | |
 | [rejoin-and-cold-start](rejoin-and-cold-start.md) | When may a replica count again, if its disk could be old? |
 | [members](members.md) | How do the replicas change, if any of them may return with an old disk? |
+| [spares](spares.md) | When does a spare take a dead replica's vote, and is that safe? |
+| [snapshots](snapshots.md) | How is the store saved, and restored with today's members and revocations? |
 | [log-under-load](log-under-load.md) | How is a dead leader noticed at once, and a busy one kept? |
 | [spreading](spreading.md) | How does bulk reach every replica without crossing the leader's link? |
 | [pacing](pacing.md) | How fast may the stores be fed, and when is one slow? |

@@ -53,8 +53,7 @@ so the walk's zero for the chosen rule is evidence and no proof. `tests/log/test
 | The operator signs each admission and removal | A list of addresses from the server | A stolen server could have talked agents out of the honest ones for good. Signed documents also need no version: they form a growing set, and travel as revocations do. Agents of any version pass over a kind that they do not know |
 | A request only sets `wanted` | Commands for each step | A request can be repeated at any replica, and a new leader carries on from the configuration alone |
 
-Spares are left to a policy. A replica that is neither wanted nor removed already stays a learner, and setting `wanted` swaps it in
-or out with no signature and no new address. Such a policy still needs zones for the first replicas, which have none.
+[Spares](spares.md) are a policy on top of this: a swap needs no signature and no new address.
 
 ## On the real code
 
@@ -73,7 +72,7 @@ takes an override by a majority that all lack the file, which is beyond the prom
 
 ## Gaps
 
-`python -m benchmarks.members`: 50 provisions and 200 reads a second, two agents, three runs on 32 cores with a load average near 100.
+`python -m benchmarks.members`, which has since become `benchmarks.gaps`: 50 provisions and 200 reads a second, two agents, three runs on 32 cores with a load average near 100.
 All 4,512 provisions were created, each with its own address. Nine of 18,041 reads were `unknown`, and we did not trace them.
 
 | Longest gap, s | Provisions | Reads |

@@ -26,4 +26,6 @@ intervals can be stale. And a replica that went on with the configuration in its
 read-only folder holds up every change until it is mended or stopped. A majority's folders can still fail between the rehearsal and the
 write, or hang, and the store then waits for them as for their disks. `doctor` does not try the folder beforehand.
 
+Since [spares](../spares.md#hung-credentials), a folder that fails or hangs holds up only the change and that replica's next rejoin.
+
 **Test.** tests/outsider/test_members_file_cannot_be_written.py, three tests in tests/log/test_members.py, and one step in tests/cli/test_changing_members.py.

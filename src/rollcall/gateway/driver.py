@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import structlog
@@ -33,6 +34,7 @@ class Gateway:
         self._config = config
         self._server_context = tls.context(config.credentials, server=True)
         self._revocations, self._directory = Revocations(config.credentials), Directory(config.credentials)
+        self._keeper = ThreadPoolExecutor(1)
         self._operator = tls.operator_public_key(config.credentials)
         events = Events(
             connected=lambda: self._input(self.core.store_connected, now()),
@@ -79,11 +81,19 @@ class Gateway:
         return self._revocations.documents + self._directory.documents
 
     def _learn(self, documents: list[Signed]) -> None:
-        known = len(self._documents())
+        """A revocation counts before the next message. The directory goes to a thread, in case its folder hangs."""
+        self._pass_on(self._revocations.learn(documents))
+        learning = asyncio.wrap_future(self._keeper.submit(self._learn_members, documents))
+        learning.add_done_callback(lambda done: self._pass_on(done.result()))
+
+    def _learn_members(self, documents: list[Signed]) -> bool:
+        known = self._directory.digest
         self._directory.load()  # A replica's own gateways share its folder, which may hold some under a former key.
         self._directory.learn(documents)
-        self._revocations.learn(documents)
-        if len(self._documents()) != known:
+        return self._directory.digest != known
+
+    def _pass_on(self, is_new: bool) -> None:
+        if is_new:
             self._input(self.core.uplink.follow, self._store_addresses(), now())
             self._agents.tell_documents()
 

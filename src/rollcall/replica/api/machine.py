@@ -1,11 +1,20 @@
 """What a replica says of its own machine, for `rollcall doctor` and the metrics."""
 
+import asyncio
 import os
 import time
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from rollcall.common.config import ServerConfig
 from rollcall.common.net.directory import Directory
 from rollcall.model.views import MachineView
+
+
+def watcher(config: ServerConfig, first_certificate: bytes) -> Callable[[], Awaitable[MachineView]]:
+    """On a thread of its own, since either folder may hang."""
+    thread = ThreadPoolExecutor(1)
+    return lambda: asyncio.wrap_future(thread.submit(look, config, first_certificate))
 
 
 def look(config: ServerConfig, first_certificate: bytes) -> MachineView:

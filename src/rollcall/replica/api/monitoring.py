@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from bisect import bisect_left
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from itertools import accumulate
 
 from aiohttp import web
@@ -40,7 +40,11 @@ _LABELLED = {
 
 
 class Monitoring:
-    def __init__(self, service: Service, standing: Standing, board: Board, machine: Callable[[], MachineView]) -> None:
+    _looked: MachineView  # For the scrape under way.
+
+    def __init__(
+        self, service: Service, standing: Standing, board: Board, machine: Callable[[], Awaitable[MachineView]]
+    ) -> None:
         self._service, self._standing, self._board, self._machine = service, standing, board, machine
         self._status: Status | None = None
         self._registry = CollectorRegistry()
@@ -76,7 +80,7 @@ class Monitoring:
         status = None
         with contextlib.suppress(Unavailable, TimeoutError):
             status = await asyncio.wait_for(self._service.status(), _STATUS_TIMEOUT_S)
-        self._status = status
+        self._looked, self._status = await self._machine(), status
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
         return web.Response(body=generate_latest(self._registry), headers=headers)
 
@@ -112,7 +116,7 @@ class Monitoring:
         yield GaugeMetricFamily("rollcall_term", "The log's term.", replica.term)
         yield GaugeMetricFamily("rollcall_longest_step_seconds", "Of the store's thread.", replica.longest_step_s)
         yield CounterMetricFamily("rollcall_long_steps", "Steps of the store's thread over 50 ms.", replica.long_steps)
-        machine = self._machine()
+        machine = self._looked
         yield GaugeMetricFamily("rollcall_disk_free_bytes", "Room for the data folder.", machine.disk_free_bytes)
         yield GaugeMetricFamily("rollcall_certificate_expires_at", "In Unix time.", machine.certificate_expires_at)
         first = GaugeMetricFamily(

@@ -66,7 +66,7 @@ class Call:
     service: Service
     relay: Service  # The same, but its answers stay encoded, and can only be passed on.
     standing: Standing
-    machine: Callable[[], MachineView]
+    machine: Callable[[], Awaitable[MachineView]]
     revocations: Callable[[], list[Signed]]
     directory: Callable[[], list[Signed]]
     who: str
@@ -96,7 +96,7 @@ async def _replica(call: Call) -> views.ReplicaView:
 
 
 async def _machine(call: Call) -> MachineView:
-    return call.machine()
+    return await call.machine()
 
 
 async def _revocations(call: Call) -> list[Signed]:

@@ -14,6 +14,7 @@ from aiohttp import web
 from rollcall.common.config import ServerConfig
 from rollcall.common.net import revocations, tls
 from rollcall.common.net.directory import Directory
+from rollcall.common.patience import Patience
 from rollcall.model.errors import Forbidden, Revoked, RollcallError, Unavailable
 from rollcall.model.protocol.api import CATCH_UP_S
 from rollcall.model.requests import Request
@@ -42,10 +43,10 @@ log = structlog.get_logger()
 class Api:
     def __init__(self, service: Service, link: StoreLink, board: Board, config: ServerConfig, first: bytes) -> None:
         self._service, self._board = service, board
-        self._machine = partial(machine.look, config, first)
+        self._machine = machine.watcher(config, first)
         self.standing = Standing(link, board)
         self._revocations, self._reload_at = revocations.Revocations(config.credentials), 0.0
-        self._directory = Directory(config.credentials)
+        self._directory, self._patience = Directory(config.credentials), Patience()
         relay = cast(Service, Proxy(link, undecoded=True))
         signed = self._signed_revocations, self._signed_changes
         self._call = partial(Call, service, relay, self.standing, self._machine, *signed)
@@ -64,8 +65,8 @@ class Api:
     def _reload(self) -> None:
         if (now := time.monotonic()) >= self._reload_at:
             self._reload_at = now + RELOAD_DOCUMENTS_S
-            self._revocations.load()
-            self._directory.load()
+            self._patience.run(self._revocations.load)
+            self._patience.run(self._directory.load)
 
     def _signed_revocations(self) -> list[Signed]:
         self._reload()

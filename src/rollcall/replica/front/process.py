@@ -17,6 +17,7 @@ from rollcall.common.net.directory import Directory
 from rollcall.common.net.link import Link, frame
 from rollcall.common.net.listener import Listener
 from rollcall.common.net.versions import GATEWAYS
+from rollcall.common.patience import Patience
 from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Revoking
 from rollcall.model.views import Expiry
@@ -90,16 +91,16 @@ class _Driver:
         for link in (self._bulk, self._lane):
             await self._connect(link, "log.sock")
             link.send(log.Join())
-        self._tell_directory(Directory(self._config.credentials))
+        self._tell_directory(Directory(self._config.credentials), Patience())
         serving = self._loop.create_task(self._serve(listener))
         either: list[asyncio.Future[Any]] = [serving, self._stopped]
         (ended, *_), _ = await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
         return str(ended.result())
 
-    def _tell_directory(self, directory: Directory) -> None:
+    def _tell_directory(self, directory: Directory, patience: Patience) -> None:
         """On the links for renewals, since a feed is passed on in pieces. It needs neither a store nor a quorum."""
-        self._loop.call_later(RELOAD_DIRECTORY_S, self._tell_directory, directory)
-        directory.load()
+        self._loop.call_later(RELOAD_DIRECTORY_S, self._tell_directory, directory, patience)
+        patience.run(directory.load)
         documents = directory.documents
         for link in self._gateways.values() if documents else ():
             if link.told not in (None, len(documents)) and not link.feed:

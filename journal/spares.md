@@ -1,0 +1,63 @@
+# Spares
+
+**Problem.** A cold start needs every voter. So one dead machine and a power cut stopped the store until an operator came, and so did
+a lost site and one restart. An independent tester (a model) measured both, and stepped in after 33 and 37 s.
+
+**The rule.** A swap is an ordinary [change of members](members.md) that the leader begins by itself. The policy, in
+`log/core/spares.py`, only chooses the next voters. It goes straight to the configuration with both sets, so no wish waits for a spare that has died since.
+
+## The model
+
+The model had let no replica rejoin once it lost its vote. Spares do, so a set of voters can recur, and an old disk can name the
+very voters that are in force. We added that before the code. The leader swaps any voters for any others, even ones that have just lost
+their disks, so the policy's timing cannot matter. The `members` file may also hang. `python -m tests.log.model 20000 --spares`:
+
+| Rule | Runs of 20,000 that lost a committed entry |
+| --- | --- |
+| 0.4.0's cold start | 31 |
+| No file outside `data` | 12 |
+| A cold start of the new voters alone | 15 |
+| Votes do not compare configurations | 16 |
+| No entry committed between two configurations | 6 |
+| No new stamp; a rejoin without the configuration; the log's copy counts as saved | 0 each, but a scripted story loses one under each |
+| **Chosen** | **0**, over 91,694 swaps, 21,878 sets that recurred and 35,095 cold starts |
+
+It is a seeded walk, and no proof.
+
+## Options
+
+Only the chosen ones were built, so the reasons are arguments and not measurements.
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| Dead after 10 s | Minutes, to sit out a reboot | A spare has the whole log, so a swap moves no data, and a needless one costs a few syncs. Until the swap, one restart can stop the store |
+| Every replica keeps the times, and only with a quorum | The leader alone, always | Elections would begin the count anew. And after a long outage, whoever rejoined last would look dead |
+| The back-off is in the configuration | The leader's memory | A replica that keeps dying often takes the lead with it |
+| Votes move back only from a zone whose loss would stop the store | Restoring the first voters | Every swap has a moment in which a cold start needs both sets |
+| `replicas zone`, kept in the configuration | A line in server.toml | It needs no restart, and outlasts a replaced machine. The request names the configuration that it saw, so a late copy is void |
+| `replace` names the one that it replaces | The command deciding between voter and spare | That replica's role can change while the request is on its way, which would leave four voters or six |
+
+## The audit log
+
+A configuration is no log entry, so the entry that goes with one may commit although the configuration is lost, or the reverse. So a
+configuration carries a note. The leader logs it once the configuration is installed, and the next configuration drops it once that
+entry is committed. The ledger passes over a repeat. That is one more configuration a change, but none while both sets vote.
+
+## Hung credentials
+
+The `members` file shared the log's disk thread, so a majority's hung `credentials` folders stopped the store at the next change. With
+spares that needs no operator. The file now has its own thread. A replica goes on with the configuration in its log alone, but counts as having
+saved it, and can rejoin, only once the file has it.
+
+We first took that for the whole fix. A test with real processes and FIFOs still hung: the API and the front read the same folder on their
+event loops. They now wait a second for it, once, and go on with what they have. Gateways write there on a thread.
+
+## On the real code
+
+@RUNS@
+
+## What it costs
+
+- There are more sets of voters, and the operator does not choose them. The promise about `credentials/members` covers each.
+- A site's loss and a restart within 10 s still need an operator.
+- A voter whose log works but whose store does not keeps its vote.
