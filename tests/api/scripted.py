@@ -27,6 +27,7 @@ from rollcall.replica.log.admin import socket_address
 from rollcall.replica.server import layout
 
 _ports = itertools.cycle(range(17_000, 30_000, 50))
+ERA = "era0123456789abcdef"
 
 
 def make_site(directory, size=3, **options):
@@ -54,6 +55,7 @@ def status(**changes):
         "hosts": {"expected": 2},
         "rows": {"vms": 3},
         "scopes": {},
+        "era": ERA,
     }
     return views.Status(**dict.fromkeys(views.Status.__struct_fields__[:-1], 0) | fields | changes)
 
@@ -70,6 +72,7 @@ class Scripted:
         self.chunks = [b"first", b"second"]
         self.script = {
             "status": status(),
+            "era": ERA,
             "read": self._echo,
             "provision": views.Provisioned(vm="vm", outcome="created", host="h1", port="p", ip="10.0.0.2"),
             "queue_page": self._queue_page,

@@ -97,8 +97,8 @@ def test_a_whole_store_restored_from_an_old_copy_provisions_nothing_until_the_ep
 
     # Asked at once: the old copy holds the subnet as sealed, its one address as free and every agent as covered.
     early = provision(rig.client, "too-early", subnet="tiny")
-    assert (early.outcome, early.problem.code) == ("uncertain", "history-lost")
-    assert early.problem.evidence[0].startswith("rolled-back: ")
+    assert (early.outcome, early.problem.code) == ("uncertain", "vm-may-exist")
+    assert "rolled back" in early.problem.message
     assert "rollcall epoch advance" in early.problem.next_step
     status = rig.client.status(allow_stale=False)
     assert (status.phase, status.settled, status.cloud) == ("rolled-back", False, "blocked")

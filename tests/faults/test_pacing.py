@@ -12,8 +12,8 @@ from rollcall.model.protocol.gateway import Batch, Quiet, Renew
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.decide import history, planner
 from rollcall.replica.decide.operator import chores
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests import outcomes
 from tests.agent.fakes import guest
 from tests.agent.world import World
 from tests.ledger.desk import Desk, rows
@@ -83,12 +83,12 @@ def test_after_a_cold_start_provisions_wait_a_while_for_agents_that_were_reachab
     desk.join("hv")
     request = desk.ask("vm")
     desk.run(planner.VOUCH_S - 1)
-    assert jobs.outcome(desk.world.state, request) is None
+    assert outcomes.outcome(desk.world.state, request) is None
     desk.run(2)
-    assert jobs.outcome(desk.world.state, request) is None  # The seal may be older than what that host was given.
+    assert outcomes.outcome(desk.world.state, request) is None  # The seal may be older than what that host was given.
     desk.decide(requests.Attest(hosts=["knows-better"]))
     desk.run(1)
-    assert jobs.outcome(desk.world.state, request).outcome == "created"
+    assert outcomes.outcome(desk.world.state, request).outcome == "created"
 
 
 def test_history_is_forgotten_and_reviewed_in_small_steps(monkeypatch):

@@ -15,8 +15,8 @@ import zstandard
 from rollcall.model.errors import RollcallError
 from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.requests import Provision, Ref
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.ledger import snapshot
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.queries import explain, readings, status
@@ -53,7 +53,7 @@ def _some(view, names):
 
 def _outcome(world, request):
     try:
-        answer = jobs.outcome(world.state, request)
+        answer = outcomes.outcome(world.state, request)
     except RollcallError as error:
         return error.code
     if not answer:

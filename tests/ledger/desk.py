@@ -13,8 +13,8 @@ from rollcall.model.protocol import agent, gateway, leases, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import make_row
 from rollcall.replica.decide.planner import Planner
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.ledger import snapshot
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.queries import readings
@@ -48,6 +48,10 @@ def vm(name, host, power="running", ip="", subnet="s", volume=""):
 def new_id(name):
     """The id that `Desk.ask` gives the VM of this name. Any other kind is refused while a hypervisor is silent."""
     return str(uuid.UUID(bytes=hashlib.sha256(name.encode()).digest()[:16], version=4))
+
+
+def wanted(name, **terms):
+    return requests.Provision(**{"vm": new_id(name), "vcpus": 2, "ram_mb": 1024, "subnet": "s"} | terms)
 
 
 def scope_counts(world):
@@ -165,15 +169,14 @@ class Desk:
                     self.report(name, added, outcomes=[agent.Outcome(task.order.id, True)])
 
     def ask(self, name, **terms):
-        fields = {"request": f"request-{next(self._numbers)}", "vcpus": 2, "ram_mb": 1024, "subnet": "s"} | terms
-        request = requests.Provision(**{"vm": new_id(name)} | fields)
+        request = wanted(name, **{"request": f"{self.state.gaps.era}-{next(self._numbers)}"} | terms)
         self.commit(entries.Ask(request))
         return request
 
     def provision(self, name, **terms):
         request = self.ask(name, **terms)
         for _ in range(60):
-            if outcome := jobs.outcome(self.state, request):
+            if outcome := outcomes.outcome(self.state, request):
                 return outcome
             self.run(0.25)
         raise AssertionError("the request got no answer")

@@ -6,7 +6,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.replica.columns import intake
-from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.queries import lists, plans, queue
@@ -68,7 +68,7 @@ def test_random_choices_in_two_overlapping_subnets_never_meet():
     desk = cloud(described(WIDE | {"cidr": "10.0.0.0/28"}, HALF | {"cidr": "10.0.0.0/29"}))
     asked = [desk.ask(f"v{n}", subnet=("half", "s")[n % 2], vcpus=1) for n in range(20)]
     desk.run(12)
-    given = [answer.ip for each in asked if (answer := jobs.outcome(desk.world.state, each)).outcome == "created"]
+    given = [answer.ip for each in asked if (answer := outcomes.outcome(desk.world.state, each)).outcome == "created"]
     assert sorted(given) == sorted(f"10.0.0.{n}" for n in range(1, 15))
 
 
@@ -285,7 +285,9 @@ def test_conflicts_match_a_naive_model_whenever_a_replica_merges(seed, monkeypat
     assert everything(lazy) == found
     for subnet in filter(None, map(lazy.topology.subnet, "pqw")):
         assert lazy.spaces.neighbours(subnet) == desk.world.spaces.neighbours(subnet)
-        job = Job(requests.Provision(request="r", vm="new", vcpus=1, ram_mb=1, subnet=subnet.name), [], 0, 0)
+        job = Job(
+            requests.Provision(request="r", vm="new", vcpus=1, ram_mb=1, subnet=subnet.name), [], "new-port", 0, 0
+        )
         for ip in (f"10.0.0.{n}" for n in range(12)):
             assert proofs.is_unnamed(lazy, subnet, ip, job) == proofs.is_unnamed(desk.world, subnet, ip, job)
             assert (subnet.row[1], ip) not in holders or not proofs.is_unnamed(lazy, subnet, ip, job)

@@ -13,8 +13,8 @@ from rollcall.model.protocol import agent, log
 from rollcall.replica.control import admission
 from rollcall.replica.control.node import Node
 from rollcall.replica.decide.planner import Planner
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.store.service import StoreService
 from tests.ledger.desk import Desk, host_row, new_id, rows
 
@@ -74,7 +74,7 @@ class Replica:
                     break
                 desk.report(host, order.rows, outcomes=[agent.Outcome(order.id, True)])
         for id, (request, since) in list(self.writes.items()):
-            if outcome := jobs.outcome(desk.state, request):
+            if outcome := outcomes.outcome(desk.state, request):
                 del self.writes[id]
                 self.took[request.subnet, outcome.outcome].append(desk.now - since)
         self.admission.watch(desk.world, desk.now)

@@ -5,8 +5,8 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.decide.provision.placement import Placement
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import Desk, host_row, new_id, rows, vm
 from tests.ledger.test_addresses import WIDE, cloud, described
@@ -83,7 +83,7 @@ def test_on_the_operators_word_one_that_nobody_has_is_given_to_many_at_once_and_
     desk.decide(requests.VolumeKind(kind="multi", volumes=["data"]))
     asked = [desk.ask(host, volume="data", host=host) for host in "ab"]
     desk.run(3)
-    assert [jobs.outcome(desk.world.state, each).outcome for each in asked] == ["created"] * 2
+    assert [outcomes.outcome(desk.world.state, each).outcome for each in asked] == ["created"] * 2
     assert is_given(desk, volume="data")
 
 

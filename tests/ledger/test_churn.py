@@ -7,8 +7,8 @@ import pytest
 from rollcall.model import requests
 from rollcall.replica.decide import history
 from rollcall.replica.decide.operator import decisions
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import audit, clock, facts
+from rollcall.replica.facts.requests import outcomes
 from tests import containers
 from tests.ledger.desk import Desk, rows, vm
 
@@ -62,7 +62,7 @@ class Churn:
 
 @pytest.fixture(autouse=True)
 def small_bounds(monkeypatch):
-    for module, bound in [(jobs, "MAX_CREATED"), (jobs, "MAX_REFUSED"), (decisions, "MAX_DECIDED")]:
+    for module, bound in [(outcomes, "MAX_CREATED"), (outcomes, "MAX_REFUSED"), (decisions, "MAX_DECIDED")]:
         monkeypatch.setattr(module, bound, 10)
     monkeypatch.setattr(audit, "MAX_DECISIONS", 10)
     monkeypatch.setattr(facts, "MAX_DECISION_TIMES", 10)

@@ -5,14 +5,12 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.decide.provision.placement import Placement
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests import outcomes
 from tests.ledger.desk import Desk, host_row, new_id, rows
 from tests.ledger.test_addresses import WIDE, cloud, described
 from tests.ledger.test_backup_doubts import ATTACHED, SHARED, holder, with_volume
-from tests.ledger.test_grants import advance, come_back, decline
-from tests.ledger.test_lost_request import after
 
 SERVED = WIDE | {"registrar": "sw"}
 
@@ -26,7 +24,7 @@ def ask(desk, chosen_in=None, **terms):
 
 def ending(desk, request):
     desk.run(12)
-    answer = jobs.outcome(desk.world.state, request)
+    answer = outcomes.outcome(desk.world.state, request)
     return answer.problem.code if answer.problem else answer.outcome
 
 
@@ -84,35 +82,3 @@ def test_the_planner_decides_if_an_answer_brings_a_doubt(story, code, case):
         bool(desk.world.state.requests.jobs[request.vm].orders) == is_granted and not desk.world.state.requests.choices
     )
     assert ending(desk, request) == ("created" if is_granted else code)
-
-
-@pytest.mark.parametrize("peers", ["ab", "abx"])
-def test_after_a_proven_loss_an_answer_may_name_a_host_that_has_the_vm(peers):
-    come_back(desk := after("cold objection advance"), "a")
-    desk.run(12)
-    request = ask(desk, host="b")
-    desk.report("sw", links("sw", *peers))
-    desk.roll_call()
-    assert ending(desk, request) == ("history-lost" if "x" in peers else "created")
-
-
-def test_an_advance_may_come_before_the_answers():
-    """The cold start proves to have been a restore, and `a` has been silent since."""
-    request = ask(desk := after("cold"), host="b")
-    assert request.vm in desk.world.state.requests.choices
-    decline(desk, "b", "continuity", 100)
-    advance(desk)
-    come_back(desk, "b", "sw")
-    desk.roll_call()
-    assert ending(desk, request) == "history-lost"
-
-
-def test_or_before_the_request_is_logged():
-    desk = after("cold")
-    decline(desk, "b", "continuity", 100)
-    advance(desk)
-    request = ask(desk, chosen_in=after("cold"), host="b")
-    assert request.vm in desk.world.state.requests.choices
-    come_back(desk, "b", "sw")
-    desk.roll_call()
-    assert ending(desk, request) == "history-lost"

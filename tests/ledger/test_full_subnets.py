@@ -2,7 +2,8 @@
 
 import pytest
 
-from rollcall.replica.decide.provision import jobs, placement
+from rollcall.replica.decide.provision import placement
+from rollcall.replica.facts.requests import outcomes
 from tests.ledger.desk import Desk, host_row, rows
 
 
@@ -17,6 +18,6 @@ def test_a_search_that_outlasts_a_requests_patience_finds_the_last_addresses(mon
     desk.settle()
     asked = [desk.ask(f"v{n}") for n in range(requests)]
     desk.run(30 if step == 1 else 5)
-    answers = [jobs.outcome(desk.world.state, request) for request in asked]
+    answers = [outcomes.outcome(desk.world.state, request) for request in asked]
     expected = ["10.0.1.253", "10.0.1.254", "subnet-full"][:requests]
     assert sorted(answer.ip or answer.problem.code for answer in answers) == expected

@@ -10,8 +10,8 @@ from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import row_fields
 from rollcall.replica.decide.planner import VOUCH_S, Planner
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import KEY, Desk, host_row, new_id, rows, vm
@@ -88,7 +88,7 @@ def moved(tables):
 
 
 def said(desk, request):
-    answer = jobs.outcome(desk.world.state, request)
+    answer = outcomes.outcome(desk.world.state, request)
     return answer and f"{answer.outcome} {answer.problem.code if answer.problem else answer.ip}"
 
 
@@ -301,17 +301,17 @@ def test_only_the_request_that_made_a_vm_is_told_created():
     assert said(desk, request) == f"created {IP}"
 
 
-def test_a_refusal_names_what_it_leaves_and_the_next_request_uses_the_binding():
+def test_a_refusal_names_what_it_leaves_which_the_next_request_does_not_get():
     desk = cloud("sw")
     request = desk.ask("web", host="a", volume="v")
     obey(desk, "sw", bind := sent(desk, "sw"))
     obey(desk, "st", export := sent(desk, "st"))
     desk.report("a", outcomes=[agent.Outcome(sent(desk, "a").id, False, "no")])
-    problem = jobs.outcome(desk.world.state, request).problem
+    problem = outcomes.outcome(desk.world.state, request).problem
     assert "plan leftovers" in problem.next_step
     assert all(any(order.resource in line for line in problem.evidence) for order in (bind, export))
     desk.ask("web")
-    assert sent(desk, "sw").resource == bind.resource
+    assert sent(desk, "sw").resource != bind.resource
 
 
 def test_a_request_whose_registrar_is_retired_is_not_left_uncertain():
@@ -376,8 +376,7 @@ def test_an_agent_that_has_gone_on_to_a_later_generation_stops_provisioning(host
     desk = cloud("sw")
     decline(desk, host, code, 101)
     answer = desk.provision("web", host="b")
-    assert (answer.outcome, answer.problem.code) == ("uncertain", "history-lost")
-    assert answer.problem.evidence[0].startswith("rolled-back: ")
+    assert (answer.outcome, answer.problem.code) == ("refused", "rolled-back")
     assert not (desk.world.state.requests.jobs or desk.world.state.requests.created)
 
 
@@ -401,34 +400,11 @@ def test_a_request_that_was_open_in_a_restored_copy_is_never_refused(reported):
     advance(desk)
     if not reported:
         desk.run(40)
-        assert said(desk, request) == "uncertain history-lost" and not desk.world.state.requests.created
+        assert said(desk, request) == "lapsed lapsed" and not desk.world.state.requests.created
         return
     desk.report("a", create.rows)
     desk.run(1)
     assert said(desk, request) == f"created {IP}"
-
-
-def test_an_epoch_that_was_advanced_before_a_power_cut_puts_no_request_in_doubt():
-    desk = cloud("sw")
-    request = desk.ask("web", host="a", ip=IP)
-    advance(desk)
-    new_term(desk, "cold")
-    come_back(desk, "a", "b", "sw", "st")
-    desk.run(10)
-    assert said(desk, request) == f"created {IP}"
-
-
-def test_an_epoch_that_is_advanced_between_two_cold_starts_does():
-    desk = cloud("sw")
-    request = desk.ask("web", host="a", ip=IP)
-    new_term(desk, "cold")
-    advance(desk)
-    new_term(desk, "cold")
-    come_back(desk, "a", "sw", "st")
-    assert_in_doubt(desk, request)  # Until every hypervisor has answered.
-    come_back(desk, "b")
-    desk.run(10)
-    assert said(desk, request) == "uncertain history-lost" and not desk.world.state.requests.created
 
 
 def test_a_request_for_an_older_vms_id_is_not_taken_to_have_made_that_vm():
@@ -442,27 +418,7 @@ def test_a_request_for_an_older_vms_id_is_not_taken_to_have_made_that_vm():
     assert not [command for item in queue(desk.world) for command in item.commands if "delete" in command]
     come_back(desk, "b")
     desk.run(10)
-    assert said(desk, request) == "refused vm-exists"
-
-
-def test_a_request_goes_on_through_a_power_cut_and_then_an_advance():
-    desk = cloud("sw")
-    request = desk.ask("web", host="a", ip=IP)
-    new_term(desk, "cold")
-    come_back(desk, "a", "b", "sw", "st")
-    advance(desk)
-    desk.run(10)
-    assert said(desk, request) == f"created {IP}"
-
-
-def test_a_request_that_was_open_at_a_power_cut_goes_on():
-    desk = cloud("sw")
-    request = desk.ask("web", host="a", ip=IP)
-    sent(desk, "sw")
-    new_term(desk, "cold")
-    come_back(desk, "a", "b", "sw", "st")
-    desk.run(2)
-    assert said(desk, request) == f"created {IP}"
+    assert said(desk, request) == "lapsed lapsed"
 
 
 def test_an_election_does_not_end_the_wait_for_agents_to_vouch_nor_begin_it_again():

@@ -7,12 +7,12 @@ from rollcall.client.plans import PlanFile
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.protocol import agent, gateway
+from rollcall.model.request_ids import port_for
 from rollcall.model.signed import Approval, contents, sign
 from rollcall.replica.facts import entries
 from rollcall.replica.queries import plans
 from rollcall.replica.queries.queue import queue
-from rollcall.replica.rules.grants import proofs
-from tests.ledger.desk import KEY, Desk, host_row, new_id, rows, vm
+from tests.ledger.desk import KEY, Desk, host_row, rows, vm, wanted
 from tests.ledger.test_second_thoughts import BINDING, CONFLICTS, EXPORT, cloud
 from tests.sim.truth import merged
 
@@ -240,11 +240,13 @@ def test_a_leftover_stays_while_an_old_daemon_may_be_rebooting_its_user(host, re
     assert refusal(desk, LEFTOVERS) == "nothing-to-do"
 
 
-@pytest.mark.parametrize(("host", "record"), [("st", EXPORT), ("sw", binding(proofs.port_id(new_id("web"))))])
+@pytest.mark.parametrize(
+    ("host", "record"), [("st", EXPORT), ("sw", binding(port_for(wanted("web", request="r", volume="d"))))]
+)
 def test_what_a_waiting_provision_may_use_is_no_leftover(host, record):
     desk = cloud(**{host: record})
     file = approved(desk, LEFTOVERS)
-    desk.ask("web", volume="d")
+    desk.ask("web", request="r", volume="d")
     assert refusal(desk, LEFTOVERS) == "nothing-to-do"
     start(desk, file)
     desk.roll_call()

@@ -5,8 +5,8 @@ from itertools import permutations
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.rules.world import World
 from tests.ledger.desk import host_row, new_id, rows, vm
@@ -24,7 +24,7 @@ def ask(desk):
 
 def outcome(desk, request):
     desk.run(3)
-    return jobs.outcome(desk.world.state, request).outcome
+    return outcomes.outcome(desk.world.state, request).outcome
 
 
 @pytest.mark.parametrize("between", ["nothing", "compact", "restart"])

@@ -2,9 +2,9 @@
 
 import pytest
 
+from rollcall.model.request_ids import port_for
 from rollcall.replica.queries import census, leftovers
-from rollcall.replica.rules.grants import proofs
-from tests.ledger.desk import host_row, rows
+from tests.ledger.desk import host_row, rows, wanted
 from tests.ledger.plain import HOSTS, SUBNET, cloud, guest
 
 
@@ -22,7 +22,7 @@ def test_a_made_up_id_does_not_contradict_a_binding(subnet):
 
 
 def test_a_binding_is_no_leftover_while_it_may_be_that_of_a_card_which_shows_no_address():
-    desk = bound_by_the_old_controller(SUBNET, guest(1, "a"), "true-id", proofs.port_id("refused"))
+    desk = bound_by_the_old_controller(SUBNET, guest(1, "a"), "true-id", port_for(wanted("refused")))
 
     def left_over():
         return sorted(each.row.ip for each in leftovers.bindings(desk.world, census.take(desk.world, "ips")))

@@ -27,4 +27,4 @@ def test_an_older_vm_is_not_taken_for_the_requests_own(trimmed):
     assert not [command for item in queue(desk.world) for command in item.commands if "delete" in command]
     come_back(desk, "b")
     desk.run(10)
-    assert said(desk, request) == "refused vm-exists"
+    assert said(desk, request) == "lapsed lapsed"

@@ -18,7 +18,7 @@ OWNERS = {
     "evidence": ("decide/proving", "decide/operator/order"),
     "moves": ("facts/moves", "facts/rows/changes", "facts/rows/renaming", "decide/history"),
     "operator": ("decide/operator", "decide/history", "decide/loading", "facts/fleet/sessions", "facts/rows/renaming"),
-    "requests": ("decide/provision", "facts/requests", "decide/gaps"),
+    "requests": ("decide/provision", "facts/requests", "facts/eras"),
     "plans": ("decide/plans", "decide/operator/approvals"),
     "audit": ("facts/audit", "facts/facts"),
 }

@@ -5,9 +5,9 @@ from random import Random
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.decide.planner import STRAGGLER_S, Planner
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.decide.provision.placement import FEW_JOBS, PATIENCE_S, Placement
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests import outcomes
 from tests.ledger.desk import Desk, host_row, new_id, rows
 
 HOSTS = [f"hv-{n}" for n in range(30)]
@@ -76,7 +76,7 @@ def test_a_request_outwaits_a_long_storm():
     for host in HOSTS:
         report(desk, host)
         desk.run(PATIENCE_S / 10)
-    assert jobs.outcome(desk.world.state, request).outcome == "created"
+    assert outcomes.outcome(desk.world.state, request).outcome == "created"
 
 
 def test_a_request_waits_for_the_report_that_brings_its_subnet_although_a_host_is_dark():
@@ -87,7 +87,7 @@ def test_a_request_waits_for_the_report_that_brings_its_subnet_although_a_host_i
     desk.run(2)
     desk.report("sw-new", rows(hosts=[host_row("sw-new")], subnets=[SUBNET | {"registrar": "sw-new"}]))
     desk.run(1)
-    assert jobs.outcome(desk.world.state, request).outcome == "created"
+    assert outcomes.outcome(desk.world.state, request).outcome == "created"
 
 
 def test_a_request_outwaits_a_late_answer_to_its_call():
@@ -98,7 +98,7 @@ def test_a_request_outwaits_a_late_answer_to_its_call():
     for step in range(400):
         calls_everyone(planner, desk, step / 10)
     desk.run(0.5)
-    assert jobs.outcome(desk.world.state, request).outcome == "created"
+    assert outcomes.outcome(desk.world.state, request).outcome == "created"
 
 
 def settled_with_choice():
@@ -119,7 +119,7 @@ def test_a_provision_with_a_choice_takes_three_entries_and_no_planner():
     desk.send(gateway.Answered(first, [source.connection]))
     order = source.tasks[0].order
     desk.report(choice.host, order.rows, outcomes=[agent.Outcome(order.id, True)])
-    made = jobs.outcome(desk.world.state, request)
+    made = outcomes.outcome(desk.world.state, request)
     assert (made.outcome, made.host, made.ip, desk.world.state.index) == ("created", choice.host, choice.ip, first + 2)
 
 
@@ -138,7 +138,7 @@ def test_two_replicas_that_choose_one_address_give_it_once():
     desk.commit(entries.Ask(request, "", choice))
     desk.commit(entries.Ask(other, "", choice))
     desk.run(0.5)
-    made = [jobs.outcome(desk.world.state, each) for each in (request, other)]
+    made = [outcomes.outcome(desk.world.state, each) for each in (request, other)]
     assert [each.outcome for each in made] == ["created"] * 2 and made[0].ip == choice.ip != made[1].ip
 
 
@@ -147,7 +147,7 @@ def test_another_host_is_chosen_if_the_first_falls_silent():
     desk.commit(entries.Ask(request, "", choice))
     desk.cut(choice.host)
     desk.run(0.5)
-    made = jobs.outcome(desk.world.state, request)
+    made = outcomes.outcome(desk.world.state, request)
     assert made.outcome == "created" and made.host != choice.host and not desk.world.state.requests.choices
 
 

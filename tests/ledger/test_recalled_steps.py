@@ -2,11 +2,13 @@
 
 import pytest
 
+from rollcall.model.request_ids import port_for
 from rollcall.replica.facts import entries
-from rollcall.replica.rules.grants import proofs
-from tests.ledger.desk import new_id
+from tests.ledger.desk import wanted
 from tests.ledger.test_grounds import LEFTOVERS, answer, approved, binding, sent, start
 from tests.ledger.test_second_thoughts import EXPORT, cloud
+
+TOO_LARGE = {"request": "r", "volume": "d", "ram_mb": 10**9}
 
 
 def removing(host, record):
@@ -17,18 +19,18 @@ def removing(host, record):
     return desk
 
 
-@pytest.mark.parametrize(("host", "record"), [("st", EXPORT), ("sw", binding(proofs.port_id(new_id("web"))))])
+@pytest.mark.parametrize(("host", "record"), [("st", EXPORT), ("sw", binding(port_for(wanted("web", **TOO_LARGE))))])
 def test_a_request_that_is_refused_takes_back_no_step(host, record):
     desk = removing(host, record)
-    desk.ask("web", volume="d", ram_mb=10**9)
+    desk.ask("web", **TOO_LARGE)
     desk.restart()
     desk.run(2, obey=False)
     assert desk.world.state.requests.refused and sent(desk) and desk.source(host).reachable
 
 
 def test_one_that_is_granted_does():
-    desk = removing("sw", binding(proofs.port_id(new_id("web"))))
-    request = desk.ask("web")
+    desk = removing("sw", binding(port_for(wanted("web", request="r"))))
+    request = desk.ask("web", request="r")
     assert sent(desk)
     desk.roll_call()
     job = desk.world.state.requests.jobs[request.vm]

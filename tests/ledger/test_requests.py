@@ -7,9 +7,8 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import audit, entries
-from rollcall.replica.facts.requests import terms
+from rollcall.replica.facts.requests import outcomes, terms
 from tests.ledger.desk import vm
 from tests.ledger.test_addresses import WIDE, cloud, described, refusal
 
@@ -31,9 +30,11 @@ def test_other_terms_under_a_request_id_are_an_error_that_changes_nothing(first,
     assert desk.world.state == msgspec.structs.replace(then, index=then.index + 1)
     desk.run(1)
     with pytest.raises(BadInput, match="other terms"):
-        jobs.outcome(desk.world.state, changed)
+        outcomes.outcome(desk.world.state, changed)
     desk.commit(entries.Ask(request))
-    assert jobs.outcome(desk.world.state, request).outcome == ("refused" if first == "refused" else "created")
+    assert outcomes.outcome(desk.world.state, request).outcome == (
+        "created" if first in ("under way", "created") else "refused"
+    )
     assert desk.world.claims.count("vms") == (first != "refused")
 
 
@@ -56,7 +57,7 @@ def test_a_chosen_id_waits_for_every_hypervisor_to_answer_after_the_request():
     desk.connections["b"] = slow
     desk.report("b", vm("web-7", "b"))
     desk.run(1)
-    assert jobs.outcome(desk.world.state, request).problem.code == "vm-exists"
+    assert outcomes.outcome(desk.world.state, request).problem.code == "vm-exists"
 
 
 def test_a_decisions_id_keeps_its_terms_too():

@@ -4,8 +4,8 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.queries import diff, explain, lists, plans, queue
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
@@ -178,11 +178,11 @@ def test_a_reservation_stands_until_a_later_baseline_settles_it():
     desk.decide(requests.Attest(hosts=["a"]))
     assert desk.provision("rival", ip="10.0.0.9").problem.code == "ip-taken"
     desk.run(30)
-    assert jobs.outcome(desk.world.state, request) is None
+    assert outcomes.outcome(desk.world.state, request) is None
     desk.connect("a")
     desk.report("a")
     desk.run(1)
-    assert jobs.outcome(desk.world.state, request).outcome == "refused"
+    assert outcomes.outcome(desk.world.state, request).outcome == "refused"
     assert desk.provision("rival", ip="10.0.0.9").outcome == "created"
 
 
@@ -193,8 +193,8 @@ def test_a_refusal_is_final_for_its_request_even_if_that_arrives_again():
     desk.decide(requests.Attest(hosts=["dark"]))
     desk.commit(entries.Ask(request))
     desk.run(1)
-    assert jobs.outcome(desk.world.state, request).outcome == "refused"
-    assert desk.provision("v").outcome == desk.provision("v").outcome == "created"
+    assert outcomes.outcome(desk.world.state, request).outcome == "refused"
+    assert [desk.provision("v").outcome for _ in range(2)] == ["created", "refused"]
     assert desk.provision("v", vcpus=4).problem.code == "vm-exists"
 
 
@@ -260,7 +260,7 @@ def test_a_request_waits_for_a_host_in_reach_that_answers_late():
     desk.run(15)
     desk.connections["b"] = slow
     desk.run(1)
-    assert jobs.outcome(desk.world.state, request).outcome == "created"
+    assert outcomes.outcome(desk.world.state, request).outcome == "created"
 
 
 def test_with_no_list_of_hosts_only_a_switch_can_say_that_a_rack_has_answered():

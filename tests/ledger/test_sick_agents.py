@@ -5,7 +5,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.protocol import agent
 from rollcall.replica.decide.planner import is_settled
-from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_second_thoughts import EXPORT, cloud
@@ -88,7 +88,7 @@ def test_a_request_goes_elsewhere_if_its_host_turns_out_to_be_unfit():
     refusal = agent.Outcome(desk.source(sick).tasks[0].order.id, False, "cannot-save: read-only")
     desk.report(sick, outcomes=[refusal], unfit="it cannot save")
     desk.run(2)
-    assert jobs.outcome(desk.world.state, request).host == "ab".replace(sick, "")
+    assert outcomes.outcome(desk.world.state, request).host == "ab".replace(sick, "")
     assert desk.provision("db", host=sick).problem.code == "host-unfit"
     assert [item.title for item in queue(desk.world)] == [f"{sick}: the agent takes no commands"]
     desk.report(sick)

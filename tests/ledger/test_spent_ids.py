@@ -5,15 +5,14 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
 from rollcall.replica.decide.operator import decisions
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
-from rollcall.replica.facts.requests import terms
+from rollcall.replica.facts.requests import outcomes, terms
 from tests.ledger.desk import Desk, host_row, new_id, rows, vm
 
 
 @pytest.fixture
 def desk(monkeypatch):
-    for module, bound in [(jobs, "MAX_CREATED"), (jobs, "MAX_REFUSED"), (decisions, "MAX_DECIDED")]:
+    for module, bound in [(outcomes, "MAX_CREATED"), (outcomes, "MAX_REFUSED"), (decisions, "MAX_DECIDED")]:
         monkeypatch.setattr(module, bound, 10)
     desk = Desk(rows(hosts=[host_row("a")], subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}]))
     desk.join("a")

@@ -1,4 +1,4 @@
-"""See journal/bugs/queue-offers-anothers-vm.md and journal/bugs/second-id-refused-after-a-restore.md."""
+"""See journal/bugs/queue-offers-anothers-vm.md."""
 
 import pytest
 
@@ -13,8 +13,7 @@ VM = new_id("web")
 
 
 def offers_deletion(desk):
-    (item,) = (item for item in queue(desk.world) if item.cause == "uncertain-provisions")
-    return f"rollcall plan delete {VM}" in item.commands
+    return any(f"rollcall plan delete {VM}" in item.commands for item in queue(desk.world))
 
 
 @pytest.mark.parametrize("host", ["a", "b"])
@@ -37,10 +36,11 @@ def test_the_queue_does_not_offer_to_delete_somebody_elses_new_vm(host, steps, i
     if not is_early:
         advance(desk)
         come_back(desk, "a", "b", "sw", "st")
+    assert not offers_deletion(desk)
+    desk.decide(requests.Roster())
     desk.run(12, obey=False)
     assert not offers_deletion(desk)
-    desk.decide(requests.Abandon(vm=VM))
-    assert said(desk, request) == "uncertain abandoned" and desk.read("vm", VM) == "live"
+    assert said(desk, request) == "lapsed lapsed" and desk.read("vm", VM) == "live"
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
@@ -66,33 +66,3 @@ def after(desk, events):
             advance(desk)
     come_back(desk, "a", "b", "sw", "st")
     desk.run(12)
-
-
-def made_and_then(change, before="", since=""):
-    desk = cloud("sw")
-    after(desk, before)
-    assert desk.provision("web", host="a").outcome == "created"
-    assert desk.provision("web", host="a").outcome == "created"  # As a lost history would answer a second id.
-    after(desk, since)
-    if change == "its host is silent":
-        desk.cut("a")
-    else:
-        (claim,) = desk.world.claims.current("vms", (VM,))
-        desk.report("a", removed={"vms": [claim.row]}, why="migrated")
-        desk.report("b", {"vms": [(VM, "b", *claim.row[2:])]})
-    desk.restart()
-    return desk
-
-
-@pytest.mark.parametrize("change", ["its host is silent", "it has moved"])
-@pytest.mark.parametrize("restore", ["cold objection", "cold objection advance", "cold advance"])
-def test_a_second_id_that_a_lost_history_may_have_told_created_is_not_refused(change, restore):
-    desk = made_and_then(change, since=restore)
-    assert said(desk, desk.ask("web", host="a")) == "uncertain history-lost"
-    assert said(desk, desk.ask("web", host="a", vcpus=3)) == "refused vm-exists"
-
-
-@pytest.mark.parametrize(("before", "since"), [("", "advance"), ("", "cold"), ("cold objection advance", "")])
-def test_but_it_is_if_no_history_was_lost_since_the_vm_was_made(before, since):
-    desk = made_and_then("its host is silent", before, since)
-    assert said(desk, desk.ask("web", host="a")) == "refused vm-exists"

@@ -64,12 +64,17 @@ def state(cloud, kind, id, within=""):
     return until(lambda: cloud.get(0, "read", kind=kind, id=id, within=within)[1].get("state"))
 
 
+def request_id(cloud):
+    era = until(lambda: (answer := cloud.get(0, "era"))[0] == 200 and answer[1])
+    return f"{era}-{uuid.uuid4().hex}"
+
+
 def provision(cloud, **terms):
-    wish = {"request": uuid.uuid4().hex, "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"} | terms
+    wish = {"request": request_id(cloud), "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"} | terms
 
     def outcome():
         status, answer = cloud.post(0, "provision", **wish)
-        return answer if status in (200, 409) else None
+        return answer if status in (200, 409, 410) else None
 
     return until(outcome)
 

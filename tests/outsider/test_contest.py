@@ -29,6 +29,7 @@ SEED = int(os.environ.get("ROLLCALL_SEED", "1"))
 VOLUMES = [row("volumes", f"disk{number}", "st", 1, "p", "false") for number in range(2000)]
 MACHINES = {"sw": ("switch", {"subnets": SUBNETS[1:]}), "st": ("storage", {"volumes": VOLUMES})}
 MACHINES |= {host: ("hypervisor", {}) for host in "abc"}
+FINAL = "created", "refused", "lapsed"
 FAULTS = ["old", "empty", "pause", "cut", "api", "all"]
 ROUNDS_A_SECOND = 3
 
@@ -140,14 +141,14 @@ def judge_requests(contest):
         if all(call.answer.get("code") == "no effect" for call in calls):
             continue  # Asking again would be the first time.
         tried = [call for call in calls if call.answer.get("code") != "no effect"]
-        if not (known := [call for call in tried if call.answer.get("outcome") in ("created", "refused")]):
+        if not (known := [call for call in tried if call.answer.get("outcome") in FINAL]):
             known = tried
         wishes = list({str(call.asked): call.asked for call in known}.values())
         now = [(wish, cloud.post(number % len(cloud.replicas), "provision", **wish)[1]) for wish in wishes]
         ((terms, final),) = [(wish, answer) for wish, answer in now if answer.get("code") != "request-reused"]
-        assert final["outcome"] in ("created", "refused"), (final, calls)
+        assert final["outcome"] in FINAL, (final, calls)
         for call in calls:
-            if call.answer.get("outcome") in ("created", "refused"):
+            if call.answer.get("outcome") in FINAL:
                 assert (call.asked, outcome(call.answer)) == (terms, outcome(final)), "one request id had two outcomes"
             assert call.answer.get("code") != "request-reused" or call.asked != terms, calls
         if final["outcome"] == "created":
@@ -158,10 +159,10 @@ def judge_requests(contest):
 def judge_machines(cloud, made):
     creates = [act for act in cloud.acts() if act["action"] == "create"]
     assert {act["action"] for act in cloud.acts()} == {"bind", "export", "create"}
-    assert sorted(act["rows"]["vms"][0]["vm"] for act in creates) == sorted({terms["vm"] for terms, _ in made})
+    assert sorted(act["rows"]["vms"][0]["vm"] for act in creates) == sorted(terms["vm"] for terms, _ in made)
     for table, column in (("ips", "ip"), ("attachments", "volume")):
         assert max(Counter(r[column] for host in "abc" for r in cloud.tables(host).get(table, ())).values()) == 1
-    for terms, final in made:  # Two request ids may get one VM, if it is what each asked for.
+    for terms, final in made:
         (act,) = [act for act in creates if act["rows"]["vms"][0]["vm"] == terms["vm"]]
         (address,), volumes = act["rows"]["ips"], [cells["volume"] for cells in act["rows"].get("attachments", ())]
         assert (act["host"], address["subnet"], address["ip"]) == (final["host"], terms["subnet"], final["ip"])

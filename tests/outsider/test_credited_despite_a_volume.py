@@ -8,7 +8,6 @@ import pytest
 
 from tests.outsider.cloud import ask, until
 from tests.outsider.small_cloud import VOLUME, provision, rebuilt, setting_up
-from tests.outsider.test_power_cut_credits_another_request import outcome
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
 MACHINES = {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]}), "st": ("storage", {"volumes": [VOLUME]})}
@@ -33,8 +32,8 @@ def answer_to_another_request(folder, makers_terms):
             return None
         restart_the_store(cloud, lambda *_: cloud.signal("a", signal.SIGCONT))
         settle(cloud, 3)
-        told = outcome(cloud, other)
-        return None if (told["problem"] or {}).get("code") == "history-lost" else told
+        assert provision(cloud, **other | makers_terms | {"request": "maker"})["outcome"] == "created"
+        return provision(cloud, **other)
 
 
 @pytest.mark.parametrize("terms", [{"ram_mb": 2}, {"volume": "v"}], ids=["size", "volume"])
@@ -42,4 +41,4 @@ def test_a_request_is_not_credited_with_a_lost_vm_that_has_other_terms(tmp_path,
     answers = (answer_to_another_request(tmp_path / str(number), terms) for number in range(TRIES))
     if not (told := next(filter(None, answers), None)):
         raise RuntimeError("no request stayed open")
-    assert told["outcome"] == "uncertain", told
+    assert told["outcome"] == "refused", told

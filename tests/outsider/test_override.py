@@ -28,7 +28,7 @@ def awaits_an_override(cloud, replica, unheard):
 
 def makes_nothing(answer):
     """Both answers are final."""
-    return answer["outcome"] == "refused" or (answer["problem"] or {}).get("code") == "history-lost"
+    return answer["outcome"] == "refused" or (answer["problem"] or {}).get("code") == "vm-may-exist"
 
 
 def still_granted(cloud, load, replica):

@@ -15,7 +15,7 @@ def test_a_refused_vm_is_made_after_a_power_cut_and_an_advance_once_every_agent_
 
     def retry():
         status, answer = cloud.post(0, "provision", request="retry", host="b", **wish)
-        return answer if status in (200, 409) or answer.get("problem", {}).get("code") == "history-lost" else None
+        return answer if status in (200, 409) else None
 
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():

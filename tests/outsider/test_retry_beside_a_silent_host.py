@@ -14,7 +14,7 @@ def test_a_host_that_falls_silent_later_does_not_block_a_vm_that_this_store_has_
 
     def retry():
         status, answer = cloud.post(0, "provision", request="retry", host="b", **wish)
-        return answer if status in (200, 409) or answer.get("problem", {}).get("code") == "history-lost" else None
+        return answer if status in (200, 409) else None
 
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
@@ -30,5 +30,4 @@ def test_a_host_that_falls_silent_later_does_not_block_a_vm_that_this_store_has_
             cloud.kill("c")
             settle(cloud, 3)
             second = until(retry)
-            assert second["outcome"] == "created" or second["problem"]["code"] == "history-lost", second
         assert second["outcome"] == "created", second

@@ -34,4 +34,4 @@ def test_a_silent_host_does_not_block_a_vm_that_the_store_has_refused_since_ever
 
 def ended(cloud, vm):
     status, answer = cloud.post(0, "provision", request="retry", vm=vm, vcpus=1, ram_mb=1, subnet="s", host="b")
-    return answer if status in (200, 409) or answer.get("problem", {}).get("code") == "history-lost" else None
+    return answer if status in (200, 409) else None

@@ -7,7 +7,7 @@ import uuid
 import pytest
 
 from tests.outsider.cloud import until
-from tests.outsider.small_cloud import SUBNET, rebuilt, setting_up
+from tests.outsider.small_cloud import SUBNET, rebuilt, request_id, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import restart_the_store, settle
 
 
@@ -28,7 +28,7 @@ def test_a_request_for_the_vm_id_of_an_open_one_is_refused(tmp_path, power_cut):
             settle(cloud, 1)
             until(lambda: "Nobody knows" in json.dumps(ask("first", 1, "unanswered")))
             if power_cut:
+                cloud.kill("a")  # Or the first would lapse.
                 restart_the_store(cloud, lambda *_: None)
-                settle(cloud, 1)
-            second = until(lambda: ask("second", 2, "vm-exists", "history-lost"))
+            second = until(lambda: ask(request_id(cloud), 2, "vm-exists"))
         assert second["outcome"] == "refused", json.dumps(second)

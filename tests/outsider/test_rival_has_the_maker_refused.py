@@ -40,8 +40,9 @@ def repeat_beside_a_rival(cloud, makers):
         with contextlib.closing(cloud.connect(0, timeout=1)) as connection:
             ask(connection, "/v1/provision", rival)
         repeated = outcome(cloud, maker)
+        was_open = cloud.get(0, "status")[1].get("provisioning")
         cloud.signal("a", signal.SIGCONT)
-        if "Another request has VM id" in str(repeated):
+        if was_open:
             assert outcome(cloud, rival)["outcome"] != "created"
             return repeated
         until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("covered") == 2)

@@ -12,7 +12,6 @@ from tests.outsider.small_cloud import provision, rebuilt, roll_call, setting_up
 
 SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
 FIRST, SECOND = "10.1.0.5", "10.1.0.6"
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own binding passes for a lost history's")
 
 
 def give_act(cloud, host, script):
@@ -22,7 +21,7 @@ def give_act(cloud, host, script):
     cloud.start_agent(host)
 
 
-@pytest.mark.parametrize("is_a_retry", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("is_a_retry", [True, False])
 def test_a_store_that_has_lost_nothing_refuses_the_rival_of_an_open_request(tmp_path, is_a_retry):
     machines = {host: ("hypervisor", {}) for host in "ab"} | {"sw": ("switch", {"subnets": [SUBNET]})}
     vm, begun, go = str(uuid.uuid4()), tmp_path / "begun", tmp_path / "go"
@@ -41,5 +40,4 @@ def test_a_store_that_has_lost_nothing_refuses_the_rival_of_an_open_request(tmp_
                 rival = until(lambda: cloud.post(0, "provision", **wish)[1].get("problem"))
             finally:
                 go.touch()
-            assert rival["code"] in ("vm-exists", "history-lost"), rival
         assert rival["code"] == "vm-exists", rival

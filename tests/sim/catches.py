@@ -36,13 +36,13 @@ CATCHES = {
     "a rolled-back store is told again": ("losses", 0),
     "an unbound address may have moved": ("losses", 3),
     "trimming spares what a verdict needs": ("losses", 0),
-    "a request may have made its VM in a lost history": ("restores", 11),
     "a loss reopens the flights that it may hide": ("restores", 11),
     "what vanishes across a loss is in flight": ("restores", 4),
-    "a rival may be the maker": ("restores", 3),
-    "a VM may be from a lost request": ("restores", 1),
-    "a port that was not ordered is another's": ("restores", 9),
-    "a request in a copy may have been refused since": ("restores", 5),
+    "an id acts only in its era": ("restores", 0),
+    "an open request never goes on": ("restores", 0),
+    "a chosen id may be a repeat": ("restores", 0),
+    "a request lapses only once every host has answered": ("restores", 0),
+    "no registrar vouches for a chosen id after a restore": ("restores", 0),
 }
 
 # Seeds reach these too seldom, or never. Each has a scripted incident that fails without its rule.

@@ -6,6 +6,7 @@ Only a fault that struck that very create excuses one. Any other must end with n
 from contextlib import contextmanager
 
 from rollcall.model import requests
+from rollcall.replica.facts.requests.state import Phase
 
 
 class Excuses:
@@ -39,9 +40,8 @@ class Excuses:
 
     def explain(self, vm):
         job = self._store.job(vm)
-        promises = self.sim.promises
-        restored = promises.receipts.sent[job.request.request].history is not promises.history
-        return restored or any(order.id in self._struck for _, order in job.orders)
+        may_be_half_made = job.phase is Phase.ENDED and job.request.request in self.sim.promises.receipts.made
+        return may_be_half_made or any(order.id in self._struck for _, order in job.orders)
 
 
 @contextmanager

@@ -93,17 +93,6 @@ class Known:
 
     # What a restored store knew.
 
-    def _is_unnoticed(self, history, at):
-        """No agent had objected to it, and no operator had advanced its epoch."""
-        return bool(history.parent) and at < min(
-            each.get(history, inf) for each in (self._objected_at, self._advanced_at)
-        )
-
-    def _was_born_since_a_copy(self, life, history):
-        return bool(history.parent) and (
-            life.born >= history.copied_at or self._was_born_since_a_copy(life, history.parent)
-        )
-
     def _passes_for_a_power_cut(self, history):
         return history not in self._objected_at and history not in self._advanced_early
 
@@ -118,8 +107,7 @@ class Known:
         lapse = self.lookalikes.lapses.get(life)
         if lapse and lapse.until == inf and not self.lookalikes.is_expected(breach.thing, self._held):
             return self._of_lapse(lapse, history)
-        is_lost = not life.seen and self._was_born_since_a_copy(life, history)
-        return is_lost and self._is_unnoticed(history, self.sim.clock.now) and "unnoticed-restore"
+        return ""
 
     _of_complete = _of_absence
 
@@ -149,84 +137,11 @@ class Known:
 
     # Requests.
 
-    def _of_era(self, breach):
-        return "requests-outlive-their-era"
-
-    def _of_refusal(self, breach):
-        return self._of_denial(breach) if getattr(breach, "was_made", False) else self._of_lost_refusal(breach)
-
-    def _of_lost_refusal(self, breach):
-        history, receipts = self.sim.promises.history, self.sim.promises.receipts
-        attempts = receipts.attempts(breach.request.name)
-        told = [told for sent in attempts for told in receipts.told.get(sent.request.request, ())]
-        lost = [history.has_lost(each.history, each.at) for each in told if each.answer.outcome == "refused"]
-        return any(lost) and "refusal-lost-in-a-restore"
-
-    def _of_created(self, breach):
-        return self._was_credited_unnoticed(breach.request.vm) and "unnoticed-restore"
-
-    def _was_credited_unnoticed(self, vm):
-        """A request for it was open in the copy, and the VM was reported before anyone knew of the restore."""
-        history, sent = self.sim.promises.history, self.sim.promises.receipts.sent.values()
-        while history.parent:
-            was_open = any(
-                each.request.vm == vm and not history.has_lost(each.history, each.at) and each.at < history.began_at
-                for each in sent
-            )
-            reported_at = self._reported_at.get((history, vm), inf)
-            if was_open and self._lost_makings(vm, history) and self._is_unnoticed(history, reported_at):
-                return True
-            history = history.parent
-        return False
-
     def _of_denial(self, breach):
-        history, now, vm = self.sim.promises.history, self.sim.clock.now, breach.request.vm
-        if not (lost := self._lost_makings(vm, history)):
-            return ""
-        if self._is_unnoticed(history, now):
-            return "restore-refuses-made-vm"
-        if self._was_credited_unnoticed(vm):
-            return "unnoticed-restore"
-        if any(made not in lost for made in self.sim.promises.receipts.makings_of(vm)):  # That grant is judged apart.
-            return "restore-loses-a-departure"
-        return self._of_unseen_vm(vm, history, now)
+        """A request is told that it has no VM, because that reads `absent`."""
+        return self._of_absence(breach) if breach.thing in self.truth.lives else ""
 
     def _of_double(self, breach):
         thing, (at, history, _) = breach.thing, breach.issue
-        life = self.truth.lives.get(thing)
-        lapse = self.lookalikes.lapses.get(life)
-        if lapse and lapse.until > at and not lapse.restored and thing[0] != "attachments":
-            return "passes-for-a-deletion"
-        if life and life.seen and life.seen_at < at:
-            return ""
-        if self._is_unnoticed(history, at) and (not life or self._was_born_since_a_copy(life, history)):
-            return "unnoticed-restore"
-        if thing[0] == "vms":
-            if not (lost := self._lost_makings(thing[1][0], history)):
-                return ""
-            if self._reported_at.get((history, thing[1][0]), inf) > at and self._has_no_sign(breach, lost[-1]):
-                return "vm-made-again-beside-a-registrar"
-            return self._of_unseen_vm(thing[1][0], history, at)
-        return thing[0] == "ips" and lapse and lapse.until > at and self._of_lapse(lapse, history)
-
-    def _has_no_sign(self, breach, made):
-        """A host that may have the VM was unheard, and the subnet that was asked for could do without it."""
-        (at, history, _), subnet = breach.issue, breach.request.subnet
-        heard, hypervisors = (
-            self._heard_at[history],
-            [box for box in self.truth.boxes.values() if box.kind == "hypervisor"],
-        )
-        unheard = [box for box in hypervisors if heard.get(box.host, inf) > at and box.host not in self.sim.destroyed]
-        if not any(self.truth.reaches(subnet, box) for box in unheard):
-            return bool(unheard)
-        address = made.rows["ips"][0][:2]
-        is_bound = self.truth.registrars(*address) and ("ips", address) not in self.sim.plane.unbound
-        return self._objected_at.get(history, inf) > at and self.truth.registrar(subnet) and not is_bound
-
-    def _of_unseen_vm(self, vm, history, at):
-        """A lost history made it, and the store had no report of it, or had trimmed them since its deletion."""
-        life = self.truth.lives.get(("vms", (vm,)))
-        lapse = self.lookalikes.lapses.get(life)
-        if self._reported_at.get((history, vm), inf) < at and ("vms", (vm,)) in self.lookalikes.reported:
-            return ""
-        return (not life or (lapse and lapse.until > at)) and "restore-loses-a-departure"
+        lapse = self.lookalikes.lapses.get(self.truth.lives.get(thing))
+        return thing[0] != "attachments" and lapse and lapse.until > at and self._of_lapse(lapse, history)

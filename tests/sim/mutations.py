@@ -13,14 +13,14 @@ from rollcall.model.machine import Scan
 from rollcall.model.views import Problem
 from rollcall.replica.control import inbox, node
 from rollcall.replica.decide import history as ledger_history
-from rollcall.replica.decide import planner, proving
+from rollcall.replica.decide import proving
 from rollcall.replica.decide.operator import release
 from rollcall.replica.decide.plans import last_calls
 from rollcall.replica.decide.provision import jobs
-from rollcall.replica.facts import operator
+from rollcall.replica.facts import eras, operator
 from rollcall.replica.facts.fleet import ranges, sessions
 from rollcall.replica.facts.moves import stays
-from rollcall.replica.facts.requests import terms
+from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.facts.rows import changes
 from rollcall.replica.ledger import reports
 from rollcall.replica.log.core import history, leader, leases, member, quorum
@@ -28,7 +28,7 @@ from rollcall.replica.log.core.messages import Standing
 from rollcall.replica.rules.addresses import spaces
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.cover import absences, cables, cover
-from rollcall.replica.rules.grants import made, proofs
+from rollcall.replica.rules.grants import proofs, repeats
 from rollcall.replica.rules.moves import destinations, flights, latecomers, traces
 from rollcall.replica.rules.verdicts import verdicts
 
@@ -56,7 +56,7 @@ def _as_empty(agent, reason, now):
 def _give_up(world, source):
     for task in [task for task in source.tasks if task.vm]:
         source.tasks.remove(task)
-        jobs._fail(world, world.state.requests.jobs[task.vm], Problem(code="timeout", message="No answer."))
+        outcomes.fail(world, world.state.requests.jobs[task.vm], Problem(code="timeout", message="No answer."))
 
 
 def _without_binding(*arguments, original=jobs._orders):
@@ -241,15 +241,15 @@ def _never(*_):
 
 # The rules for a store that may have been restored.
 RESTORES = {
-    "a request may have made its VM in a lost history": [
-        (planner.Planner, "_allowing_for_a_loss", lambda self, world, entry, now: entry)
-    ],
     "a loss reopens the flights that it may hide": [(stays, "note_loss", lambda world: None)],
     "what vanishes across a loss is in flight": [(stays, "_spans_a_loss", _never)],
-    "a rival may be the maker": [(made, "may_have_other_maker", _never)],
-    "a VM may be from a lost request": [(made, "by_a_lost_request", _never)],
-    "a port that was not ordered is another's": [(made, "is_unordered", _never)],
-    "a request in a copy may have been refused since": [(made, "is_after_a_loss", _never)],
+    "an id acts only in its era": [(outcomes, "is_of_another_era", _never)],
+    "an open request never goes on": [(eras, "_end_jobs", lambda state: None)],
+    "a chosen id may be a repeat": [(repeats, "may_be_a_repeat", lambda *_, **__: None)],
+    "a request lapses only once every host has answered": [(repeats, "_unanswered", lambda *_: None)],
+    "no registrar vouches for a chosen id after a restore": [
+        _after(eras, "begin", lambda facts, _: setattr(facts.state.gaps, "may_hide_grants", False))
+    ],
 }
 ALL = MUTATIONS | RULES | FIXES | RESTORES
 

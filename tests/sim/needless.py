@@ -37,7 +37,7 @@ class Needless:
         if len(receipts.told[request.request]) == 1 and self._is_plain(request):
             self._count("plain requests not granted", answer.outcome != "created")
         life = self.truth.lives.get(("vms", (request.vm,)))
-        if len(receipts.told[request.request]) > 1 and life and life.holders and life.first[2] == request.name:
+        if len(receipts.told[request.request]) > 1 and life and life.holders and receipts.has_a_vm(request):
             self._count("repeats not told of their VM", answer.outcome != "created")
 
     def _is_plain(self, request):

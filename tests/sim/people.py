@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from rollcall.model import blocks, requests
 from rollcall.model.errors import Refused, RollcallError
+from rollcall.model.request_ids import era_name, vm_for
 from rollcall.model.signed import Approval, Generation, sign
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.entries import part_id
@@ -45,20 +46,20 @@ class Caller:
         store.node.read(done, store.steady)
         store.flush()
 
-    def write(self, id, entry, then, taken=lambda world: False):
+    def write(self, id, entry, then, taken=lambda world: False, is_final=lambda world: True):
         self.waiting[id] = entry
-        self._send(id, entry, then, taken)
+        self._send(id, entry, then, taken, is_final)
 
-    def _send(self, id, entry, then, taken):
+    def _send(self, id, entry, then, taken, is_final):
         if self.waiting.get(id) is not entry:
             return
-        self.clock.after(HEDGE_S, self._send, id, entry, then, taken)
+        self.clock.after(HEDGE_S, self._send, id, entry, then, taken, is_final)
         if not (store := self.store()):
             return
         node, now = store.node, store.steady
 
         def done(finished):
-            if finished:
+            if finished and is_final(node.world):
                 self.waiting.pop(id, None)
                 self.sim.promises.answering(node.world.state.index, 0)
                 then(node.world)
@@ -87,10 +88,16 @@ class Clients(Caller):
         for kept in (self.waiting, self.answers, self._answered, self._refused):
             kept.clear()
 
-    def provision(self, vm=None, **terms):
-        id, vm = f"q{next(self.sim.ids)}", vm or str(UUID(int=self.random.getrandbits(128), version=4))
+    def new_id(self, chosen=False):
+        era, own = self.sim.promises.history.era, f"q{next(self.sim.ids)}"
+        return own if chosen or not era else f"{era_name(era)}-{own}"
+
+    def provision(self, vm=None, chosen=False, **terms):
+        """The VM's id is random unless it is given. An empty one is derived."""
+        id, vm = self.new_id(chosen), str(UUID(int=self.random.getrandbits(128), version=4)) if vm is None else vm
         terms = {"vcpus": 2, "ram_mb": 2048, "subnet": "flat"} | terms
-        return self.ask(requests.Provision(request=id, vm=vm, name=id, **terms))
+        request = requests.Provision(request=id, vm=vm, name=id.rpartition("-")[2], **terms)
+        return self.ask(replace(request, vm=vm_for(request)))
 
     def ask(self, request):
         def answered(world):
@@ -111,6 +118,7 @@ class Clients(Caller):
             entries.Ask(request),
             answered,
             lambda world: has_in_hand(world, request),
+            lambda world: outcome(world, request),
         )
         return request
 
@@ -135,13 +143,14 @@ class Clients(Caller):
         """A request for a hot address, volume or host; now and then a refused one again, under a new id."""
         choice = self.random.choice
         if self._refused and self.random.random() < 0.15:
-            return self.ask(replace(choice(list(self._refused.values())), request=f"q{next(self.sim.ids)}"))
+            return self.ask(replace(choice(list(self._refused.values())), request=self.new_id()))
         over = [each for each in self._answered if each.request not in self.waiting]
         if self.misusing and over and self.random.random() < 0.3:
             self.misuse(choice(over), **choice([{"ram_mb": 1}, {"vm": "another", "subnet": "wide", "ip": ""}]))
         hosts = [box.host for box in self.sim.truth.boxes.values() if box.kind == "hypervisor"]
         return self.provision(
             choice(self.own_ids) if self.own_ids and self.random.random() < 0.4 else None,
+            chosen=self.random.random() < 0.2,
             subnet=choice(self.subnets),
             ip=choice(["", "", "", "10.0.0.1", "10.0.0.2", "10.0.0.2", "10.0.0.3", "10.0.0.4"]),
             volume=choice(["", "", "", "v1", "v2", "shared"]),

@@ -134,9 +134,8 @@ class Promises:
                 self.sim.breach("leftover", detail, thing=name)
 
     def _check_creation(self, box, tables, issue):
-        vm, _, name, _, vcpus, *_ = tables["vms"][0]
-        self.receipts.making(box, tables, issue)
-        first = self.receipts.attempts(name)[0]
+        vm, _, _, _, vcpus, *_ = tables["vms"][0]
+        first = self.receipts.making(box, tables, issue)
         asked_at, facts = first.at, {"request": first.request, "issue": issue}
         for row in tables["ips"]:
             self._check_address(box, *row[:3], asked_at)

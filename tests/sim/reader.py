@@ -10,9 +10,9 @@ from rollcall.model.protocol import gateway, log
 from rollcall.model.tables import COLUMNS
 from rollcall.model.views import ReplicaView
 from rollcall.replica.control.node import Node
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
-from rollcall.replica.queries import diff, explain, lists, plans, queue, readings, status
+from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.queries import diff, explain, lists, plans, provisions, queue, readings, status
 from rollcall.replica.queries.scopes import Scopes
 
 _CHANGE_NO_VERDICT = (gateway.Probe, entries.Ask, entries.CallRound, entries.Reserve, entries.Refuse)
@@ -91,12 +91,13 @@ class Reader:
 
 
 def outcome(world, request):
-    """Like the API after a write, these three do not bring the rows up to date."""
-    return jobs.outcome(world.state, request)
+    """None if the caller must ask again. Like the API after a write, these three do not bring the rows up to date."""
+    answer = provisions.answer(world, request)
+    return answer if answer.outcome != "uncertain" else outcomes.outcome(world.state, request)
 
 
 def has_in_hand(world, request):
-    return (job := world.state.requests.jobs.get(request.vm)) is not None and request.request in job.ids
+    return outcomes.job_of(world.state, request) is not None
 
 
 def decision(world, id):

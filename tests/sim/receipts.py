@@ -1,15 +1,16 @@
 """What callers asked and were told, against the VMs that were really made. No restore clears any of it.
 
-A request's `name` stands for its terms, and is the name of the VM that it makes. A caller who is refused may send the
-same terms under a new id, so several ids can have one name.
+An id with an era is held to every answer that any history gave it. A chosen id is too, unless a restore has lost that
+answer and it has no living VM.
 """
 
 from typing import NamedTuple
 
+from rollcall.model.request_ids import era_name, era_of, port_for
 from tests.sim.histories import Issue
 from tests.sim.owed import Violation
 
-FINAL = ("created", "refused")
+NO_VM = ("refused", "lapsed")
 
 
 class Sent(NamedTuple):
@@ -17,8 +18,6 @@ class Sent(NamedTuple):
 
     request: object
     at: float
-    history: object
-    era: bytes
 
 
 class Made(NamedTuple):
@@ -37,67 +36,81 @@ class Told(NamedTuple):
 class Receipts:
     def __init__(self, sim):
         self.sim = sim
-        self.sent, self.told = {}, {}  # By request id.
-        self.made = {}  # By name.
+        self.sent, self.told, self.made = {}, {}, {}  # By request id.
+        self._by_port = {}
 
     def sending(self, request):
-        history = self.sim.promises.history
-        self.sent.setdefault(request.request, Sent(request, self.sim.clock.now, history, history.era))
+        self._by_port[port_for(request)] = self.sent.setdefault(request.request, Sent(request, self.sim.clock.now))
 
-    def attempts(self, name):
-        return [sent for sent in self.sent.values() if sent.request.name == name]
-
-    def outcomes(self, id):
-        return {told.answer.outcome for told in self.told.get(id, ())}
+    def _binding(self, request, history, *outcomes):
+        """Its answers of these kinds that this history must keep to."""
+        told = [each for each in self.told.get(request.request, ()) if each.answer.outcome in outcomes]
+        return [each for each in told if era_of(request.request) or not history.has_lost(each.history, each.at)]
 
     def makings_of(self, vm):
         return [made for listed in self.made.values() for made in listed if made.rows["vms"][0][0] == vm]
 
+    def has_a_vm(self, request):
+        return ("ports", (port_for(request),)) in self.sim.truth.lives
+
+    def _is_spent(self, request, history):
+        """It has made a VM that this history must answer for."""
+        return self.has_a_vm(request) or any(
+            era_of(request.request) or not history.has_lost(made.issue.history, made.at)
+            for made in self.made.get(request.request, ())
+        )
+
     def making(self, box, tables, issue):
-        """A hypervisor creates a VM."""
+        """A hypervisor creates a VM. Returns its request's first attempt."""
         vm, _, name, *_ = tables["vms"][0]
-        if not (attempts := self.attempts(name)):
+        if not (sent := self._by_port.get(tables["ports"][0][0])) or (vm, name) != (sent.request.vm, sent.request.name):
             raise Violation("refusal", f"{vm} is created, and nobody has asked for {name}")
-        facts = {"thing": ("vms", (vm,)), "request": attempts[0].request, "issue": issue}
-        if all("refused" in self.outcomes(sent.request.request) for sent in attempts):
-            self.sim.breach("refusal", f"{vm} is created after its request {name} was refused", **facts)
-        if name in self.made and not self.sim.promises.owed.is_outside(facts["thing"]):
-            self.sim.breach("double", f"{vm} is created a second time for {name}", **facts)
-        if all(sent.era != issue.era for sent in attempts):
-            self.sim.breach("era", f"{vm} is created in a later era than that of its request {name}", **facts)
-        self.made.setdefault(name, []).append(Made(tables, box, self.sim.clock.now, issue))
+        request, id = sent.request, sent.request.request
+        facts = {"thing": ("vms", (vm,)), "request": request, "issue": issue}
+        if told := self._binding(request, issue.history, *NO_VM):
+            self.sim.breach("refusal", f"{vm} is created after {id} was told {told[0].answer}", **facts)
+        if self._is_spent(request, issue.history) and not self.sim.promises.owed.is_outside(facts["thing"]):
+            self.sim.breach("double", f"{vm} is created a second time for {id}", **facts)
+        if era_of(id) not in ("", era_name(issue.era)):
+            self.sim.breach("era", f"{vm} is created in another era than that of {id}", **facts)
+        self.made.setdefault(id, []).append(Made(tables, box, self.sim.clock.now, issue))
+        return sent
 
     def telling(self, request, answer):
-        """A caller gets an answer. Returns whether it is the first of this history."""
+        """A caller gets an answer that ends its wait. Returns whether it is the first of this history."""
         history, earlier = self.sim.promises.history, self.told.setdefault(request.request, [])
-        if earlier and earlier[-1].history is history:
-            if earlier[-1].answer != answer:
-                raise Violation("refusal", f"one request got two answers: {earlier[-1].answer} and {answer}")
+        last = earlier[-1].answer if earlier and earlier[-1].history is history else None
+        if last == answer:
             return False
-        earlier.append(Told(answer, self.sim.clock.now, history))
+        is_worked_out = era_of(request.request) != era_name(history.era)  # From the reports, at each repeat.
+        if last and not (is_worked_out and last.outcome in ("created", "lapsed")):
+            raise Violation("refusal", f"one request got two answers: {last} and {answer}")
         facts = {"thing": ("vms", (request.vm,)), "request": request}
-        if answer.outcome in FINAL and not self.sim.promises.owed.is_outside(facts["thing"]):
-            getattr(self, f"_check_{answer.outcome}")(request, answer, facts)
-        return True
+        if answer.outcome != "uncertain" and not self.sim.promises.owed.is_outside(facts["thing"]):
+            getattr(self, f"_check_{answer.outcome}")(request, answer, history, facts)
+        earlier.append(Told(answer, self.sim.clock.now, history))
+        return not last
 
-    def _check_refused(self, request, answer, facts):
-        attempts = self.attempts(request.name)
-        unexplained = any(
-            all("refused" in self.outcomes(sent.request.request) for sent in attempts if sent.at <= made.at)
-            for made in self.made.get(request.name, ())
-        )
-        if unexplained or "created" in self.outcomes(request.request):
-            detail = f"{request.request} has made {request.vm}, and is refused: {answer.problem}"
-            self.sim.breach("refusal", detail, was_made=True, **facts)
+    def _check_refused(self, request, answer, history, facts):
+        if self._is_spent(request, history):
+            promise = "refusal" if era_of(request.request) else "denial"
+            self.sim.breach(promise, f"{request.request} has made {request.vm}, and is told {answer}", **facts)
 
-    def _check_created(self, request, answer, facts):
-        places = [(made.box.host, made.rows["ips"][0][1]) for made in self.made.get(request.name, ())]
-        for made in self.made.get(request.name, ()):
-            if made.issue.history is not self.sim.promises.history:  # It may have moved, and that host is as true.
-                places += [(stay.row[1], made.rows["ips"][0][1]) for stay in self.sim.truth.known[facts["thing"]]]
-        if (answer.host, answer.ip) not in places:
+    def _check_lapsed(self, request, answer, history, facts):
+        if era_of(request.request) == era_name(history.era):
+            raise Violation("era", f"{request.request} has lapsed in its own era")
+        if self.has_a_vm(request):
+            self.sim.breach("denial", f"{request.request} has lapsed, but {request.vm} lives", **facts)
+
+    def _check_created(self, request, answer, history, facts):
+        places = []
+        for made in self.made.get(request.request, ()):
+            # One of an earlier era may have moved, and that host is as true.
+            since = self.sim.truth.known[facts["thing"]] if made.issue.era != history.era else ()
+            places += [(host, made.rows["ips"][0][1]) for host in (made.box.host, *(stay.row[1] for stay in since))]
+        if (answer.host, answer.ip) not in places or answer.port != port_for(request):
             self.sim.breach("created", f"{request.request} is told {answer}, but has made {places}", **facts)
         elif request.ip not in ("", answer.ip) or request.host not in ("", answer.host):
             raise Violation("created", f"{answer} is not what was asked for: {request}")
-        if "refused" in self.outcomes(request.request):
+        if self._binding(request, history, "refused"):
             self.sim.breach("refusal", f"{request.request} was refused, and is now told {answer}", **facts)

@@ -98,8 +98,8 @@ class Episodes:
             terms["ip"] = random.choice(["", f"10.0.0.{random.randint(2, 7)}"])
             terms["volume"] = random.choice(["", "v1", "v2", "v3", "shared"])
             terms["host"] = random.choice(["", random.choice(self._hypervisors()).host])
-        vm = f"vm-{random.getrandbits(32):x}" if self._maybe(0.2) else str(UUID(int=random.getrandbits(128), version=4))
-        return {"vm": vm, "subnet": random.choice(SUBNETS), "vcpus": 1, "ram_mb": 1} | terms
+        vm = random.choice([f"vm-{random.getrandbits(32):x}", str(UUID(int=random.getrandbits(128), version=4)), ""])
+        return {"vm": vm, "chosen": self._maybe(0.3), "subnet": random.choice(SUBNETS), "vcpus": 1, "ram_mb": 1} | terms
 
     def _request(self, terms):
         return self.sim.clients.provision(**terms)
@@ -115,7 +115,7 @@ class Episodes:
         self.clock.run(1, until=lambda: first.request in sim.clients.answers)
         agent.actuator = ""
         if self._maybe(0.3):
-            sim.clients.ask(replace(first, request=f"q{next(sim.ids)}"))
+            sim.clients.ask(replace(first, request=sim.clients.new_id(terms["chosen"])))
         else:
             self._request(terms)
 
@@ -196,9 +196,13 @@ class Episodes:
         self.clock.run(random.choice([0, 0, 9]), until=lambda: not sim.clients.waiting)
 
     def _rival_of(self, request):
-        """Another request for its VM id, or for what it was given."""
+        """Another request for its VM id, or for what it was given. A random UUID is the caller's word that no silent
+        host has it, so one is named again only for a VM that is reported."""
         terms, told = self._terms(), self.sim.promises.receipts.told.get(request.request)
-        if self._maybe(0.6):
+        is_named = request.vm.startswith("vm-")
+        is_shown = self.sim.promises.history.era and self.sim.reader().read(("vms", (request.vm,))).state == "live"
+        if self._maybe(0.7) and (is_named or is_shown):
+            terms["chosen"] &= is_named
             return terms | {"vm": request.vm, "subnet": self.random.choice([request.subnet, terms["subnet"]])}
         return terms | {"subnet": request.subnet, "ip": told[0].answer.ip if told else "", "volume": request.volume}
 

@@ -159,6 +159,7 @@ class Simulation:
         return " ".join(filter(None, (reading.state, reading.reason or reading.host)))
 
     def provision(self, vm=None, **terms):
+        self.wait("an era", lambda: self.promises.history.era, step=0.01)
         request = self.clients.provision(vm, **terms)
         return self.wait(f"an answer to {request}", lambda: self.clients.answers.get(request.request), step=0.03)
 

@@ -40,11 +40,8 @@ def refusal(sim, vm=None, **terms):
 
 
 def is_stopped(sim, **terms):
-    """As rolled back. It cannot tell a new request from a lost one, so it makes nothing and does not refuse."""
-    before, answer = acts(sim), sim.provision(**terms)
-    if (answer.outcome, answer.problem and answer.problem.code) != ("uncertain", "history-lost"):
-        return False
-    return answer.problem.evidence[0].startswith("rolled-back: ") and acts(sim) == before
+    before = acts(sim)
+    return refusal(sim, **terms) == "rolled-back" and acts(sim) == before
 
 
 def depart(sim, vm, source, why="migrated", **cause):

@@ -10,10 +10,10 @@ from rollcall.model.machine import Change
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.decide import history
 from rollcall.replica.decide.planner import is_settled
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.operator import Release
 from rollcall.replica.facts.proofs import Proof
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.cover import absences
@@ -173,7 +173,7 @@ def test_no_vm_is_created_on_an_address_that_another_took_while_it_was_being_bou
     rival = rows(ips=[{"subnet": "s", "ip": "10.0.0.9", "port": "rival", "host": "sw"}])
     desk.report("sw", merged(rival, order.rows), outcomes=[agent.Outcome(order.id, True)])
     desk.run(1)
-    assert jobs.outcome(desk.world.state, request).outcome == "refused"
+    assert outcomes.outcome(desk.world.state, request).outcome == "refused"
     assert not Reader(desk.world).describe("vm", request.vm).claims
 
 

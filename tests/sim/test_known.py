@@ -11,14 +11,8 @@ from tests.sim.reader import Witness
 
 # Seeds that have shown it. A change to the product shifts the timing of every seed, so others are tried too.
 SEEDS = {
-    "requests-outlive-their-era": ("restores", 0),
-    "restore-loses-a-departure": ("restores", 0),
     "address-of-a-lost-flight": ("restores", 1),
-    "refusal-lost-in-a-restore": ("restores", 7),
-    "unnoticed-restore": ("restores", 15),
-    "restore-refuses-made-vm": ("restores", 48, 57, 923373753148),
     "wiped-host-hides-a-restore": ("restores", 10, 55, 923373753218, 923373753231),
-    "vm-made-again-beside-a-registrar": ("restores", 153, 923373753326, 923373753339),
     "evidence-lost": ("restores", 4),
     "passes-for-a-deletion": ("aborts", 6),
     "deleted-after-an-abort": ("aborts", 0),

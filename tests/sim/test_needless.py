@@ -40,7 +40,7 @@ def test_a_store_that_grants_little_after_a_cold_start_fails():
         ]
 
     def refused(entry):
-        return entries.Refuse(entry.vm, entry.asked, entry.tries, Problem(code="history-lost", message="Too soon."))
+        return entries.Refuse(entry.vm, entry.asked, entry.tries, Problem(code="too-soon", message="Too soon."))
 
     with (
         patch.object(Planner, "plan", plan),

@@ -24,9 +24,7 @@ def test_a_dark_host_keeps_what_the_lost_history_gave_it(subnet, code):
     assert sim.read("vm", made.vm) == "unknown unconfirmed"
     before = acts(sim)
     for terms, why in (({"subnet": subnet, "ip": made.ip}, code), ({"subnet": "wide", "volume": "v1"}, "volume-taken")):
-        answer = sim.provision(host="hv2", **terms)  # It may repeat a lost request, whose VM has moved to hv1.
-        assert (answer.outcome, answer.problem.code) == ("uncertain", "history-lost")
-        assert answer.problem.evidence[0].startswith(f"{why}: ") and acts(sim) == before
+        assert refusal(sim, host="hv2", **terms) == why and acts(sim) == before
     sim.recover()
 
 

@@ -47,6 +47,7 @@ def print_status(status: Status) -> None:
             {"in conflict": status.conflicts, "moving": status.moving, "being provisioned": status.provisioning}
         ),
         "Backup": f"{status.backup[:12]}, {saved} of {status.backup_parts} parts saved" if status.backup else "none",
+        "Era": status.era,
         "Generation": f"{status.generation}, signed {clock(status.generation_signed_at)}"
         if status.generation
         else "none",

@@ -1,24 +1,21 @@
 """`rollcall provision`."""
 
-import uuid
 from typing import Annotated
 
-import msgspec
 import typer
 
 from rollcall.cli.common import ConfigOption, Exit, JsonOption, connect, print_json, print_problem, say
 from rollcall.model.commands import for_shell
-from rollcall.model.ids import vm_for
 from rollcall.model.requests import Provision
 
-_EXITS = {"created": Exit.OK, "refused": Exit.REFUSED, "uncertain": Exit.UNCERTAIN}
+_EXITS = {"created": Exit.OK, "refused": Exit.REFUSED, "lapsed": Exit.REFUSED, "uncertain": Exit.UNCERTAIN}
 
 
 def provision(
     subnet: Annotated[str, typer.Option(help="The subnet of its port.")],
     vcpus: Annotated[int, typer.Option(min=1)],
     ram_mb: Annotated[int, typer.Option(min=1)],
-    vm: Annotated[str, typer.Option(help="Its id. Default: a new UUID, which no dark rack can hold.")] = "",
+    vm: Annotated[str, typer.Option(help="Its id. Default: a UUID that only this request can have.")] = "",
     ip: Annotated[str, typer.Option(help="Its address. Default: any that is proven free.")] = "",
     host: Annotated[str, typer.Option(help="Its hypervisor. Default: any with room and reach.")] = "",
     volume: Annotated[str, typer.Option(help="A volume to attach.")] = "",
@@ -31,11 +28,9 @@ def provision(
 ) -> None:
     """Create a VM with a port and an address. Refused if it touches anything unknown."""
     client = connect(config)
-    if request and not vm:
-        vm = vm_for(client.status(allow_stale=False).store, request)
     wanted = Provision(
-        request=request or str(uuid.uuid4()),
-        vm=vm or str(uuid.uuid4()),
+        request=request or client.new_request_id(),
+        vm=vm,
         vcpus=vcpus,
         ram_mb=ram_mb,
         subnet=subnet,
@@ -46,14 +41,14 @@ def provision(
         project=project,
         volume_project=volume_project,
     )
-    again = f"To learn the outcome, run it again with {for_shell('--vm', wanted.vm, '--request', wanted.request)}"
+    again = f"To learn the outcome, run it again with {for_shell('--request', wanted.request)}"
     try:
         result = client.provision(wanted)
     except KeyboardInterrupt:
         say(again, stderr=True)
         raise
     if json:
-        print_json({"request": wanted.request, **msgspec.structs.asdict(result)})
+        print_json(result)
     elif result.outcome == "created":
         say(f"Created vm {result.vm} on {result.host}, with port {result.port} and address {result.ip}.")
     if problem := result.problem:

@@ -1,6 +1,7 @@
 """The asyncio client: the same calls and the same failover as `Client`, for many requests at once."""
 
 import asyncio
+import contextlib
 import ssl
 import time
 from collections import deque
@@ -9,6 +10,7 @@ from functools import cache, cached_property
 from typing import Any, Self, TypeVar
 
 import aiohttp
+import msgspec
 from yarl import URL
 
 from rollcall.client import calls
@@ -18,8 +20,8 @@ from rollcall.client.connector import Connector
 from rollcall.client.failover import Failover, Failure, Reply
 from rollcall.client.outage import Outage
 from rollcall.client.turns import AT_ONCE
-from rollcall.model.requests import Act
-from rollcall.model.views import Decided
+from rollcall.model.requests import Act, Provision
+from rollcall.model.views import Decided, Provisioned
 
 T = TypeVar("T")
 
@@ -131,6 +133,19 @@ class AsyncClient(BaseClient):
         if not (id or after):
             after = (await self.status(allow_stale=False)).index
         return await self.call(calls.decide(what, why, id=id, after=after))
+
+    async def new_request_id(self) -> str:
+        """For a caller that saves the id before it sends the request."""
+        self._era = await self.call(calls.ERA)
+        return calls.request_id(self._era)
+
+    async def provision(self, request: Provision) -> Provisioned:
+        """A request with no id gets a new one, which the result has. See `calls.provision`."""
+        if not request.request and self._era:
+            with contextlib.suppress(calls.Ignored):
+                return await self.call(calls.first_provision(request, self._era))
+        id = request.request or await self.new_request_id()
+        return await self.call(calls.provision(msgspec.structs.replace(request, request=id)))
 
     async def send(self, server: str, call: Call[Any]) -> Reply | Failure:
         """One attempt, with no failover."""

@@ -78,7 +78,6 @@ class BaseClient(ABC):
     progress = _Method(calls.progress)
     rebuild = _Method(calls.rebuild)
     backup_part = _Method(calls.backup_part)
-    provision = _Method(calls.provision)
 
     def __init__(self, config: ClientConfig, timeout_s: float = 20, *, follows: bool = True) -> None:
         """If it `follows`, `self.config.servers` keeps up with the replicas that are added and removed."""
@@ -88,6 +87,7 @@ class BaseClient(ABC):
         self.preferred = config.servers[0]  # The last one that gave a final answer.
         self.answered_at: dict[tuple[str, str], float] = {}  # By server and method: its last final answer,
         self.answered_in: dict[tuple[str, str], float] = {}  # and how long that took.
+        self._era = ""  # As last heard.
         self.lags = Lags()
         self.turns = {lane: Turns(partial(self._most_calls, lane)) for lane in AT_ONCE}
         self._tls = tls.context(config.credentials, server=False)

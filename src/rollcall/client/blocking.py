@@ -22,8 +22,8 @@ from rollcall.common.config import split_address
 from rollcall.common.net import tls
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import Unavailable
-from rollcall.model.requests import Act
-from rollcall.model.views import Decided
+from rollcall.model.requests import Act, Provision
+from rollcall.model.views import Decided, Provisioned
 
 T = TypeVar("T")
 
@@ -96,6 +96,19 @@ class Client(BaseClient):
         if not (id or after):
             after = self.status(allow_stale=False).index
         return self.call(calls.decide(what, why, id=id, after=after))
+
+    def new_request_id(self) -> str:
+        """For a caller that saves the id before it sends the request."""
+        self._era = self.call(calls.ERA)
+        return calls.request_id(self._era)
+
+    def provision(self, request: Provision) -> Provisioned:
+        """A request with no id gets a new one, which the result has. See `calls.provision`."""
+        if not request.request and self._era:
+            with contextlib.suppress(calls.Ignored):
+                return self.call(calls.first_provision(request, self._era))
+        id = request.request or self.new_request_id()
+        return self.call(calls.provision(msgspec.structs.replace(request, request=id)))
 
     def call_once(self, server: str, call: Call[T]) -> T:
         """One attempt, at this replica. It has no bearing on whom later calls ask."""

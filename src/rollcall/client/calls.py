@@ -1,17 +1,18 @@
 """The API's operations as values, shared by both clients. Every one is safe to send twice, and to several replicas."""
 
+import dataclasses
 import secrets
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from typing import Generic, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from rollcall.model import requests, views
 from rollcall.model.errors import BadInput
 from rollcall.model.replicas import Members
+from rollcall.model.request_ids import vm_for
 from rollcall.model.signed import Signed
 from rollcall.model.views import MachineView
 
@@ -20,7 +21,11 @@ T = TypeVar("T")
 SURVEY_S = 120
 
 
-@dataclass(frozen=True, slots=True)
+class Ignored(Exception):
+    """No attempt of a call has had any effect."""
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
 class Call(Generic[T]):
     method: str
     target: str
@@ -35,6 +40,7 @@ class Call(Generic[T]):
     final: Callable[[T], bool] = lambda _: True  # Any other answer is returned only for want of a better one.
     one_pass: bool = False  # Return such an answer as soon as each replica has had its turn.
     unknown: Callable[[views.Problem], T] | None = None  # Makes the result for a write that got no answer.
+    ignored: Callable[[T], bool] = lambda _: False  # If every attempt gets such an answer, it raises `Ignored`.
 
     @property
     def lane(self) -> str:
@@ -42,6 +48,7 @@ class Call(Generic[T]):
         return "point" if self.point else self.method
 
 
+ERA = Call("GET", "/v1/era", str, point=True)
 WORKING = Call("GET", "/v1/working", bool)
 REVOCATIONS = Call("GET", "/v1/revocations", list[Signed])
 DIRECTORY = Call("GET", "/v1/directory", list[Signed])
@@ -177,6 +184,16 @@ def backup_part(backup: str, number: int, block: bytes) -> Call[None]:
     return Call("PUT", target, type(None), block, "application/octet-stream", patience_s=1.5, attempt_s=30, costly=True)
 
 
+def request_id(era: str) -> str:
+    return f"{era}-{secrets.token_hex(16)}"
+
+
+def first_provision(request: requests.Provision, era: str) -> Call[views.Provisioned]:
+    """Under a new id that nobody else knows. So if this call is ignored, as when the era is over, no other can act."""
+    call = provision(replace(request, request=request_id(era)))
+    return dataclasses.replace(call, ignored=lambda result: result.ignored)
+
+
 def provision(request: requests.Provision) -> Call[views.Provisioned]:
     """`refused` only if the store said so; `uncertain` if it may have the request and no outcome came.
 
@@ -190,5 +207,7 @@ def provision(request: requests.Provision) -> Call[views.Provisioned]:
         patience_s=0.75,
         attempt_s=20,
         final=lambda result: result.outcome != "uncertain",
-        unknown=lambda problem: views.Provisioned(vm=request.vm, outcome="uncertain", problem=problem),
+        unknown=lambda problem: views.Provisioned(
+            request=request.request, vm=vm_for(request), outcome="uncertain", problem=problem
+        ),
     )

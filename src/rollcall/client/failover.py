@@ -18,7 +18,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from rollcall.client.base import BaseClient
-from rollcall.client.calls import WORKING, Call
+from rollcall.client.calls import WORKING, Call, Ignored
 from rollcall.model.errors import BadInput, Forbidden, QueueFull, Refused, RollcallError, Unavailable
 from rollcall.model.views import Problem
 
@@ -213,12 +213,15 @@ class Failover(Generic[T]):
                 self._error = Forbidden(message, code="bad-certificate", evidence=self._evidence())
 
     def _answered(self, server: str, reply: Reply, now: float) -> bool:
-        if reply.status not in (200, 202, 204, 409) or (self._call.streams and not reply.stream):
+        if reply.status not in (200, 202, 204, 409, 410) or (self._call.streams and not reply.stream):
             return False
         try:
             answer = reply.stream or msgspec.json.decode(reply.body or b"null", type=self._call.answer)
         except (msgspec.DecodeError, UnicodeError):
             return False
+        self._maybe_received |= not self._call.ignored(answer)
+        if not (self._maybe_received or self._pending):
+            raise Ignored
         self._answers = [answer]
         if self._call.final(answer):
             self.final, self._client.preferred = True, server

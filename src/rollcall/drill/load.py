@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import math
-import secrets
 import subprocess
 import sys
 from collections import Counter
@@ -22,6 +21,7 @@ from rollcall.drill.waiting import Clock, DrillFailed, in_thread
 from rollcall.drill.workers import cores
 from rollcall.model.errors import BadInput, RollcallError
 from rollcall.model.requests import Provision, Ref
+from rollcall.model.views import Provisioned
 
 Line = dict[str, Any]
 _PER_PROCESS = 700  # Requests in the busiest second.
@@ -33,9 +33,10 @@ class Load:
         busiest = max(Counter(int(request.at) for request in requests).values(), default=0)
         count = min(math.ceil(busiest / _PER_PROCESS), max(1, cores() // 2))
         self._senders: list[Child] = []
+        shares = _share_out(requests, count)
         for number in range(count):
             share = janitor.folder / f"requests-{number}"
-            share.write_bytes(msgspec.json.encode(requests[number::count]))
+            share.write_bytes(msgspec.json.encode(shares[number]))
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
             self._senders.append(janitor.start("rollcall.drill.load", client_config, share, **pipes))
 
@@ -55,6 +56,20 @@ class Load:
         return asyncio.create_task(gather())
 
 
+def _terms(request: Request) -> bytes:
+    return msgspec.json.encode(
+        {name: str(value) for name, value in (request.provision or {}).items() if value}, order="sorted"
+    )
+
+
+def _share_out(requests: Sequence[Request], count: int) -> list[list[Request]]:
+    """In turn, but provisions with the same terms go to one sender, which gives them one request id."""
+    shares, senders = [list[Request]() for _ in range(count)], dict[bytes, int]()
+    for turn, request in enumerate(requests):
+        shares[(senders.setdefault(_terms(request), turn) if request.provision else turn) % count].append(request)
+    return shares
+
+
 async def _answer(sender: Child) -> bytes:
     if not (line := await in_thread(pipe(sender.stdout).readline)):
         raise DrillFailed("a process that sends the requests ended early")
@@ -69,6 +84,8 @@ class _Sender:
         self._servers = list(first.config.servers)
         self._clients = [first, *(AsyncClient(first.config, _PATIENCE_S) for _ in self._servers[1:])]
         self.clock = Clock()
+        self._times = Counter[bytes]()  # How often the estate asks for these terms.
+        self._ids: dict[bytes, str] = {}  # Of those that it repeats, until that request has ended without a VM.
 
     async def warm_up(self, connections: int) -> None:
         for client, server in zip(self._clients, self._servers, strict=True):
@@ -77,6 +94,7 @@ class _Sender:
 
     async def play(self, requests: Sequence[Request]) -> list[Line]:
         tasks = []
+        self._times.update(_terms(request) for request in requests if request.provision)
         for turn, request in enumerate(requests):
             await self.clock.until(request.at)
             tasks.append(asyncio.create_task(self._send(request, turn)))
@@ -90,9 +108,36 @@ class _Sender:
         if request.via is not None:
             client.preferred = self._servers[place]
         sent = self.clock.stamp()
-        answer = await (_read(client, request.read) if request.read else _provision(client, request.provision or {}))
+        answer = await (_read(client, request.read) if request.read else self._provision(client, request))
         line = {"id": request.id, "sent": sent, "done": self.clock.stamp(), **answer}
         return line | {"via": self._servers.index(client.preferred) if client.preferred in self._servers else None}
+
+    async def _provision(self, client: AsyncClient, request: Request) -> Line:
+        try:
+            wanted, terms = _provision_request(request.provision or {}), _terms(request)
+            while (result := await self._ask(client, wanted, terms)).outcome == "lapsed":
+                pass
+        except RollcallError as error:  # The client raises only if no replica can have taken the request.
+            return {
+                "outcome": "refused",
+                "reason": error.code,
+                "host": "",
+                "port": "",
+                "ip": "",
+                "detail": error.message,
+            }
+        reason, detail = (result.problem.code, result.problem.message) if result.problem else ("", result.proof)
+        where = {"host": result.host, "port": result.port, "ip": result.ip}
+        return {"outcome": result.outcome, "reason": reason, **where, "detail": detail}
+
+    async def _ask(self, client: AsyncClient, wanted: Provision, terms: bytes) -> Provisioned:
+        if self._times[terms] == 1:
+            return await client.provision(wanted)
+        id = self._ids.get(terms) or self._ids.setdefault(terms, await client.new_request_id())
+        result = await client.provision(msgspec.structs.replace(wanted, request=id))
+        if result.outcome in ("refused", "lapsed") and self._ids.get(terms) == id:
+            del self._ids[terms]
+        return result
 
 
 async def _read(client: AsyncClient, wanted: dict[str, str]) -> Line:
@@ -104,20 +149,14 @@ async def _read(client: AsyncClient, wanted: dict[str, str]) -> Line:
     return {"state": reading.state, "reason": reading.reason, "host": reading.host, "index": reading.index}
 
 
-async def _provision(client: AsyncClient, wanted: dict[str, Any]) -> Line:
-    try:
-        result = await client.provision(_provision_request(wanted))
-    except RollcallError as error:  # The client raises only if no replica can have taken the request.
-        return {"outcome": "refused", "reason": error.code, "host": "", "port": "", "ip": "", "detail": error.message}
-    reason, detail = (result.problem.code, result.problem.message) if result.problem else ("", result.proof)
-    where = {"host": result.host, "port": result.port, "ip": result.ip}
-    return {"outcome": result.outcome, "reason": reason, **where, "detail": detail}
-
-
 def _provision_request(wanted: dict[str, Any]) -> Provision:
     known = {name: value for name, value in wanted.items() if value is not None and name in Provision.__struct_fields__}
+    if not known.get("vm"):
+        raise BadInput("a provision needs `vm`")
     try:
-        return msgspec.convert(known | {"request": secrets.token_hex(16)}, Provision, strict=False)
+        return msgspec.convert(
+            {name: value for name, value in known.items() if name != "request"}, Provision, strict=False
+        )
     except msgspec.ValidationError as error:
         raise BadInput(str(error)) from error
 

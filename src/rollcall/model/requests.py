@@ -45,8 +45,8 @@ class Ref(Request, frozen=True, kw_only=True):
 
 
 class Provision(Request, frozen=True, kw_only=True):
-    request: Id  # Random, and the same on every retry: a refusal is final for this id.
-    vm: Id
+    request: Id = ""  # ERA-RANDOM, and the same on every retry. The API requires it. The clients can make it.
+    vm: Text = ""  # Empty: derived from the rest.
     vcpus: Amount
     ram_mb: Amount
     subnet: Id

@@ -76,5 +76,7 @@ class Service(Protocol):
     async def decide(self, decision: requests.Decision, who: str, *, serial: str, since: float = inf) -> views.Decided:
         """It was sent no earlier than `since`, by this machine's monotonic clock."""
 
+    async def era(self) -> str: ...
+
     async def provision(self, request: requests.Provision, who: str, *, serial: str) -> views.Provisioned:
         """Waits up to 15 s for the outcome, and then says `uncertain`."""

@@ -165,6 +165,7 @@ class Status(View, kw_only=True):
     round: int  # The latest call to everyone.
     answered: int  # The latest call that every reachable agent has answered.
     changed_index: int  # When a report last changed a row.
+    era: str = ""  # It changes with each cold start. New request ids begin with it.
     scopes_behind: bool = False  # `scopes` dates from an earlier phase, and is being counted again.
     conflicts_behind: bool = False  # `conflicts` and `moving` are only those that have been found so far.
     hosts_whole: bool = False  # Every rack is accounted for, by its cables or by a roster.
@@ -173,14 +174,19 @@ class Status(View, kw_only=True):
     notices: list[str] = []  # What needs the operator, each with the next step.
 
 
+Outcome = Literal["created", "refused", "lapsed", "uncertain"]
+
+
 class Provisioned(View, kw_only=True):
+    request: str = ""
     vm: str
-    outcome: Literal["created", "refused", "uncertain"]
+    outcome: Outcome
     host: str = ""
     port: str = ""
     ip: str = ""
     proof: str = ""  # Why the address was free: roll-call, registrar, sealed or attested.
     problem: Problem | None = None
+    ignored: bool = False  # Its id was not known to be of the present era, so this attempt changed nothing.
 
 
 class QueueItem(View, kw_only=True):

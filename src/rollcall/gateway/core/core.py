@@ -249,10 +249,10 @@ class GatewayCore:
             self._set_quiet(peer, True)
 
     def _judged(self, declined: wire.Declined, visit: Visit) -> wire.Declined:
-        """With the verdict in place of the evidence. A store with no secret gave no receipts, and asks for none."""
+        """With the verdict in place of the evidence. A store with no generation gave no receipts, and asks for none."""
         secret = self.uplink.secret
         believed = (
-            not secret
+            not visit.generation
             or receipts.shows_lost_position(declined, visit.index, visit.proof, secret)
             or receipts.shows_later_generation(declined, visit.generation, self._operator)
         )

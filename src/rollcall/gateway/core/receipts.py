@@ -29,7 +29,7 @@ def with_receipt(position: Position, generation: int, secret: bytes) -> Position
 def shows_lost_position(declined: Declined, index: int, nonce: bytes, secret: bytes) -> bool:
     """`nonce` is what the store's own history has at `index`."""
     shown = declined.position
-    if shown.index != index or shown.nonce == nonce:
+    if not secret or shown.index != index or shown.nonce == nonce:
         return False
     return hmac.compare_digest(shown.receipt, with_receipt(shown, declined.generation, secret).receipt)
 

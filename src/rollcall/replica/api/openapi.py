@@ -22,6 +22,8 @@ def document() -> dict[str, Any]:
     used = [Problem, *(kind for route in ROUTES for kind in (route.query, route.body, route.answer))]
     kinds = [kind for kind in dict.fromkeys(used) if kind not in (None, bytes)]
     references, components = msgspec.json.schema_components(kinds, ref_template="#/components/schemas/{name}")
+    components["Provision"]["required"].insert(0, "request")  # Its default is for the Python clients, which make one.
+    del components["Provision"]["properties"]["request"]["default"]
     schemas = dict(zip(kinds, references, strict=True))
     return {
         "openapi": "3.1.0",

@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from rollcall.model import requests, views
 from rollcall.model.blocks import MAX_BLOCK_BYTES
-from rollcall.model.errors import Refused
+from rollcall.model.errors import BadInput, Refused
 from rollcall.model.replicas import Members
 from rollcall.model.requests import Id, Request, Text
 from rollcall.model.service import Lane, Service
@@ -31,7 +31,7 @@ LANE_LIMITS: dict[Lane, int] = {
     "upload": 32,
 }
 
-OUTCOME_STATUS = {"created": 200, "uncertain": 202, "refused": 409}
+OUTCOME_STATUS = {"created": 200, "uncertain": 202, "refused": 409, "lapsed": 410}
 Limit = Annotated[int, Meta(ge=0, le=100_000)]
 
 
@@ -116,10 +116,14 @@ async def _snapshot(call: Call) -> object:
 
 
 async def _provision(call: Call) -> views.Provisioned:
+    if not call.body.request:
+        raise BadInput("Object missing required field `request`", next_step="Give it an id of the form ERA-RANDOM.")
     try:
         return await call.service.provision(call.body, call.who, serial=call.serial)
     except Refused as error:
-        return views.Provisioned(vm=call.body.vm, outcome="refused", problem=views.Problem.of(error))
+        return views.Provisioned(
+            request=call.body.request, vm=call.body.vm, outcome="refused", problem=views.Problem.of(error)
+        )
 
 
 # fmt: off
@@ -138,6 +142,8 @@ ROUTES = (
           _directory, list[Signed], "status"),
     Route("GET", "/v1/members", "The replicas, as this one knows and hears them. Needs no quorum.",
           lambda c: c.service.members(), Members, "status"),
+    Route("GET", "/v1/era", "The present era, as in the status. A new request id is this, a hyphen and random text.",
+          lambda c: c.relay.era(), str, "read"),
     Route("GET", "/v1/read", "The state of one resource.",
           lambda c: c.relay.read(c.query), views.Reading, "read", query=requests.Ref),
     Route("GET", "/v1/explain", "Why a resource is in its state, with every claim on it.",

@@ -11,7 +11,7 @@ from itertools import chain
 
 from rollcall.model.errors import QueueFull, Unavailable
 from rollcall.model.requests import Provision
-from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Phase
 from rollcall.replica.rules.world import World
 
@@ -113,7 +113,7 @@ class Admission:
             return
         if not _room(MOST_WAITING, self._here, subnet) or len(known.jobs) >= MOST_JOBS:
             raise Unavailable("Too many provisions are under way. Nothing was changed.", code="overloaded")
-        if not (request.vm in known.jobs or request.vm in known.created or jobs.outcome(world.state, request)):
+        if not (request.vm in known.jobs or request.vm in known.created or outcomes.outcome(world.state, request)):
             agents = self._agents(world, request)
             if agents is not None and (full := self._first_full(world, request, agents, now)):
                 message = (

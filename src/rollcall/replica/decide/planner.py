@@ -12,11 +12,9 @@ from rollcall.replica.decide import history
 from rollcall.replica.decide.calls import regulars
 from rollcall.replica.decide.calls.laggards import Laggards
 from rollcall.replica.decide.operator import chores
-from rollcall.replica.decide.provision import inherited, jobs
-from rollcall.replica.decide.provision.placement import PATIENCE_S, RETRY_S, Calls, IsBusy, Placement
+from rollcall.replica.decide.provision.placement import RETRY_S, Calls, IsBusy, Placement
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.rules.grants import made
 from rollcall.replica.rules.world import JUDGED_KEYS, World
 
 CALM_S = 0.03  # While agents are connecting, a roll call of everyone waits this long for the next.
@@ -30,11 +28,6 @@ REMOVAL_GAP_S = 1.5  # The pace of roll calls that only confirm removals.
 CHORES_EVERY_S = 0.25
 VOUCH_S = 6.0  # After a cold start, provisions wait this long at most for the agents that were reachable before it.
 HOSTS_AT_FULL_PACE = 8000  # In a larger fleet a roll call of everyone takes longer, and the gaps grow with it.
-_OFF_KEEPS_VMS = "A host in its subnet's reach may have its VM, and one that is off keeps its VMs."
-_OFF_NEXT_STEP = (
-    "Restore those hosts, `rollcall retire` them if they are gone, or add a range that does not reach their racks "
-    "(`rollcall subnet add`)."
-)
 
 
 def is_settled(world: World) -> bool:
@@ -65,7 +58,6 @@ class Planner:
         self._placement = Placement(random, is_busy)
         self._laggards = Laggards(now)
         self._began_at = self._chores_at = now
-        self._generation, self._generation_at = 0, now
         self._calling: dict[str, tuple[float, int]] = {}
         self._everyone_at = now - REMOVAL_GAP_S
         self._everyone_round = -1  # The ledger's round when that call was proposed.
@@ -81,10 +73,7 @@ class Planner:
         # If every disk is old, the one agent that ran a later command may be the only one to know.
         state = world.state
         doubted = state.awaits_vouching and not state.gaps.rolled_back and now < self._began_at + VOUCH_S
-        if state.epoch.generation != self._generation:
-            self._generation, self._generation_at = state.epoch.generation, now
-        placed = [] if doubted else self._placement.plan(world, now, calls)
-        planned = [each for entry in placed if (each := self._allowing_for_a_loss(world, entry, now))]
+        planned = [] if doubted else self._placement.plan(world, now, calls)
         if state.awaits_vouching and not doubted and now > self._waited_at + RETRY_S:
             self._waited_at = now
             planned.append(entries.Waited(state.gaps.cold))
@@ -103,39 +92,6 @@ class Planner:
             self._settled_at = now
             planned.append(entries.Warm(state.epoch.generation))
         return planned + self._rounds(world, now, calls) + self._next_slices(world, now)
-
-    def _allowing_for_a_loss(self, world: World, entry: entries.Planned, now: float) -> entries.Planned | None:
-        """A request that looks new may have made its VM in a history that is lost, so it is not refused or redone."""
-        state = world.state
-        if isinstance(entry, entries.Reserve | entries.Refuse) and state.reports_count:
-            holders = inherited.possible_holders(world, state.requests.jobs[entry.vm])
-            if holders and now >= self._generation_at + PATIENCE_S:
-                problem = jobs.history_lost(entry.vm, inherited.evidence(holders))
-                return entries.Refuse(entry.vm, entry.asked, entry.tries, problem)
-            if holders is not None:
-                return None
-            if inherited.may_be_between_hosts(world, state.requests.jobs[entry.vm]):
-                evidence = [*inherited.evidence(()), inherited.BETWEEN_HOSTS]
-                problem = jobs.history_lost(entry.vm, evidence, inherited.LET_IT_ARRIVE)
-                return entries.Refuse(entry.vm, entry.asked, entry.tries, problem)
-        if isinstance(entry, entries.Reserve):
-            if not (unheard := inherited.unheard_in_reach(world, state.requests.jobs[entry.vm])):
-                return entry
-            evidence, first = [_OFF_KEEPS_VMS], _OFF_NEXT_STEP
-        elif isinstance(entry, entries.Refuse):
-            unheard, why = [] if state.gaps.rolled_back else made.unheard_since_a_loss(world), entry.problem
-            if not (unheard or state.gaps.rolled_back):
-                return entry
-            evidence, first = (
-                [f"{why.code}: {why.message}", *why.evidence],
-                why.next_step * bool(state.gaps.rolled_back),
-            )
-        else:
-            return entry
-        if unheard and now < self._generation_at + PATIENCE_S:
-            return None  # They are likely to report, and the job is looked at again.
-        evidence += [f"{host} has not reported since the store's last cold start" for host in unheard[:10]]
-        return entries.Refuse(entry.vm, entry.asked, entry.tries, jobs.history_lost(entry.vm, evidence, first))
 
     def _next_slices(self, world: World, now: float) -> list[entries.Planned]:
         applied, owed = world.state.operator.slices, self._sweeping.owed(world)

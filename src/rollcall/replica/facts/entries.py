@@ -12,7 +12,7 @@ from rollcall.model.protocol.gateway import Batch, Probe, Renew, Turned
 from rollcall.model.requests import Decision, Provision, Rebuild
 from rollcall.model.signed import Signed
 from rollcall.model.views import Problem
-from rollcall.replica.facts.requests.state import Choice
+from rollcall.replica.facts.requests.state import Choice, Phase
 
 FORMAT = b"\x03"
 SECRET_BYTES = 16
@@ -41,7 +41,8 @@ class Ask(Message, frozen=True):
     request: Provision
     who: str = ""
     choice: Choice | None = None  # With it, this entry is a roll call too.
-    chosen_at: int = 0  # How far its replica had applied the log by then.
+    judged_at: int = 0  # How far its replica had applied the log when it chose,
+    may_be_a_repeat: bool = False  # and when it found that the request may not be refused yet.
 
 
 class ByClient(Message, frozen=True):
@@ -71,6 +72,18 @@ class Confirm(Message, frozen=True):
     """Reports have settled a job that was in doubt."""
 
     vm: str
+
+
+class Resolve(Message, frozen=True):
+    """The reports end a job that this era does not carry out. It is void if the job or the era has changed."""
+
+    era: str
+    vm: str
+    asked: int
+    tries: int
+    phase: Phase
+    host: str = ""  # Where its VM was found, if it was.
+    ip: str = ""
 
 
 class Waited(Message, frozen=True):
@@ -129,7 +142,7 @@ class Restored(Message, frozen=True):
     highest_generation: int = 0
 
 
-Planned = Reserve | Refuse | Confirm | Waited | CallRound | Warm | Withdraw | Overdue | Forget | Continue
+Planned = Reserve | Refuse | Confirm | Resolve | Waited | CallRound | Warm | Withdraw | Overdue | Forget | Continue
 Written = Begin | BackupPart | Decide | Ask
 Entry = Written | ByClient | Renew | Probe | Batch | Turned | BeginReceipts | Migrated | Restored | Planned
 

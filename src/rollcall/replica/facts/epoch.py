@@ -12,6 +12,5 @@ class Epoch(msgspec.Struct):
     highest_generation: int = 0  # That the backup or any agent has told of. The next one must be above it.
     has_settled: bool = False  # Every agent that could answer has done so, once in this generation.
     secret: bytes = b""  # See `gateway.core.receipts`. Empty until there is a generation.
-    receipts_from: int = 0  # If the secret is newer than the generation: its index.
     revoked: set[str] = set()  # Serial numbers of certificates.
     revocations: list[Signed] = []  # Those that the operator signed.

@@ -1,17 +1,18 @@
-"""From snapshot format 4 to 5: the state is split into sections, a job gets a phase, and the rules' flags go."""
+"""From snapshot format 4 to 5: the state is split into sections, an era begins, and the rules' flags go."""
 
 from typing import Any
 
 import msgspec
 
+from rollcall.model.request_ids import era_name
+from rollcall.replica.facts.requests import released
+from rollcall.replica.facts.requests.state import ERA_ENDED
 from rollcall.replica.ledger import frames
 
 _OLD_MAGIC, _NEW_MAGIC = b"rollcall ledger 4\n", b"rollcall ledger 5\n"
 _SECTIONS = {
-    "epoch": "ordered signed generation highest_generation has_settled secret receipts_from revoked revocations",
-    "gaps": (
-        "cold cold_before_advance cold_in_doubt cold_before_loss rolled_back unvouched never_heard added_before_loss"
-    ),
+    "epoch": "ordered signed generation highest_generation has_settled secret revoked revocations",
+    "gaps": "cold cold_before_advance rolled_back unvouched",
     "fleet": "gateways expired sources last_source round round_wanted seal_call removed_index changed_index",
     "evidence": "proofs subnet_proofs proofs_sought subnets_due untrusted_registrars untrusted_reaches",
     "moves": "itineraries bygone vanished own_exports",
@@ -19,7 +20,7 @@ _SECTIONS = {
         "roster attested once_attested written_off sealed releases released spared unheard_at_release "
         "listed_since abandoned abandoned_ports decided decided_terms spoken spoken_floor chores slices"
     ),
-    "requests": "jobs choices created refused open_terms created_terms refused_terms spent_ids own_bindings",
+    "requests": "jobs choices created refused open_terms created_terms refused_terms spent_ids",
     "plans": "runs last_calls",
     "audit": "decisions provisions refusals",
 }
@@ -32,8 +33,9 @@ _BACKUP = {
     "index": "backup_index",
 }
 _STAY_FLAG = 13  # The place of `wary` among a stay's fields.
-_AWAITS_ANSWERS = "no roll call of every hypervisor has shown that it made nothing"
-_RESTORED = "the store may have been restored from a copy made while the request was under way"
+_CREATED_FIELDS = 5  # Those that stay.
+_DROPPED = "cold_in_doubt cold_before_loss never_heard added_before_loss own_bindings receipts_from"
+_DROPPED_OF_JOBS = "wary heedful revived revived_in rolled_back met_a_vm"
 
 
 def migrate(old: bytes) -> bytes:
@@ -46,9 +48,9 @@ def migrate(old: bytes) -> bytes:
 
 def _migrate_state(state: dict[str, Any]) -> None:
     _complete_map(state)
-    for job in state["jobs"].values():
-        job["phase"] = _phase(job)
-        del job["wary"], job["heedful"]
+    _end_jobs(state)
+    for name in _DROPPED.split():
+        del state[name]
     for source in state["sources"].values():
         del source["tells_intents"]
     for itineraries in state["itineraries"].values():
@@ -58,6 +60,7 @@ def _migrate_state(state: dict[str, Any]) -> None:
     state["backup"] = {new: state.pop(old) for new, old in _BACKUP.items()}
     for section, fields in _SECTIONS.items():
         state[section] = {name: state.pop(name) for name in fields.split()}
+    _name_the_era(state)
 
 
 def _complete_map(state: dict[str, Any]) -> None:
@@ -69,7 +72,23 @@ def _complete_map(state: dict[str, Any]) -> None:
         known["pulled_before_roster"] = {host: [] for host in known["roster_hosts"]}
 
 
-def _phase(job: dict[str, Any]) -> str:
-    if not (doubt := job["doubt"]):
-        return "ordered" if job["orders"] else "waiting"
-    return "restored" if doubt == _RESTORED else "unheard" if doubt.endswith(_AWAITS_ANSWERS) else "uncertain"
+def _end_jobs(state: dict[str, Any]) -> None:
+    """An upgrade is a cold start, so it begins an era. An agent of 0.3.0 began a create without asking for leave."""
+    for source in state["sources"].values():
+        for order, _, vm, _, intent in source["tasks"]:
+            if vm and not intent and "create" in order:
+                state["jobs"][vm]["had_leave"] = True
+        source["tasks"] = [task for task in source["tasks"] if not task[2]]
+    for vm, job in state["jobs"].items():
+        job["had_leave"] |= bool(job["doubt"])
+        job |= {"phase": "ended", "doubt": ERA_ENDED, "port": released.port_for(vm)}
+        for name in _DROPPED_OF_JOBS.split():
+            del job[name]
+    for record in state["created"].values():
+        del record[_CREATED_FIELDS:]
+    state["choices"] = {}
+
+
+def _name_the_era(state: dict[str, Any]) -> None:
+    _, _, nonce = state["terms"][-1]  # Of the upgrade's cold start, or of a later term.
+    state["gaps"] |= {"era": era_name(nonce), "may_hide_grants": state["epoch"]["signed"] is not None}

@@ -11,7 +11,7 @@ from rollcall.replica.decide.plans import runs
 from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import clock, entries
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.facts.requests import terms
+from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.ledger import prefetch, reports, restored
 from rollcall.replica.rules.world import World
 
@@ -35,7 +35,7 @@ def apply(world: World, entry: log.Entry) -> None:
         state.terms.append((entry.index, entry.term, entry.data))
         world.effects.everyone = True
         if entry.kind == "cold":
-            gaps.start_cold(world)
+            gaps.start_cold(world, entry.data)
     elif note := notes.decode(entry.data):
         state.audit.add_note(entry.index, note)
     elif holders := leases.decode(entry.data):
@@ -69,7 +69,9 @@ def _apply(world: World, entry: entries.Entry) -> None:
         case entries.ByClient():
             _apply(world, entry.entry)
         case entries.Ask():
-            jobs.ask(world, entry)
+            outcomes.ask(world, entry)
+        case entries.Resolve():
+            outcomes.resolve(world, entry)
         case entries.CallRound():
             sessions.call(world, entry.hosts)
             state.fleet.seal_call = state.index if entry.for_seal else state.fleet.seal_call

@@ -207,6 +207,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         stale=stale,
         index=state.index,
         store=state.store,
+        era=state.gaps.era,
         phase=_phase(world),
         settled=is_settled(world),
         generation=state.epoch.generation,

@@ -10,18 +10,16 @@ from math import inf
 import msgspec
 
 from rollcall.model import requests, views
-from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import Refused, Revoked, RollcallError, Unavailable
-from rollcall.model.ids import vm_for
 from rollcall.model.protocol.gateway import Turned
+from rollcall.model.request_ids import canonical, era_of, vm_for
 from rollcall.replica.control.node import PROPOSE_AGAIN_S, Done
 from rollcall.replica.decide.operator import lateness
 from rollcall.replica.decide.operator.hosts import retirable
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.backup import parts
-from rollcall.replica.facts.requests import terms
-from rollcall.replica.queries import diff, explain, losses, plans, queue, readings, search, status
+from rollcall.replica.facts.requests import outcomes, released, terms
+from rollcall.replica.queries import diff, explain, losses, plans, provisions, queue, readings, search, status
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.moves import tracker
 from rollcall.replica.rules.world import JUDGED_KEYS, World
@@ -314,39 +312,49 @@ class StoreService:
         while not self._node.world.cover.progress().answered(due) and time.monotonic() < deadline:
             await asyncio.sleep(0.05)
 
-    async def _check_no_repeat(self, request: requests.Provision) -> None:
-        """For a VM id that was derived from the request's. A store that has yet to load its data cannot tell."""
-        state = (self._node.world if self._node.world.state.store else await self._world()).state
-        if request.vm != vm_for(state.store, request.request):
-            return
-        earlier = terms.made_without_ids((await self._world()).state, request)
+    async def era(self) -> str:
+        return (await self._world()).state.gaps.era
+
+    async def _with_vm(self, request: requests.Provision) -> requests.Provision:
+        """A chosen id may repeat one from before an upgrade. A store that has yet to load its data cannot tell."""
+        if era_of(request.request):
+            return msgspec.structs.replace(request, vm=vm_for(request))
+        is_loaded = self._node.world.state.store and request.vm
+        world = self._node.world if is_loaded else await self._world()
+        former = msgspec.structs.replace(request, vm=released.vm_for(world.state.store, request.request))
+        if request.vm not in ("", former.vm):
+            return request
+        is_known = terms.first(world.state, former) == terms.digest(former) or world.claims.find("vms", (former.vm,))
+        request = former if is_known else msgspec.structs.replace(request, vm=vm_for(request))
+        earlier = released.made_without_ids((await self._world()).state, request)
         for start in range(0, len(earlier), COMPARED_AT_ONCE):
-            terms.check_unlike(request, earlier[start : start + COMPARED_AT_ONCE])
+            released.check_unlike(request, earlier[start : start + COMPARED_AT_ONCE])
             await asyncio.sleep(0)
+        return request
+
+    async def _unless_of_this_era(self, request: requests.Provision) -> views.Provisioned | None:
+        """The answer to an id of another era. It needs no entry, so its sender can be told that nothing was done."""
+        node = self._node
+        if era_of(request.request) in ("", node.world.state.gaps.era if node.status.serving else ""):
+            return None
+        try:
+            world = await self._world()
+        except Unavailable as error:
+            return provisions.uncertain(request, views.Problem.of(error))
+        return provisions.answer(world, request) if outcomes.is_of_another_era(world.state, request) else None
 
     async def provision(self, request: requests.Provision, who: str, *, serial: str) -> views.Provisioned:
         node = self._node
-        if request.ip:
-            request = msgspec.structs.replace(request, ip=canonical_ip(request.ip.strip()))
-        await self._check_no_repeat(request)
+        request = await self._with_vm(canonical(request))
+        if answer := await self._unless_of_this_era(request):
+            return msgspec.structs.replace(answer, ignored=True)
         terms.check(node.world.state, request)
 
         def taken() -> bool:
-            job = node.world.state.requests.jobs.get(request.vm)
-            return job is not None and request.request in job.ids
+            return outcomes.job_of(node.world.state, request) is not None
 
         node.admission.admit(node.world, request, time.monotonic())
         finished = await self._write(request.request, node.ask(request, who), serial, taken)
-        if outcome := jobs.outcome(node.world.state, request):
-            return outcome
-        if not taken() and (not finished or self.revoked(serial)):
+        if not (outcomes.outcome(node.world.state, request) or taken()) and (not finished or self.revoked(serial)):
             raise self._not_done(serial)
-        message = "An agent has not said whether it carried out its order. The reservation stands until it does."
-        next_step = "Send the same request again later."
-        if (job := node.world.state.requests.jobs.get(request.vm)) and job.in_doubt:
-            message = f"Nobody knows whether the VM was created: {job.doubt}. What was reserved for it stays reserved."
-            next_step = "See `rollcall queue`."
-        elif job and not job.host:
-            message = "The request is saved, and still waits for hosts to answer. It may yet be carried out."
-        problem = views.Problem(code="unanswered", message=message, next_step=next_step)
-        return views.Provisioned(vm=request.vm, outcome="uncertain", problem=problem)
+        return provisions.answer(node.world, request)

@@ -40,9 +40,10 @@ function whereFrom() {
   if (!live.status) return "";
   const { readAt, behind, pinned } = freshness();
   if (!isConfirmed()) return `Not confirmed · this page is from ${clock(readAt)}`;
-  const { replica, index, generation } = live.status;
+  const { replica, index, generation, era } = live.status;
   const parts = [`Replica ${replica.replica}`, `leader ${replica.leader}`, `term ${replica.term}`];
-  parts.push(`index ${number(index)}`, generation ? `generation ${generation}` : "no generation", "read-only");
+  parts.push(`index ${number(index)}`, era || "no era");
+  parts.push(generation ? `generation ${generation}` : "no generation", "read-only");
   if (pinned) parts.push("this list stays as it was on its first page");
   else parts.push(behind ? `catching up: parts of this page are from ${clock(readAt)}` : "up to date");
   return parts.join(" · ");

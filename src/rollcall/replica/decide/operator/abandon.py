@@ -2,8 +2,8 @@
 
 from rollcall.model.errors import Refused
 from rollcall.replica.decide.operator.common import Result
-from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts.fleet import displaced
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.world import World
 
@@ -11,7 +11,7 @@ from rollcall.replica.rules.world import World
 def abandon(world: World, name: str) -> Result:
     state = world.state
     if (job := state.requests.jobs.get(name)) and job.in_doubt:
-        jobs.give_up(world, job)
+        outcomes.give_up(world, job)
         return f"Gave up waiting for VM {name} to be created", 1
     for table, noun in (("vms", "VM"), ("ports", "port")):
         traced = table == "vms" and (traces.of(world, name) or traces.witnesses_of(world, name))

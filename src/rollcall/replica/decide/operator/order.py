@@ -113,7 +113,7 @@ def _advance(world: World, signed: Signed) -> None:
     lateness.note(state, [lateness.EPOCH])
     gaps.note_advance(world)
     epoch = state.epoch
-    epoch.ordered, epoch.signed, epoch.has_settled, epoch.receipts_from = True, signed, False, 0
+    epoch.ordered, epoch.signed, epoch.has_settled = True, signed, False
     epoch.generation = epoch.highest_generation = generation.number
     state.operator.sealed, state.evidence.untrusted_registrars, state.evidence.untrusted_reaches = {}, {}, {}
     for source in state.fleet.sources.values():

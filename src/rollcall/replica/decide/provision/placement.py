@@ -5,16 +5,17 @@ from dataclasses import dataclass, field
 from itertools import chain
 from random import Random
 
+from rollcall.model.request_ids import era_of
 from rollcall.model.requests import Provision
 from rollcall.model.tables import ANY_NETWORK, unpack_attributes
-from rollcall.replica.decide.provision import inherited
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Choice, Job, Phase
 from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.roll import ANSWERING, FRESH, LOST
-from rollcall.replica.rules.grants import made, proofs
+from rollcall.replica.rules.grants import made, proofs, repeats
 from rollcall.replica.rules.grants.proofs import Obstacle
 from rollcall.replica.rules.world import World
 
@@ -113,6 +114,18 @@ def _new_draft(world: World, vm: str, now: float) -> Draft:
     return Draft(now, (job.asked, job.tries), now + LOOK_AGAIN_S, hosts=[choice.host], chosen_at=now)
 
 
+def _resolution(world: World, job: Job) -> entries.Resolve:
+    found = made.whole(world, job) or ("", "")
+    return entries.Resolve(world.state.gaps.era, job.request.vm, job.asked, job.tries, job.phase, *found)
+
+
+def _settle(world: World, job: Job) -> list[entries.Planned]:
+    """For a job in doubt."""
+    if job.phase is not Phase.ENDED:
+        return [entries.Confirm(job.request.vm)] if made.next_step(world, job) else []
+    return [_resolution(world, job)] if made.whole(world, job) or not repeats.may_have_a_vm(world, job) else []
+
+
 class Placement:
     def __init__(self, random: Random, is_busy: IsBusy = lambda host, subnet: False) -> None:
         self._random, self._is_busy = random, is_busy
@@ -148,7 +161,7 @@ class Placement:
             if looks and job.in_doubt and now >= draft.look_at:
                 looks -= 1
                 draft.look_at, draft.calls = now + max(LOOK_AGAIN_S, PAUSE_PER_LOOK_S * len(jobs)), None
-                planned += [entries.Confirm(vm)] if made.next_step(world, job) else []
+                planned += _settle(world, job)
             elif looks and job.phase is Phase.WAITING and self._is_due(world, job, draft, now):
                 looks -= 1
                 planned += self._look_at(world, job, draft, now, calls)
@@ -162,16 +175,12 @@ class Placement:
         state = world.state
         if not state.epoch.has_settled or state.awaits_vouching or len(state.requests.choices) >= MOST_CHOICES:
             return None
-        job = Job(request, [], 0, state.epoch.generation)
-        if inherited.possible_holders(world, job) is not None:
-            return None
-        if inherited.may_be_between_hosts(world, job):
-            return None
+        job = outcomes.new_job(state, request)
         if proofs.foreign_backup(world) or isinstance(grant := proofs.check_request(world, job), list):
             return None
-        if inherited.is_any_unheard(world):  # The registrar's answer may yet bring a binding to its port.
-            return None
-        if state.gaps.cold_before_loss:  # An answer may yet name a host that the lost history has used.
+        if state.gaps.may_hide_grants and not era_of(request.request):
+            return None  # An answer may yet name a host that has its VM.
+        if repeats.may_be_a_repeat(world, job, granting=True):
             return None
         if not all(each.is_sure for each in world.spaces.possible_neighbours(grant.subnet)):
             return None  # Only the planner waits for their proofs.
@@ -194,7 +203,11 @@ class Placement:
 
     def _look_at(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> list[entries.Planned]:
         draft.state, own = (job.asked, job.tries), Calls()
-        if entry := self._step(world, job, draft, now, own):
+        entry = self._step(world, job, draft, now, own)
+        if entry and (doubt := repeats.may_be_a_repeat(world, job, granting=isinstance(entry, entries.Reserve))):
+            waits = self._may_pass(world, doubt, now) and not self._is_outwaited(draft, now)
+            entry = None if waits and not made.whole(world, job) else _resolution(world, job)
+        if entry:
             draft.look_at, draft.calls = now + RETRY_S, None
             return [entry]
         for host, after in own.hosts.items():
@@ -225,12 +238,15 @@ class Placement:
                 return entries.Reserve(request.vm, job.asked, job.tries, str(host), str(ip))
         lasting = [obstacle for obstacle in obstacles if not self._may_pass(world, obstacle, now)]
         called = all(obstacle.call != () for obstacle in obstacles)
-        outwaited = not called and draft.sweeps_from is None and now > max(draft.since, self._busy_at) + PATIENCE_S
+        outwaited = not called and draft.sweeps_from is None and self._is_outwaited(draft, now)
         if lasting or outwaited or now > draft.since + LONGEST_WAIT_S:
             return entries.Refuse(request.vm, job.asked, job.tries, (lasting or obstacles)[0].problem())
         for obstacle in obstacles:
             calls.want(obstacle)
         return None
+
+    def _is_outwaited(self, draft: Draft, now: float) -> bool:
+        return now > max(draft.since, self._busy_at) + PATIENCE_S
 
     def _may_pass(self, world: World, obstacle: Obstacle, now: float) -> bool:
         if obstacle.passing or not obstacle.hosts:
@@ -290,7 +306,7 @@ class Placement:
         if job.request.ip:
             return job.request.ip
         subnet, spans = grant.subnet, grant.supply.spans
-        left = [binding.row.ip for binding in world.claims.bindings_to(proofs.port_id(job.request.vm))]
+        left = [binding.row.ip for binding in world.claims.bindings_to(job.port)]
         for ip in filter(None, (job.ip, *left)):  # An earlier try or request may have bound one already.
             if ranges.holds(spans, ip) and not proofs.check_address(world, subnet, ip, job):
                 return ip

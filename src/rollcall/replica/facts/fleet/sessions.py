@@ -278,7 +278,7 @@ def end_session(facts: Facts, source: Source, message: Blinded | Declined) -> No
     elif message.session == source.session:
         source.lapse = Lapse("declined", f"{message.code[:40]} (it remembers {message.generation})")
         _hear_of(state, message.generation)
-        if (not message.unproven or _may_lack_a_receipt(facts, source.host)) and _knows_better(state, source, message):
+        if not message.unproven and _knows_better(state, source, message):
             state.gaps.rolled_back = source.host
     else:
         return
@@ -289,14 +289,8 @@ def end_session(facts: Facts, source: Source, message: Blinded | Declined) -> No
 def begin_receipts(facts: Facts, secret: bytes) -> None:
     state = facts.state
     if state.epoch.signed and not state.epoch.secret:
-        state.epoch.secret, state.epoch.receipts_from = secret, state.index
+        state.epoch.secret = secret
         call(facts, None)
-
-
-def _may_lack_a_receipt(facts: Facts, host: str) -> bool:
-    """It has not answered since the secret began. The store may be a copy from before that, with another secret."""
-    since = facts.state.epoch.receipts_from
-    return since > 0 and all(source.round < since for source in facts.topology.sources.get(host, ()))
 
 
 def _knows_better(state: State, source: Source, declined: Declined) -> bool:

@@ -16,17 +16,17 @@ class Phase(Enum):
     ORDERED = "ordered"  # It holds a host and an address, and the first of its orders is in flight.
     UNHEARD = "unheard"  # A create may have been forgotten. A roll call of every hypervisor can show that none ran.
     UNCERTAIN = "uncertain"  # A create may have made part of a VM.
-    RESTORED = "restored"  # A history that the store has lost may have carried it out.
+    ENDED = "ended"  # Its era has. It never goes on, and only the reports decide it.
 
 
-_DOUBTS = {Phase.UNHEARD, Phase.UNCERTAIN, Phase.RESTORED}
-# A job can also end in any phase, with its outcome. One that may have made a VM leaves its phase in no other way.
+ERA_ENDED = "every replica restarted while the request was under way"
+# A job can also end in any phase, with its outcome.
 TRANSITIONS: dict[Phase, set[Phase]] = {
-    Phase.WAITING: {Phase.WAITING, Phase.ORDERED, *_DOUBTS},
-    Phase.ORDERED: {Phase.WAITING, *_DOUBTS},
-    Phase.UNHEARD: {Phase.WAITING, Phase.ORDERED},
-    Phase.UNCERTAIN: set(),
-    Phase.RESTORED: set(),
+    Phase.WAITING: {Phase.ORDERED, Phase.UNCERTAIN, Phase.ENDED},
+    Phase.ORDERED: {Phase.WAITING, Phase.UNHEARD, Phase.UNCERTAIN, Phase.ENDED},
+    Phase.UNHEARD: {Phase.ORDERED, Phase.ENDED},
+    Phase.UNCERTAIN: {Phase.ENDED},
+    Phase.ENDED: {Phase.ENDED},
 }
 
 
@@ -34,7 +34,8 @@ class Job(msgspec.Struct):
     """A VM being provisioned."""
 
     request: Provision
-    ids: list[str]  # Every request that waits for it.
+    ids: list[str]  # Its request's. Under 0.4.0 or earlier, others with the same terms may have joined it.
+    port: str
     asked: int
     generation: int
     phase: Phase = Phase.WAITING
@@ -50,16 +51,12 @@ class Job(msgspec.Struct):
     who: str = ""  # The first caller.
     left: list[str] = []  # Its bindings and exports, in words.
     doubt: str = ""  # Why it is in doubt, for people to read.
-    revived: bool = False  # It was open at a cold start, so a history that is lost may have carried it out.
     create_unheard: bool = False  # A create was sent, of which its agent had no record. An old disk has none either.
-    revived_in: int = 0  # The generation at the first cold start at which it was open.
-    rolled_back: bool = False  # It was revived in a store that then proved to be rolled back.
     had_leave: bool = False  # An agent has been let begin its create.
-    met_a_vm: bool = False  # A VM with its id had been reported when it was asked. History may drop that row since.
 
     @property
     def in_doubt(self) -> bool:
-        return self.phase in _DOUBTS
+        return self.phase not in (Phase.WAITING, Phase.ORDERED)
 
     def enter(self, phase: Phase, doubt: str = "") -> None:
         if phase not in TRANSITIONS[self.phase]:
@@ -81,8 +78,8 @@ class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ip: str
     proof: str
     by_request: bool = False  # Its requests' ids are in `created_terms`. Versions before 0.4.0 kept none.
-    after_a_loss: bool = False  # A lost history may have made it, and for another request.
-    index: int = 0  # Of the entry that concluded it. 0 if a release before 0.4.0 made it.
+    request: str = ""  # The id that made it,
+    port: str = ""  # and its port. Both are empty if 0.4.0 or an earlier release did.
 
 
 class Requests(msgspec.Struct):
@@ -95,6 +92,3 @@ class Requests(msgspec.Struct):
     created_terms: dict[str, bytes] = {}
     refused_terms: dict[str, bytes] = {}
     spent_ids: dict[int, bytes] = {}  # Six bytes for each id that is no longer kept. See `terms`.
-    # By VM id and address: when a request that has made nothing first ordered that binding, since what may have been a
-    # restore.
-    own_bindings: dict[str, dict[str, int]] = {}

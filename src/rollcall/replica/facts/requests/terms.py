@@ -1,15 +1,11 @@
 """A request's or a decision's id keeps its first terms. So even a replica that lags is right to object to others."""
 
-from collections.abc import Iterable
-from itertools import takewhile
-
 import msgspec
 from xxhash import xxh3_64_digest, xxh3_128_digest
 
 from rollcall.model.errors import BadInput
 from rollcall.model.requests import Decision, Provision
 from rollcall.replica.facts.bounded import remember
-from rollcall.replica.facts.requests.state import Created
 from rollcall.replica.facts.state import State
 
 _BY_POSITION = 9
@@ -26,45 +22,23 @@ def _terms(request: Provision) -> list[object]:
     return [value for _, value in fields[:_BY_POSITION]] + [field for field in fields[_BY_POSITION:] if field[1]]
 
 
-def is_reused(state: State, request: Provision | Decision) -> bool:
+def first(state: State, request: Provision | Decision) -> bytes | None:
+    """The digest that its id has."""
     if isinstance(request, Decision):
-        first = state.operator.decided_terms.get(request.id)
-    else:
-        id = request.request
-        refused = None if predates_refusal(state, request) else state.requests.refused_terms.get(id)
-        first = state.requests.open_terms.get(id) or state.requests.created_terms.get(id) or refused
-    return first is not None and first != digest(request)
+        return state.operator.decided_terms.get(request.id)
+    id = request.request
+    refused = None if predates_refusal(state, request) else state.requests.refused_terms.get(id)
+    return state.requests.open_terms.get(id) or state.requests.created_terms.get(id) or refused
+
+
+def is_reused(state: State, request: Provision | Decision) -> bool:
+    return (known := first(state, request)) is not None and known != digest(request)
 
 
 def predates_refusal(state: State, request: Provision) -> bool:
     """These terms made their VM under a release that kept no request ids. Other terms under this id came later."""
     made, refused = state.requests.created.get(request.vm), state.requests.refused_terms.get(request.request)
     return bool(made and refused and not made.by_request and refused != made.terms == digest(request))
-
-
-def made_without_ids(state: State, request: Provision) -> list[tuple[str, Created]]:
-    """The VMs that an unknown id may have made, under a release that kept no request ids. They are the oldest."""
-    id = request.request
-    if (
-        id in state.requests.open_terms
-        or id in state.requests.created_terms
-        or id in state.requests.refused
-        or request.vm in state.requests.created
-    ):
-        return []
-    return list(takewhile(lambda each: not each[1].by_request, state.requests.created.items()))
-
-
-def check_unlike(request: Provision, earlier: Iterable[tuple[str, Created]]) -> None:
-    """Such a release drew a random VM id for a request that gave none, so its repeat differs in that alone."""
-    for vm, made in earlier:
-        if made.terms == digest(msgspec.structs.replace(request, vm=vm)):
-            message = (
-                f"VM {vm} was made with these terms before the upgrade, when request ids were not kept."
-                f" So {request.request} may have made it, or one like it. Nothing was changed."
-            )
-            next_step = "To repeat a request, give its VM's id with --vm. For a new VM, give a random UUID or a --name."
-            raise BadInput(message, code="request-ambiguous", next_step=next_step)
 
 
 def _mark(id: str, kind: int) -> tuple[int, bytes]:

@@ -3,13 +3,13 @@
 No release frees one while the port is there, nor before a roll call has shown that the port is nowhere.
 """
 
-import re
 from collections.abc import Collection
 from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from rollcall.model.made_up import attribute, has_true_port
+from rollcall.model.request_ids import OUR_PORT
 from rollcall.model.rows import TYPED, IpRow
 from rollcall.model.tables import COLUMNS, Key, Row
 from rollcall.replica.columns.column import Hashes, Numbers, view
@@ -21,7 +21,6 @@ from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import CURRENT, ENDED, FORGOTTEN
 
 STILL = 1 << 62  # In place of the log index at which the port left.
-_OUR_PORT = re.compile(r"\w{8}-\w{4}-8\w{3}-8\w{3}-\w{12}")  # As `proofs.port_id` makes them.
 _cards = WeakKeyDictionary[Facts, tuple[object, set[tuple[str, str]]]]()
 
 
@@ -81,7 +80,7 @@ def are_still_kept(facts: Facts, keys: Hashes) -> Flags:
 def hosts_that_may_use(facts: Facts, binding: IpRow, networks: Collection[str]) -> set[str]:
     """Nothing else names the binding's port. It may be a card there whose id is made up and that shows no address."""
     port = (binding.port,)
-    if not facts.state.backup.meets_made_up_ids or _OUR_PORT.fullmatch(binding.port):
+    if not facts.state.backup.meets_made_up_ids or OUR_PORT.fullmatch(binding.port):
         return set()
     if not binding.port or facts.claims.find("ports", port) or facts.backup.find("ports", port):
         return set()

@@ -17,7 +17,6 @@ from rollcall.replica.rules.addresses import unbinding
 from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows, join
-from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.verdicts import unsure
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
@@ -41,11 +40,11 @@ class Promised:
     def _jobs(self) -> list[Job]:
         """A job also counts if a lost history may have granted it."""
         jobs = self._world.state.requests.jobs.values()
-        return [job for job in jobs if not self._granted_only or job.host or job.revived]
+        return [job for job in jobs if not self._granted_only or job.host or job.in_doubt]
 
     @cached_property
     def _ports(self) -> set[str]:
-        return {proofs.port_id(job.request.vm) for job in self._jobs}
+        return {job.port for job in self._jobs}
 
     @cached_property
     def _volumes(self) -> set[str]:

@@ -3,8 +3,6 @@
 import re
 from typing import NamedTuple
 
-from xxhash import xxh3_128_hexdigest
-
 from rollcall.model.commands import command
 from rollcall.model.requests import Provision
 from rollcall.model.rows import IpRow, SubnetRow, may_hide_clients
@@ -42,12 +40,6 @@ class Obstacle(NamedTuple):
             evidence.append(f"and {len(self.hosts) - 10} more")
         message = f"{self.message}. Nothing was created."
         return Problem(code=self.code, message=message, evidence=evidence, next_step=self.next_step)
-
-
-def port_id(vm: str) -> str:
-    """The same on every try, so a later one can use the binding that an earlier one left."""
-    digits = xxh3_128_hexdigest(f"port of {vm}".encode())
-    return f"{digits[:8]}-{digits[8:12]}-8{digits[13:16]}-8{digits[17:20]}-{digits[20:]}"
 
 
 def open_for_business(world: World) -> Obstacle | None:
@@ -263,7 +255,7 @@ def _is_held(world: World, key: Key, rows: list[Claim[IpRow]], listed: list[IpRo
 
 def _namer(world: World, subnet: Subnet, ip: str, job: Job) -> str:
     """The subnet under whose id a claim, reservation or backup row names the address on this network, if any does."""
-    spaces, vm, port = world.spaces, job.request.vm, port_id(job.request.vm)
+    spaces, vm, port = world.spaces, job.request.vm, job.port
     for name in sorted(world.reserved.subnets.get(ip, ())):
         if world.reserved.addresses[name, ip] != vm and name in _kin(world, subnet):
             return name
@@ -310,13 +302,16 @@ def check_address(world: World, subnet: Subnet, ip: str, job: Job) -> Obstacle |
     return Obstacle("ip-taken", f"{ip} is {why}", next_step)
 
 
-def check_vm_id(world: World, vm: str) -> Obstacle | None:
+def check_vm_id(world: World, job: Job) -> Obstacle | None:
+    vm = job.request.vm
     named = world.claims.find("vms", (vm,)) or world.backup.find("vms", (vm,)) or terms.is_spent_vm_id(world.state, vm)
     key = identity.locate(world, "vms", (vm,))
-    if named or key != (vm,) or world.claims.find("ports", (port_id(vm),)):
+    if named or key != (vm,) or world.claims.find("ports", (job.port,)):
         verdict = verdicts.judge(world, "vms", key)
         message = f"VM id {vm} is or was in use, and reads {verdict.state}: {verdict.because}"
-        return Obstacle("vm-exists", message, "Choose another id.")
+        return Obstacle(
+            "vm-exists", message, "If an earlier request of yours made it, use it. If not, choose another id."
+        )
     return None
 
 
@@ -462,7 +457,7 @@ def still_holds(world: World, job: Job, *, host_is_asking: bool = False) -> bool
     storage = storage_node(world, job) if job.request.volume else ""
     if isinstance(storage, Obstacle) and storage.call == ():
         return False
-    obstacle = check_vm_id(world, job.request.vm) or check_host(world, subnet, job.host, job)
+    obstacle = check_vm_id(world, job) or check_host(world, subnet, job.host, job)
     return not obstacle or (host_is_asking and obstacle.code == "host-unreachable")
 
 
@@ -478,7 +473,7 @@ class Grant(NamedTuple):
 def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
     """All that does not depend on the choice of host and address."""
     request = job.request
-    if obstacle := open_for_business(world) or check_vm_id(world, request.vm):
+    if obstacle := open_for_business(world) or check_vm_id(world, job):
         return [obstacle]
     subnet = world.topology.subnet(request.subnet)
     if not subnet:

@@ -1,0 +1,47 @@
+"""The answer to a request for a VM: its saved outcome, or else what the reports show now."""
+
+from msgspec.structs import replace
+
+from rollcall.model.request_ids import era_of
+from rollcall.model.requests import Provision
+from rollcall.model.views import Problem, Provisioned
+from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.facts.requests.state import Job, Phase
+from rollcall.replica.rules.grants import made, repeats
+from rollcall.replica.rules.world import World
+
+_AGAIN = "Send the same request again later."
+_WITH_AN_ERA = "A request that was never sent before need not wait: give it an id of the form ERA-RANDOM."
+
+
+def answer(world: World, request: Provision) -> Provisioned:
+    state = world.state
+    if saved := outcomes.outcome(state, request):
+        return saved
+    if (job := outcomes.job_of(state, request)) and job.phase is not Phase.ENDED:
+        return uncertain(request, _under_way(job))
+    job = job or outcomes.new_job(state, request)
+    if found := made.whole(world, job):
+        return outcomes.created(request, found[0], job.port, found[1], job.proof if found[1] == job.ip else "")
+    if obstacle := repeats.may_have_a_vm(world, job):
+        steps = obstacle.next_step, _AGAIN, "" if era_of(request.request) else _WITH_AN_ERA
+        told = {"message": f"{obstacle.message}.", "next_step": " ".join(filter(None, steps))}
+        return uncertain(request, replace(obstacle.problem(), **told))
+    if outcomes.is_of_another_era(state, request):
+        return outcomes.not_created(request, outcomes.LAPSED)
+    return uncertain(request, Problem(code="unanswered", message="The request has not been begun.", next_step=_AGAIN))
+
+
+def uncertain(request: Provision, problem: Problem) -> Provisioned:
+    return Provisioned(request=request.request, vm=request.vm, outcome="uncertain", problem=problem)
+
+
+def _under_way(job: Job) -> Problem:
+    if job.in_doubt:
+        message = f"Nobody knows whether the VM was created: {job.doubt}. What was reserved for it stays reserved."
+        return Problem(code="unanswered", message=message, next_step="See `rollcall queue`.")
+    if job.host:
+        message = "An agent has not said whether it carried out its order. The reservation stands until it does."
+    else:
+        message = "The request is saved, and still waits for hosts to answer. It may yet be carried out."
+    return Problem(code="unanswered", message=message, next_step=_AGAIN)

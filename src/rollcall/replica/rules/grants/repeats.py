@@ -1,0 +1,78 @@
+"""Whether a request has a VM from before this era. Its port shows that, since no other request makes the same one.
+
+That decides a request whose era has ended. It also comes before any grant or refusal of a chosen id that the store
+does not know, because a history that is lost may have served it.
+"""
+
+from rollcall.model.commands import command
+from rollcall.model.request_ids import era_of
+from rollcall.replica.facts.requests import released, terms
+from rollcall.replica.facts.requests.state import Job
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.cover.cables import UNLISTED
+from rollcall.replica.rules.grants import made, proofs
+from rollcall.replica.rules.grants.proofs import Obstacle
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
+
+CODE = "vm-may-exist"
+
+
+def _ports(world: World, job: Job) -> set[str]:
+    """A release may have served a chosen id, unless the store knows who made that VM."""
+    state, vm = world.state, job.request.vm
+    if era_of(job.ids[0]) or vm in state.requests.created or terms.is_spent_vm_id(state, vm):
+        return {job.port}
+    return {job.port, released.port_for(vm)}
+
+
+def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
+    """None once the reports prove that it has none. An order of an ended era makes none after that."""
+    if closed := proofs.open_for_business(world):
+        return closed._replace(code=CODE)
+    vm = job.request.vm
+    parts = [("ports", port) for port in _ports(world, job)] + [("vms", vm)] * (not made.is_anothers(world, job))
+    for table, name in parts:
+        verdict = verdicts.judge(world, table, (name,))
+        if verdict.state != "absent" and (verdict.row or verdict.reason == "moving"):
+            message = f"VM {vm} is not shown to be this request's and whole, nor to be gone: {verdict.because}"
+            next_step = f"See `{command('explain', 'vm', vm)}`. If it is half made, delete it."
+            return Obstacle(CODE, message, next_step, verdict.waiting_for)
+    return _unanswered(world, job.request.subnet)
+
+
+def _unanswered(world: World, name: str) -> Obstacle | None:
+    """None if every hypervisor, or else everyone in this subnet's reach, has answered one roll call of this era."""
+    cold, windows = world.state.gaps.cold, absences.anywhere(world, "vms")
+    if absences.last_proof(world, windows, "vms").round > cold:
+        return None
+    if (subnet := world.topology.subnet(name)) and world.cover.trusts_reach(subnet):
+        windows = world.cover.reach(subnet)
+        if absences.last_proof(world, windows, "ips", name).round > cold:
+            return None
+    silent = windows.missing + windows.attested
+    next_step = "Restore those hosts, or `rollcall retire` them. One that is off keeps its VMs." * bool(silent)
+    if UNLISTED in silent:
+        next_step = "Check `rollcall hosts`, then run `rollcall roster confirm`."
+    message = "A host that could have its VM has not answered since the store's last cold start"
+    return Obstacle(CODE, message, next_step, silent, passing=not silent)
+
+
+def may_be_a_repeat(world: World, job: Job, *, granting: bool) -> Obstacle | None:
+    """Why this job may not be granted yet, or refused."""
+    if era_of(job.ids[0]) or job.host or _is_new_to_a_new_store(world, job, granting):
+        return None
+    return may_have_a_vm(world, job)
+
+
+def _is_new_to_a_new_store(world: World, job: Job, granting: bool) -> bool:
+    """In the era of the rebuild only another store can have served it. A grant then takes the word of its subnet's
+    registrar that none did, or the operator's that the subnet is new, as it does for the address."""
+    state, claims, subnet = world.state, world.claims, world.topology.subnet(job.request.subnet)
+    if state.gaps.may_hide_grants or state.gaps.rolled_back:
+        return False
+    if any(claims.find("ports", (port,)) or claims.bindings_to(port, since=0) for port in _ports(world, job)):
+        return False
+    if not (granting and subnet):
+        return True
+    return subnet.name in state.map.added_subnets or verdicts.trusted_registrar(world, subnet) is not None

@@ -1,0 +1,307 @@
+"""A request belongs to one era. See journal/eras.md."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from rollcall.model import requests
+from rollcall.model.machine import UNSTARTED
+from rollcall.model.protocol.agent import Outcome
+from rollcall.model.request_ids import port_for, vm_for
+from rollcall.model.tables import COLUMNS
+from rollcall.replica.control.node import Node
+from rollcall.replica.facts.requests import released
+from rollcall.replica.queries import provisions
+from rollcall.replica.queries.queue import queue
+from tests.ledger.desk import Desk, host_row, new_id, rows
+from tests.ledger.test_grants import IP, advance, begin, come_back, decline, new_term, obey, sent
+
+SUBNETS = [
+    {"subnet": "s", "network": "n", "cidr": "10.0.0.0/16", "registrar": "sw"},
+    {"subnet": "far", "network": "f", "cidr": "10.1.0.0/16", "registrar": "sw", "racks": "r2"},
+    {"subnet": "flat", "network": "l", "cidr": "10.2.0.0/16"},
+]
+HOSTS = [host_row(*each) for each in {"a": "r1", "b": "r2", "sw": "r2", "st": "r2"}.items()]
+TOO_LARGE = {"ram_mb": 10**9}
+each_cold_start = pytest.mark.parametrize("events", ["cold", "cold advance", "cold objection advance", "cold cold"])
+
+
+def cloud(hosts=HOSTS):
+    desk = Desk(rows(hosts=HOSTS))
+    for host in hosts:
+        own = {"volumes": [{"volume": "v", "host": "st"}]} if host["host"] == "st" else {"subnets": SUBNETS}
+        desk.join(host["host"], rows(**own), rack=host["rack"])
+    desk.decide(requests.Roster(hosts=HOSTS))
+    desk.settle()
+    return desk
+
+
+def through(desk, events):
+    """`a` stays silent."""
+    if "a" in desk.connections:
+        desk.cut("a")
+    for event in events.split():
+        if event == "advance":
+            advance(desk)
+        elif event == "objection":
+            decline(desk, "b", "continuity", 100)
+        else:
+            new_term(desk, event)
+    come_back(desk, "b", "sw", "st")
+    desk.decide(requests.Roster(hosts=HOSTS))
+    desk.restart()
+    desk.run(12)
+    return desk
+
+
+def wish(desk, id="ERA-1", **terms):
+    terms = {"vm": new_id("web"), "vcpus": 2, "ram_mb": 1024, "subnet": "s"} | terms
+    request = requests.Provision(request=id.replace("ERA", desk.state.gaps.era), **terms)
+    return replace(request, vm=vm_for(request))
+
+
+def entry_for(desk, request):
+    (node := Node(0, Random(1))).world = desk.world
+    return node.ask(request, "")
+
+
+def answer(desk, request):
+    desk.commit(entry_for(desk, request))
+    for _ in range(30):
+        if request.request in desk.state.requests.open_terms:
+            desk.run(0.5)
+    return provisions.answer(desk.world, request)
+
+
+def ending(desk, request):
+    found = answer(desk, request)
+    return f"refused {found.problem.code}" if found.outcome == "refused" else found.outcome
+
+
+def made(request, tables=("vms", "ports", "ips"), host="a", port="", **more):
+    """What a history that is lost has made for it."""
+    cells = {"vm": request.vm, "port": port or port_for(request), "host": host, "subnet": request.subnet, "ip": IP}
+    cells |= {"vcpus": "2", "ram_mb": "1024", "power": "running", "volume": request.volume}
+    fields = {table: {column: cells.get(column, "") for column in COLUMNS[table]} for table in tables}
+    return rows(**{table: [row | more if table == "vms" else row] for table, row in fields.items()})
+
+
+def returns(desk, added=None):
+    desk.connect("a")
+    desk.report("a", added)
+    desk.run(3)
+
+
+def ordered(desk, steps, id="ERA-1"):
+    desk.commit(entry_for(desk, request := wish(desk, id, host="a", ip=IP)))
+    if "bind" in steps:
+        obey(desk, "sw", sent(desk, "sw"))
+    if "leave" in steps:
+        begin(desk, "a")
+    return request
+
+
+@each_cold_start
+@pytest.mark.parametrize("id", ["ERA-1", "chosen"])
+@pytest.mark.parametrize("terms", [{}, {"vm": ""}, {"host": "a"}, TOO_LARGE], ids=str)
+def test_a_lost_request_is_neither_made_again_nor_refused_and_is_told_of_its_vm(events, id, terms):
+    """Its registrar has no binding to show for it."""
+    request = wish(desk := cloud(), id, **terms)
+    through(desk, events)
+    assert ending(desk, request) == "uncertain" and not desk.world.claims.count("ips")
+    desk.decide(requests.Attest(hosts=["a"]))
+    assert ending(desk, request) == "uncertain" and not desk.world.claims.count("ips")
+    returns(desk, made(request))
+    found = answer(desk, request)
+    assert (found.outcome, found.host, found.ip, found.port) == ("created", "a", IP, port_for(request))
+
+
+@each_cold_start
+@pytest.mark.parametrize("until", ["it reports", "it is retired"])
+@pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("chosen", "created")])
+def test_with_no_vm_only_a_chosen_id_goes_on(events, until, id, at_last):
+    """The lost history may have refused it, or made a VM and deleted it."""
+    request = wish(desk := cloud(), id)
+    through(desk, events)
+    if until == "it reports":
+        returns(desk)
+        desk.cut("a")
+    else:
+        desk.decide(requests.Retire(hosts=["a"]))
+    desk.run(3)
+    assert ending(desk, request) == at_last and desk.world.claims.count("vms") == (at_last == "created")
+
+
+@each_cold_start
+def test_a_request_of_the_new_era_waits_for_no_silent_host(events):
+    desk = through(cloud(), events)
+    assert ending(desk, wish(desk, **TOO_LARGE)) == "refused no-room"
+    assert ending(desk, wish(desk, "ERA-2")) == "created"
+
+
+@each_cold_start
+def test_nor_does_a_chosen_id_wait_for_one_that_its_subnet_does_not_reach(events):
+    desk = through(cloud(), events)
+    assert ending(desk, wish(desk, "chosen", subnet="far")) == "created"
+
+
+@pytest.mark.parametrize("story", ["a range is added again", "a host is named late"])
+def test_a_chosen_id_waits_although(story):
+    desk = through(cloud(), "cold advance")
+    desk.decide(requests.AddSubnet(subnet="t", network="m", cidr="10.9.0.0/24"))
+    if story == "a host is named late":
+        returns(desk)
+        desk.report("sw", rows(links=[{"host": "sw", "peer": peer} for peer in "bx"]))
+    found = answer(desk, wish(desk, "chosen", subnet="t"))
+    assert found.outcome == "uncertain" and "ERA-RANDOM" in found.problem.next_step
+
+
+@pytest.mark.parametrize("peers", ["b", "bx"])
+def test_also_if_the_answer_to_its_own_call_names_that_host(peers):
+    returns(desk := through(cloud(), "cold objection advance"))
+    desk.commit(entry_for(desk, request := wish(desk, "chosen", host="b")))
+    desk.report("sw", rows(links=[{"host": "sw", "peer": peer} for peer in peers]))
+    desk.roll_call()
+    assert ending(desk, request) == ("uncertain" if "x" in peers else "created")
+
+
+@pytest.mark.parametrize("id", ["ERA-1", "chosen"])
+@pytest.mark.parametrize("has_a_rival", [False, True])
+def test_what_a_replica_judged_before_the_cold_start_is_void(id, has_a_rival):
+    request = wish(desk := cloud(), id, host="b")
+    early = entry_for(desk, request)
+    through(desk, "cold")
+    if has_a_rival:
+        assert ending(desk, wish(desk, "ERA-2")) == "created"
+    desk.commit(early)
+    desk.run(15)
+    assert early.choice and ending(desk, request) == "uncertain" and desk.world.claims.count("vms") == has_a_rival
+
+
+def test_a_store_that_is_rolled_back_refuses_only_ids_of_its_own_era():
+    old = wish(desk := cloud())
+    through(desk, "cold objection")
+    assert ending(desk, old) == ending(desk, wish(desk, "chosen")) == "uncertain"
+    assert ending(desk, wish(desk)) == "refused rolled-back"
+
+
+def test_a_chosen_id_is_not_refused_for_its_own_export():
+    request = wish(desk := through(cloud(), "cold"), "chosen", volume="v")
+    desk.report("st", rows(exports=[{"volume": "v", "host": "st", "client": "a"}]))
+    assert ending(desk, request) == "uncertain"
+    returns(desk, made(request, ("vms", "ports", "ips", "attachments")))
+    assert ending(desk, request) == "created"
+
+
+@each_cold_start
+@pytest.mark.parametrize("steps", ["", "bind", "bind leave"])
+@pytest.mark.parametrize("at_last", ["lapsed", "created"])
+def test_an_open_request_never_goes_on_and_keeps_what_it_reserved_until_the_reports_decide(events, steps, at_last):
+    request = ordered(desk := cloud(), steps)
+    through(desk, events)
+    assert ending(desk, request) == "uncertain" and bool(desk.world.reserved.addresses) == bool(steps)
+    assert ending(desk, wish(desk, vcpus=3)) == "refused vm-exists"
+    assert ending(desk, rival := wish(desk, "chosen", vcpus=3)) == "uncertain"
+    returns(desk, made(request) if at_last == "created" else {})
+    assert not (desk.state.requests.jobs or desk.world.reserved.addresses or desk.source("a").tasks)
+    assert ending(desk, request) == at_last and desk.world.claims.count("vms") == (at_last == "created")
+    assert not [item for item in queue(desk.world) if item.cause == "uncertain-provisions"]
+    assert ending(desk, rival) == ("refused vm-exists" if at_last == "created" else "created")
+
+
+@pytest.mark.parametrize(("steps", "at_last"), [("", "created"), ("bind", "created"), ("bind leave", "lapsed")])
+def test_an_open_chosen_id_starts_afresh_unless_its_create_may_have_run(steps, at_last):
+    request = ordered(desk := cloud(), steps, "chosen")
+    returns(through(desk, "cold"))
+    assert not desk.world.claims.count("vms") and ending(desk, request) == at_last
+
+
+@each_cold_start
+@pytest.mark.parametrize("id", ["ERA-2", "chosen"])
+@pytest.mark.parametrize("volume", ["", "v"])
+def test_an_open_request_is_not_credited_with_anothers_vm_however_alike(events, id, volume):
+    """In the lost history its create failed, and another request got its VM id, host and address."""
+    first = ordered(desk := cloud(), "bind leave")
+    maker = wish(desk, id, host="a", ip=IP, volume=volume)
+    through(desk, events)
+    assert ending(desk, maker) == "uncertain"
+    returns(desk, made(maker, ("vms", "ports", "ips", *["attachments"] * bool(volume))))
+    assert (ending(desk, first), ending(desk, maker)) == ("lapsed", "created")
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+@pytest.mark.parametrize(
+    ("tables", "more"),
+    [(("vms",), {}), (("vms", "ports"), {}), (("vms", "ports", "ips"), {"power": "stopped", UNSTARTED: "true"})],
+)
+def test_a_request_with_a_half_made_vm_lapses_once_that_is_deleted(is_open, tables, more):
+    desk = cloud()
+    request = ordered(desk, "bind leave") if is_open else wish(desk)
+    returns(through(desk, "cold"), half := made(request, tables, **more))
+    assert ending(desk, request) == "uncertain"
+    desk.report("a", removed=half, why="deleted")
+    desk.run(3)
+    assert ending(desk, request) == "lapsed"
+
+
+@pytest.mark.parametrize("events", ["", "cold", "cold objection advance"])
+def test_a_further_request_for_a_vm_id_always_gets_one_answer_that_names_the_first(events):
+    first = ordered(desk := cloud(), "")
+    problems = [answer(desk, wish(desk, "ERA-2", host="a", ip=IP)).problem]
+    assert ending(desk, first) == "created"
+    problems.append(answer(desk, wish(desk, "ERA-3", host="a", ip=IP)).problem)
+    problems.append(answer(through(desk, events), wish(desk, "ERA-4", host="a", ip=IP)).problem)
+    assert problems == problems[:1] * 3 and problems[0].code == "vm-exists" and first.request in problems[0].message
+    assert ending(desk, first) == "created"
+
+
+@pytest.mark.parametrize("ids", ["ERA-", "chosen-"])
+def test_a_failed_create_leaves_no_doubt_for_a_retry_or_for_its_rival(ids):
+    first = ordered(desk := cloud(), "bind", f"{ids}1")
+    desk.report("a", outcomes=[Outcome(sent(desk, "a").id, False, "no")])
+    assert ending(desk, first) == "refused create-failed"
+    desk.cut("a")
+    desk.commit(entry_for(desk, retry := wish(desk, f"{ids}2")))
+    assert ending(desk, wish(desk, f"{ids}3", vcpus=3)) == "refused vm-exists"
+    assert ending(desk, retry) == "created"
+
+
+def test_nor_does_one_that_failed_before_an_upgrade():
+    request = wish(desk := cloud(), "chosen")
+    desk.report("sw", made(request, ("ips",), "sw", released.port_for(request.vm)))
+    returns(through(desk, "cold"))
+    assert ending(desk, request) == "created"
+
+
+def test_a_chosen_id_is_not_refused_for_a_vm_that_a_release_may_have_made_for_it():
+    request = wish(desk := through(cloud(), "cold"), "chosen")
+    returns(desk, made(request, port=released.port_for(request.vm)))
+    assert (ending(desk, request), ending(desk, wish(desk))) == ("uncertain", "refused vm-exists")
+
+
+@pytest.mark.parametrize("binding", ["none", "early", "late", "gone"])
+def test_a_new_store_takes_the_registrars_word_that_a_chosen_id_is_new(binding):
+    request = wish(desk := cloud(HOSTS[1:]), "chosen")
+    if binding != "early":
+        desk.commit(entry_for(desk, request))
+    if binding != "none":
+        desk.report("sw", bound := made(request, ("ips",), "sw"))
+    if binding == "gone":
+        desk.report("sw", removed=bound)
+    desk.roll_call()
+    assert ending(desk, request) == ("created" if binding == "none" else "uncertain")
+
+
+def test_but_not_an_attestation():
+    (desk := cloud(HOSTS[1:])).decide(requests.Attest(hosts=["a"]))
+    desk.run(3)
+    assert ending(desk, wish(desk, "chosen", subnet="flat")) == "uncertain"
+    assert answer(desk, wish(desk, subnet="flat")).proof == "attested"
+
+
+def test_derived_ids_never_change():
+    """A repeat finds its VM by them, under any later release."""
+    request = requests.Provision(request="order-77", vcpus=2, ram_mb=512, subnet="s")
+    assert (vm := vm_for(request)) == "e44fe3ac-dd30-4a6a-91c3-e846bc5144e8"
+    assert port_for(replace(request, vm=vm)) == "13574bb0-657e-88ba-8138-c7b905d1801b"
