@@ -31,12 +31,12 @@ def repair_approved(export, dump, out):
 
 
 class Export:
-    """A copy of a sample export: `complete`; `dark`, from while hv2 was cut off; or `ovn`, of another cloud."""
+    """A copy of a sample export: `complete`; `dark`, from while hv2 was cut off; or one of a newer release."""
 
     def __init__(self, name, folder):
         self.folder = shutil.copytree(DATA / name, folder)
         self.isolated = ["hv2"] * (name == "dark")  # What the operator keeps from the message bus.
-        if name != "ovn":
+        if name in ("complete", "dark"):
             self.list_members()
 
     def list_members(self, without=""):

@@ -1,32 +1,20 @@
-"""A real dump of 2025.1 with OVN, and the export of that cloud after further use. hv3 was added in between.
-
-The repair refuses that release, so these tests name its schema themselves.
-"""
+"""A real dump of 2025.1 with OVN, and the export of that cloud after further use. hv3 was added in between."""
 
 import gzip
 
 import pytest
 
-from rollcall.backup.openstack import schema
-from rollcall.model.errors import BadInput, Refused
+from rollcall.model.errors import Refused
 from tests.openstack.samples import DATA, Export, section
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import statements
 
-HEADS = {
-    "nova": {"2903cd72dc14"},
-    "nova_api": {"cdeec0c85668"},
-    "placement": {"a082b8bb98d0"},
-    "neutron": {"ad80a9f07c5c", "5c85685d616d"},
-    "cinder": {"9c74c1c6971f"},
-}
 TEXT = gzip.decompress((DATA / "2025.1-ovn.sql.gz").read_bytes()).decode()
 CONTROLLER = {"host": "controller", "kind": "switch", "source": "agent:controller", "report_format": "2"}
 
 
 @pytest.fixture
-def cloud(tmp_path, monkeypatch):
-    monkeypatch.setitem(schema.KNOWN_VERSIONS, "2025.1", HEADS)
+def cloud(tmp_path):
     export = Export("ovn", tmp_path / "export")
     export.add("hosts", **CONTROLLER, state="live", held="neutron-api", roles="neutron-server")
     return export
@@ -36,12 +24,6 @@ def refusal(repair, export, *isolated, text=TEXT):
     with pytest.raises(Refused) as error:
         repair(export, text, isolated=isolated)
     return error.value.code, list(error.value.evidence)
-
-
-def test_an_unknown_schema_is_set_against_the_known_one_once_for_each_service(tmp_path, repair):
-    with pytest.raises(BadInput, match="nova is at 2903cd72dc14; nova_cell0 is at") as error:
-        repair(Export("ovn", tmp_path / "export"), TEXT)
-    assert [line.split()[2] for line in error.value.evidence] == list(HEADS)
 
 
 @pytest.mark.parametrize("host", ["controller", "hv1"])

@@ -17,32 +17,38 @@ NETWORK, GUEST = "c035e3dc-9772-467a-8db7-6912a628dc8f", "0" * 32
 TREATED = Counter((service, table, column) for service, table, columns, _ in policy.entries() for column in columns)
 
 
-def tables_of(path):
+def unpacked(path):
+    return gzip.decompress(path.read_bytes()).decode()
+
+
+def tables_of(text):
     """Each with its service, its columns, and whether it has rows."""
-    text = gzip.decompress(path.read_bytes()).decode()
     for database, part in re.findall(r"(?ms)^USE `(\w+)`;(.*?)(?=^USE `|\Z)", text):
         for table, body in re.findall(r"(?ms)^CREATE TABLE `(\w+)` \((.*?)^\)", part):
             columns = re.findall(r"(?m)^  `(\w+)`", body)
-            yield database.removesuffix("_cell0"), table, columns, f"INSERT INTO `{table}` VALUES" in part
+            yield database.partition("_cell")[0], table, columns, f"INSERT INTO `{table}` VALUES" in part
 
 
-@pytest.mark.parametrize("dump", sorted(DATA.glob("*.sql.gz")), ids=lambda path: path.name)
-def test_every_column_of_a_real_dump_has_a_treatment(dump):
-    untreated = [
+def untreated(dump):
+    return [
         f"{service}.{table}.{column}"
         for service, table, columns, has_rows in tables_of(dump)
         if (has_rows or table in policy.SERVICES[service]) and (service, table, policy.EVERY) not in TREATED
         for column in columns
         if (service, table, column) not in TREATED and column not in policy.BOOKKEEPING
     ]
-    assert not untreated
+
+
+@pytest.mark.parametrize("dump", sorted(DATA.glob("*.sql.gz")), ids=lambda path: path.name)
+def test_every_column_of_a_real_dump_has_a_treatment(dump):
+    assert not untreated(unpacked(dump))
 
 
 def test_the_policy_names_each_column_once_and_none_that_no_release_has():
     real = {
         (service, table, column)
         for dump in DATA.glob("*.sql.gz")
-        for service, table, columns, _ in tables_of(dump)
+        for service, table, columns, _ in tables_of(unpacked(dump))
         for column in (*columns, policy.EVERY)
     }
     assert set(TREATED.values()) == {1} and not TREATED.keys() - real

@@ -1,4 +1,4 @@
-"""What holds on every release and driver, up to the writing of the repair. The tests run in order, on one cloud."""
+"""What holds on every release and driver, up to the applying of the repair. The tests run in order, on one cloud."""
 
 # Clouds: 2025.1-ovn-cells 2026.2-ovs
 
@@ -7,12 +7,11 @@ import csv
 import psutil
 import pytest
 
+from tests.openstack.test_policy import untreated
 from tests.real.cloud import checks
 from tests.real.cloud.scene import Scene, addresses, processes
 from tests.real.lab.nodes import CommandFailed, wait_for
 
-NOVA_SCHEMAS = {"zed": "ccb0fa1a2252", "2025.1": "2903cd72dc14", "2026.2": "ab450ba04102"}
-REPAIRED = {"zed"}
 OTHER_APIS = ("nova-api", "cinder-api", "placement-api")
 
 
@@ -105,7 +104,6 @@ def refusal(operator, scene, *options):
 
 
 def test_the_cloud_is_of_the_chosen_kind(cloud, scene):
-    assert cloud.database.rows("version_num", "FROM nova.alembic_version") == [[NOVA_SCHEMAS[cloud.release.name]]]
     drivers = cloud.database.rows("driver", "FROM neutron.ml2_port_binding_levels GROUP BY driver")
     assert drivers == [[{"ovs": "openvswitch", "ovn": "ovn"}[cloud.driver.name]]]
     if cloud.second_cell:
@@ -127,9 +125,9 @@ def test_only_zed_heals_its_cache_of_ports(cloud, scene):
     assert heals == (cloud.release.name == "zed")
 
 
-def test_the_conversion_lists_every_machine_and_says_if_no_repair_can_follow(cloud, scene, operator, rebuilt):
+def test_the_conversion_lists_every_machine(cloud, scene, operator, rebuilt):
     said = operator.run("backup", "convert", scene.dump, "--out", operator.folder / "again")
-    assert ("will write no repair" in " ".join(said.split())) == (cloud.release.name not in REPAIRED)
+    assert "will write no repair" not in " ".join(said.split())
     with (operator.folder / "again/hosts.csv").open() as file:
         assert {row["host"] for row in csv.DictReader(file)} == {node.name for node in operator.machines}
 
@@ -177,8 +175,7 @@ def test_no_host_is_fenced_while_any_one_process_of_neutron_runs(under_ovn, clou
         process.resume()
         wait_for(f"no host to be fenced while {process.cmdline()} runs", lambda: not fenced(operator))
         assert "neutron's server on controller" in " ".join(operator.ask("status")["notices"])
-        code = "neutron-not-held" if cloud.release.name in REPAIRED else "unknown-schema"
-        assert code in refusal(operator, scene, "--isolated=@ovn", "--isolated=controller")
+        assert "neutron-not-held" in refusal(operator, scene, "--isolated=@ovn", "--isolated=controller")
         operator.hold()
 
 
@@ -190,14 +187,16 @@ def test_no_host_is_fenced_while_the_controller_is_silent(under_ovn, cloud, oper
     wait_until_all_are_fenced(operator)
 
 
-def test_a_repair_is_written_only_of_a_known_schema_and_under_ovn_only_on_the_operators_word(
-    cloud, scene, operator, held
-):
+def test_every_column_has_a_treatment(scene):
+    assert not untreated(scene.dump.read_text())
+
+
+def test_a_repair_is_written_for_this_release_and_under_ovn_only_on_the_operators_word(cloud, scene, operator, held):
     word = ["--isolated=@ovn"] * (cloud.driver.name == "ovn")
-    if cloud.release.name not in REPAIRED:
-        said = refusal(operator, scene, *word)
-        assert "unknown-schema" in said and f"nova is at {NOVA_SCHEMAS[cloud.release.name]}" in said
-        return
     if word:
         assert "ovn-not-compared" in refusal(operator, scene)
-    assert scene.vms["newborn"] in (operator.export("repair", scene.dump, *word) / "repair.sql").read_text()
+    script = (operator.export("repair", scene.dump, *word) / "repair.sql").read_text()
+    assert f"repair of openstack {cloud.release.name}," in script.lower()
+    cloud.restore(scene.dump)
+    cloud.database.execute(script)
+    assert cloud.database.rows("host", f"FROM nova.instances WHERE uuid = '{scene.vms['newborn']}'") == [["hv2"]]

@@ -9,15 +9,20 @@ from typing import ClassVar
 
 import msgspec
 
+
+def _heads(nova: str, nova_api: str, placement: str, neutron: str, cinder: str) -> dict[str, set[str]]:
+    """neutron has a second head, which has not moved since 2016."""
+    own = {"nova": {nova}, "nova_api": {nova_api}, "placement": {placement}, "cinder": {cinder}}
+    return own | {"neutron": {neutron, "5c85685d616d"}}
+
+
 # The alembic heads of each release whose schema the repair has been tested on.
 KNOWN_VERSIONS = {
-    "Zed": {
-        "nova": {"ccb0fa1a2252"},
-        "nova_api": {"b30f573d3377"},
-        "placement": {"422ece571366"},
-        "neutron": {"5881373af7f5", "5c85685d616d"},
-        "cinder": {"c92a3e68beed"},
-    }
+    "Zed": _heads("ccb0fa1a2252", "b30f573d3377", "422ece571366", "5881373af7f5", "c92a3e68beed"),
+    "2025.1": _heads("2903cd72dc14", "cdeec0c85668", "a082b8bb98d0", "ad80a9f07c5c", "9c74c1c6971f"),
+    "2025.2": _heads("2903cd72dc14", "cdeec0c85668", "a082b8bb98d0", "d553edeb540f", "9c74c1c6971f"),
+    "2026.1": _heads("2903cd72dc14", "cdeec0c85668", "a082b8bb98d0", "b1bca967e19d", "9c74c1c6971f"),
+    "2026.2": _heads("ab450ba04102", "cdeec0c85668", "a082b8bb98d0", "c7f8d9e0f1a2", "9c74c1c6971f"),
 }
 
 CELL0 = "00000000-0000-0000-0000-000000000000"  # The cell of the VMs that were never scheduled.

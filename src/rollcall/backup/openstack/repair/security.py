@@ -578,8 +578,22 @@ class Security:
             enforced = (rule.is_within(each for each, its in seen if its.may_have(remote)) for remote in remotes)
             return not remotes or (all if view.is_current and are_sure else any)(enforced)  # A group may have grown.
 
-        found = ((group, next(filterfalse(is_enforced, sorted(self._rules_of(group, view))), None)) for group in groups)
-        return sorted((group, rule) for group, rule in found if rule)
+        def unenforced(group: str) -> Rule | None:
+            rules = filterfalse(is_enforced, sorted(self._rules_of(group, view)))
+            return next((rule for rule in rules if not (rule.group == group and self._is_forgetful(view, rule))), None)
+
+        return sorted((group, rule) for group in groups if (rule := unenforced(group)))
+
+    def _is_forgetful(self, view: View, rule: Rule) -> bool:
+        """Whether a host has a group's rule for its own members, and only lacks some that another host lists.
+
+        Since 2025.1, neutron's agent drops a port that leaves its host from every group's list.
+        """
+        members = self._sure(rule.group, rule.version)
+        lists = (each for each in self._lists.get(rule.group, ()) if "self" in each.members and rule.is_within([each]))
+        whole = [ranges for each in lists if members <= (ranges := _admitted(each).ranges)]
+        own = (_admitted(each).ranges for each in _parse(view.firewall) if each.members and rule.is_within([each]))
+        return "@self" in view.firewall and any(part < ranges for part in own for ranges in whole)
 
     def _lacking(self, view: View, groups: frozenset[str]) -> tuple[list[Rule], bool]:
         """The rules that the port needs besides its groups', and whether those are all."""
