@@ -94,8 +94,8 @@ A table that had rows and is left out makes the host blind. The agent notes such
 
 ## Cables
 
-LLDP forgets a host that is off, so that source says that it `omits` cables, and its rack needs a roster. **Cost:** one `roster confirm`. A script's cables, and
-the drill's, are still believed: a script promises to fail if it cannot see everything.
+LLDP forgets a host that is off, so that source says that it `omits` cables, and its rack needs a roster. **Cost:** one `roster confirm`. A script's cables were
+at first still believed, since a script promises to fail if it cannot see everything. But one that reads LLDP cannot know, so it now [takes the operator's word](bugs/what-nobody-knows.md). The drill's are whole.
 
 ## Tests
 

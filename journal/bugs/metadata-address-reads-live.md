@@ -1,6 +1,6 @@
 # A renumbered port without port security reads `live` on its old address
 
-**Found by** a developer (a model), while fixing [the repair of such a port](repair-renumbers-unfiltered-port.md). Open.
+**Found by** a developer (a model), while fixing [the repair of such a port](repair-renumbers-unfiltered-port.md).
 
 **How it shows.** A tenant changes the fixed address of a port that has no port security. The old address reads `live`, and the true one `reserved`.
 Neither is given out: no `release` frees an address while DHCP lists it. The repair gives the port the true one.
@@ -28,7 +28,21 @@ In a prototype both tests below passed, and `cloud` stayed `complete`. It was dr
 
 The repair was not taught the reading. It takes an unknown entry of DHCP's for an unseen guest.
 
-**Left to try.** Have the kernel index each entry's MAC, and turn the metadata's claim into a hold, as is done for [a stopped VM's former address](stopped-vm-keeps-old-address.md).
-The old address would read `reserved`. So would the true one still, and the repair would have to learn both.
+**Fix: DHCP outranks a second-hand address** (`facts/rows/second_hand.py`). An address from nova's metadata, or from an agent's memory of a stopped VM, becomes a hold while DHCP gives that MAC
+another in the subnet, and not this one. A hold is a role of the row, which lists, exports and snapshots already know. It reads `reserved`, and no `release` frees it, so nothing is
+given out twice if DHCP is the stale side. DHCP's address reads `live` while its server answers and the port is live. Its row shows the MAC, and `explain` names the port.
+An address that DHCP would not list stays a claim: one outside its ranges, or derived from the MAC.
 
-**Test.** tests/ledger/test_renumbered.py. The two readings are expected to fail, and the refusal of a release passes.
+Ports and DHCP's entries are found by two indexes of the MAC's hash (`facts/rows/macs.py`). They are not stored: each catches up with the columns when it is asked.
+Filing DHCP's rows under a port `mac:…` would have used the index by port instead. It was not built, since the kernel, the batches and the repair all take a blank port to mean an entry by MAC.
+
+**Cost,** in processor time on the thread that applies the log, with 200,000 entries and 400 hypervisors of 60 ports. One run on a busy machine. A cloud with no `dnsmasq` source pays none of it.
+
+| Step | Time |
+| --- | --- |
+| The DHCP server's first report | 255 ms |
+| Building the index: once, and after each restart or compaction | 255 ms, which is over a step's 50 ms |
+| A hypervisor's report, at the median | 0.47 ms. With a hash table in place of a sorted search, 0.70 ms |
+| A report that changes one entry | 11 ms |
+
+**Tests.** tests/ledger/test_renumbered.py, whose last test plays random histories, and tests/real/cloud/test_tenants_changes.py for the repair.

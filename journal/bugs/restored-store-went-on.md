@@ -43,3 +43,6 @@ if there is none, so no rule of its own can refuse if there is. An agent with al
 position until the new store reaches it. Expiry does not change that: a shorter day only narrows the gap, and
 needs a signature more often. What could be done is done: the old store now stops as soon
 as one agent that obeyed it has seen the new one.
+
+Generations that expire would end it, if a new store waited them out. That costs hours in a disaster, and a signing key that is always at hand.
+So it is [an assumption](../../docs/promises.md#assumptions): a replaced store is kept off the network.

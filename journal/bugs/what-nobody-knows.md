@@ -12,6 +12,10 @@ so its answers are too. To be right in the first cloud it must therefore refuse 
 is dark, and never call a rack complete. The first undoes what `registrar` is for, and the operator declares that only where it holds. The
 second cannot be mended even by a roster, which may miss the host as well.
 
-A switch that is read by LLDP is sure to miss such a host once it is off, so since 0.5.0 [its list proves nothing whole](../unread-is-a-doubt.md#cables).
+**What ended it.** Since 0.5.0 no default rests on either story. Each takes an operator's word that is false: `registrar = true`, a `seal` or an `attest` for the address, and a roster
+or a script's `whole_cables` for the host. [LLDP proves no list whole](../unread-is-a-doubt.md#cables). A script's cables did until last, though LLDP is the easiest thing for a script to read.
+docs/promises.md lists these words, so this is no longer a known issue.
 
-**Test.** The first two tests of tests/ledger/test_beyond_evidence.py, expected to fail.
+**Cost.** One `roster confirm`, or one setting, where a script reads the switches.
+
+**Tests.** The first of tests/ledger/test_beyond_evidence.py, and `test_a_scripts_cables_prove_the_list_of_hosts_whole_only_on_the_operators_word` in tests/machines/test_witnesses.py.

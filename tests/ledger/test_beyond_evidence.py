@@ -6,27 +6,16 @@ from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_cables import SHARED, fleet, rack_of_one, without
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
-unseen = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/what-nobody-knows.md")
 
 
-@unseen
-def test_an_address_that_a_dark_host_took_without_its_registrar_is_not_given_out():
-    """A VM on `dark` has 10.0.0.5."""
-    desk = Desk(rows(hosts=[host_row("hv"), host_row("dark", "r2"), host_row("sw")]))
-    desk.join("sw", rows(subnets=[SUBNET | {"registrar": "sw"}]))
-    desk.join("hv")
-    desk.settle()
-    assert desk.provision("new", subnet="s", ip="10.0.0.5").outcome != "created"
-
-
-@unseen
-def test_a_rack_is_not_complete_without_a_silent_host_that_its_switch_misses():
-    """r1 also holds a hypervisor that is newer than the backup, and silent."""
-    desk = Desk(rows(hosts=[host_row("hv"), host_row("sw")]), roster=False)
-    desk.join("sw", rows(links=[{"host": "sw", "peer": "hv"}]))
-    desk.join("hv")
-    desk.settle()
-    assert desk.read("scope", "rack:r1") != "complete"
+def test_an_address_that_a_dark_host_may_have_taken_is_given_out_only_on_the_operators_word():
+    """A VM on `dark` may have 10.0.0.5, though `sw` does not list it. See journal/bugs/what-nobody-knows.md."""
+    for registrar, outcome in (("", "refused"), ("sw", "created")):
+        desk = Desk(rows(hosts=[host_row("hv"), host_row("dark", "r2"), host_row("sw")]))
+        desk.join("sw", rows(subnets=[SUBNET | {"registrar": registrar}]))
+        desk.join("hv")
+        desk.settle()
+        assert desk.provision("new", subnet="s", ip="10.0.0.5").outcome == outcome
 
 
 def test_a_volume_that_moved_to_a_silent_hypervisor_as_its_first_is_not_absent():

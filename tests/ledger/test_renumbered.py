@@ -1,5 +1,6 @@
 """A port without port security was renumbered. nova's metadata still has its old address, and DHCP has the true one."""
 
+import random
 from itertools import permutations, product
 
 import pytest
@@ -8,6 +9,7 @@ from rollcall.model import requests
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.plain import states
 from tests.ledger.test_addresses import WIDE, refusal
+from tests.machines.test_former_address import without
 
 OLD, TRUE, IDLE, MAC = "10.0.0.5", "10.0.0.6", "10.0.0.7", "02:00:00:00:00:01"
 
@@ -79,3 +81,33 @@ def test_neither_address_is_live_behind_a_silent_host(desk, host):
 )
 def test_an_address_that_dhcp_would_not_list_stays_live(cidr, leased, own):
     assert cloud(WIDE | {"cidr": cidr, "registrar": ""}, own, leased).read("ip", own, "s") == "live"
+
+
+def test_the_readings_depend_only_on_the_present_rows_whatever_came_before():
+    """Guests start and stop, DHCP renumbers them, and the store restarts or compacts. Lists agree with reads."""
+    chance, subnet = random.Random(1), WIDE | {"registrar": ""}
+    desk, told = Desk(rows(hosts=[host_row("a"), host_row("sw")], subnets=[subnet])), {}
+    desk.join("a")
+    desk.connect("sw")
+    desk.report("sw", rows(hosts=[host_row("sw") | {"omits": "service-ports"}], subnets=[subnet]))
+    powers, leases = {}, {}
+    for step in range(120):
+        host, n = chance.choice(["a", "sw"]), chance.randrange(10, 22)
+        mac, old, new = f"02:00:00:00:00:{n}", f"10.0.0.{n}", f"10.0.0.1{n}"
+        if host == "sw":
+            leases[old] = chance.choice([[], [old], [new], [old, new]])
+            now = rows(
+                ips=[{"subnet": "s", "ip": ip, "host": "sw", "witness": "true", "mac": mac} for ip in leases[old]]
+            )
+        else:
+            powers[old] = chance.choice(["running", "stopped"])
+            port = {"port": old, "host": "a", "vm": old, "network": subnet["network"], "mac": mac, "owned_by": "flows"}
+            guest = {"vm": old, "host": "a", "power": powers[old], "manager": "nova"}
+            now = rows(vms=[guest], ports=[port], ips=[{"subnet": "s", "ip": old, "port": old, "host": "a"}])
+        before, told[host, n] = told.get((host, n), {}), now
+        desk.report(host, without(now, before), without(before, now))
+        if step % 10 == 9:
+            chance.choice([desk.restart, desk.world.claims.compact, desk.roll_call])()
+            live = {ip for ip in powers if powers[ip] == "running"}
+            live |= {each for ip in powers.keys() - live for each in leases.get(ip) or [ip]}
+            assert {ip for ip, state in states(desk, "ip").items() if state == "live"} == live

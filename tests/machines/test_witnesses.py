@@ -89,6 +89,21 @@ def test_a_monitors_difference_toggles_members_and_replaces_the_rest():
     assert modified(row, difference) == {"mac": ["a", "c"], "parent_port": [], "external_ids": ids}
 
 
+@pytest.mark.parametrize("word", [{}, {"whole_cables": True}])
+def test_a_scripts_cables_prove_the_list_of_hosts_whole_only_on_the_operators_word(machine, word):
+    """The script may well read LLDP."""
+    desk = Desk(
+        rows(hosts=[host_row("hv1"), host_row("h1") | {"kind": "switch"}]) | {"subnets": BACKUP["subnets"]},
+        roster=False,
+    )
+    script = {"type": "exec", "command": ["echo", '{"links": [{"peer": "hv1"}]}'], "timeout_s": 60}
+    desk.connect("h1")
+    desk.report("h1", machine(script | word, kind="switch", rack="r1").scan().whole)
+    desk.join("hv1")
+    desk.settle()
+    assert [desk.read("scope", name) == "complete" for name in ("rack:r1", "cloud")] == [bool(word)] * 2
+
+
 def test_lldp_proves_no_list_of_hosts_whole(machine, monkeypatch):
     """It has forgotten hv2, which is off, and newer than the backup."""
     monkeypatch.setattr(witnesses, "lldp_neighbours", lambda _: {"hv1"})

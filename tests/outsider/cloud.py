@@ -127,7 +127,7 @@ class Cloud:
             with (self.folder / f"agents/{host}/agent.toml").open("a") as file:
                 file.write(f'kind = "{kind}"\nrack = "{racks[host]}"\nlegacy = []\n')
                 file.write("vcpus = 100000\nram_mb = 1000000000\n" if kind == "hypervisor" else "")
-                command = f'command = ["cat", "{path}"]'
+                command = f'command = ["cat", "{path}"]' + ("" if source else ", whole_cables = true")
                 file.write(f'sources = [{{ type = "exec", {command}, act = {act}{self._timeout} }}]\n')
             self.start_agent(host, source)
 

@@ -128,6 +128,8 @@ class Script(Source):
             known = self._known.get(table, {})
             rows = reading.tables[table] = [known.get(text) or self._row(table, text) for text in texts]
             self._known[table] = dict(zip(texts, rows, strict=True))
+        if "links" in reading.tables and not self._described.whole_cables:
+            reading.say("omits", "cables")
         extras = msgspec.json.decode(msgspec.json.encode(document), type=Extras)
         reading.changes = [
             Change(

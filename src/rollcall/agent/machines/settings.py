@@ -27,6 +27,7 @@ class Exec(SourceTable, frozen=True, kw_only=True):
     command: Command
     act: Command | None = None
     act_timeout_s: Seconds = 3600  # Long, since what a killed script has asked of a daemon may still happen.
+    whole_cables: bool = False  # The operator's word that its `links` lead to every host and switch, on or off.
     actions: tuple[Action, ...] = _ON_ROWS
 
 

@@ -16,7 +16,7 @@ from rollcall.replica.columns.column import Column, Numbers, view
 from rollcall.replica.columns.hashing import BLANK, hash_keys, mix
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.rows.chains import Flags, Layer, distinct, under, within
+from rollcall.replica.facts.rows.chains import Flags, Layer, distinct, under
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.macs import leased_to
@@ -87,7 +87,7 @@ def _recast(facts: Facts, ports: Numbers) -> None:
 
     def has_entry_with(cells: Column) -> Flags:
         ours, theirs = (mix(view(cells)[each.rows].astype(np.uint64), each.at, each.at) for each in (own, entries))
-        return within(ours, theirs)
+        return np.searchsorted(theirs := np.sort(theirs), ours, "right") > np.searchsorted(theirs, ours)
 
     replaced = has_entry_with(claims.subnet) & ~has_entry_with(claims.columns.keys["ips"])
     doubtful = np.flatnonzero(replaced | (view(claims.role)[own.rows] == WITNESS))

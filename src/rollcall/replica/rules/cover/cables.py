@@ -331,5 +331,5 @@ class Cables:
         if self._topology.map.retired_uncabled.get(rack):
             return "no cable led to a hypervisor that has since been retired"
         if switch := self._forgetful(rack):
-            return f"{switch} reads its cables by LLDP, which shows no host that is off"
+            return f"{switch} may list no host that is off: it reads LLDP, or a script without `whole_cables`"
         return "its switches list no cables" if rack in self._blank else "a switch that serves it is attested as off"
