@@ -20,9 +20,10 @@ from benchmarks.store_share import Share
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.signed import Generation, sign
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
-from rollcall.replica.ledger import prefetch, snapshot
-from rollcall.replica.ledger.apply import apply
+from rollcall.replica.formats import snapshot
+from rollcall.replica.ledger import prefetch
 from rollcall.replica.store import pages
 from tests.ledger.desk import KEY, Desk
 
@@ -63,7 +64,7 @@ def take(desk: Desk, coming: deque[log.Entry], ahead: int) -> None:
                 prefetch.expect(world, inbox[-1])
         began = time.perf_counter()
         if ready := prefetch.is_ready(world):
-            apply(world, inbox.popleft())
+            follow(world, inbox.popleft())
         if not ready or not inbox:
             world.judge()
         longest = max(longest, time.perf_counter() - began)

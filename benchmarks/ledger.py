@@ -15,7 +15,7 @@ from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.facts import entries
-from rollcall.replica.ledger import snapshot
+from rollcall.replica.formats import snapshot
 from rollcall.replica.queries import diff, queue
 from rollcall.replica.store import archive
 from tests.ledger.desk import KEY, Desk

@@ -38,7 +38,7 @@ def load(desk: Desk, name: str, parts: list[bytes]) -> None:
     steps = []
     while desk.world.state.operator.chores:
         began = time.process_time()
-        desk.commit(entries.Continue())
+        desk.carry_on()
         steps.append(time.process_time() - began)
     if steps:
         print(f"renaming: {sum(steps):.2f} s of CPU in {len(steps)} slices, the longest {max(steps):.2f}")

@@ -28,12 +28,14 @@ from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Report
 from rollcall.model.signed import Generation, contents
 from rollcall.model.tables import KEY_WIDTH
+from rollcall.replica.control.follow import follow
 from rollcall.replica.control.node import Node
+from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.planner import Planner, is_settled
+from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.ledger import prefetch
-from rollcall.replica.ledger.apply import apply
 from rollcall.replica.log import frames
 from rollcall.replica.log.core.messages import Kind, term_of
 from rollcall.replica.queries import readings, status
@@ -112,7 +114,7 @@ def backup_first(log_entries: list[log.Entry]) -> list[log.Entry]:
     idle = (place for place in after if kinds[place] in ("Renew", "Probe", "Ask"))
     for old, new in zip((place for place in after if kinds[place] in ("Begin", "BackupPart")), idle, strict=False):
         at, content = entries.decode(moved[new].data)[0], entries.decode(moved[old].data)[1]
-        moved[old] = replace(moved[old], data=entries.encode(entries.Continue(), 0))
+        moved[old] = replace(moved[old], data=entries.encode(entries.Migrated(), 0))
         moved[new] = replace(moved[new], data=entries.encode(content, at))
     return moved
 
@@ -229,7 +231,7 @@ def decide(world: World, clock: Clock) -> None:
     def commit(kind: str, content: entries.Entry) -> None:
         entry = log.Entry(world.state.index + 1, world.state.term, "data", entries.encode(content, world.state.at))
         with clock.step(kind):
-            apply(world, entry)
+            follow(world, entry)
         while world.cover.behind:
             with clock.step(kind):
                 world.cover.prepare()
@@ -245,8 +247,10 @@ def decide(world: World, clock: Clock) -> None:
     listed = [{"host": host.name, "kind": host.kind, "rack": host.rack} for host in topology.hosts.values()]
     for kind, what in ("a roster", requests.Roster(hosts=listed)), ("retiring", requests.Retire(racks=racks)):
         commit(kind, entries.Decide("", requests.Decision(id=kind, what=what)))
-        while world.state.operator.chores:
-            commit(kind, entries.Continue())
+        while world.state.operator.has_in_hand(kind):
+            with clock.step(kind):
+                ruling = chores.urgent(world) or chores.next_slice(world)
+            commit(kind, together(world, [ruling]))
         assert world.state.operator.decided[kind][0], world.state.operator.decided[kind][1]
 
 

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from rollcall.model import blocks, requests
 from rollcall.model.protocol import agent
 from rollcall.replica.decide import history
-from rollcall.replica.decide.operator import chores
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.rows.compaction import Compaction
 from rollcall.replica.rules.world import JUDGED_KEYS
@@ -68,12 +67,12 @@ def main() -> None:
     state = desk.world.state
     steps(
         "retiring 200,000 rows",
-        lambda: desk.commit(slices.pop() if slices else entries.Continue()) or state.operator.chores,
+        lambda: (desk.commit(slices.pop()) if slices else desk.carry_on()) or state.operator.chores,
     )
     steps("  judging", lambda: not desk.world.judge(JUDGED_KEYS))
     desk.settle()
-    steps("the horizon moves", lambda: desk.commit(entries.Forget(history.due(desk.world))))
-    steps("  sweeping", lambda: desk.commit(entries.Continue()) or chores.is_due(desk.world))
+    steps("the horizon moves", lambda: desk.forget(history.due(desk.world)))
+    steps("  sweeping", lambda: desk.carry_on() or desk.has_work)
     compaction = Compaction(desk.world.claims)
     steps("compacting", compaction.step)
     judged(desk, "  its end", lambda: desk.world.claims.adopt(compaction))

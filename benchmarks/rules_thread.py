@@ -25,6 +25,7 @@ from rollcall.model.tables import Row
 from rollcall.replica.control.node import Node
 from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.planner import is_settled
+from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.rows.summary import Summary
 from rollcall.replica.ledger import prefetch, reports
@@ -99,8 +100,9 @@ class Bench:
 
     def commit(self, entry: entries.Entry) -> None:
         self.append("data", entries.encode(entry, 0))
-        while chores.is_due(self.node.world):
-            self.append("data", entries.encode(entries.Continue(), 0))
+        while (world := self.node.world).state.operator.pending or world.state.operator.chores:
+            ruling = self.step(lambda: chores.urgent(self.node.world) or chores.next_slice(self.node.world))
+            self.append("data", entries.encode(together(world, [ruling]), 0))
 
     def send(self, number: int, items: list[gateway.Item]) -> None:
         self._sequences[number] += 1

@@ -15,7 +15,7 @@ from rollcall.export.sqlite import write_sqlite
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused
 from rollcall.replica.facts import entries
-from rollcall.replica.ledger import snapshot
+from rollcall.replica.formats import snapshot
 from rollcall.replica.store import archive
 from rollcall.replica.store.surveys import Surveys
 from tests.export import sample

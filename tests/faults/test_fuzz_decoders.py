@@ -22,7 +22,7 @@ from rollcall.model import blocks
 from rollcall.model.errors import BadInput
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.api.parts import check_part
-from rollcall.replica.ledger import snapshot
+from rollcall.replica.formats import snapshot
 from rollcall.replica.log import revoked
 from rollcall.replica.log.core import messages
 from rollcall.replica.log.core.disk import Read

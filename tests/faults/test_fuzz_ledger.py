@@ -22,10 +22,10 @@ from rollcall.model.signed import Generation, verify
 from rollcall.model.tables import row_key
 from rollcall.replica.api.parts import check_part
 from rollcall.replica.columns import intake
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.ledger import prefetch
-from rollcall.replica.ledger.apply import apply
 from rollcall.replica.queries import census, diff, explain, lists, plans, queue, readings, search, status
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
@@ -158,7 +158,7 @@ class Fuzzer:
                     self.desk.send(gateway.Answered(max(self.state.fleet.round, source.called), [source.connection]))
 
     def forget(self):
-        self.desk.commit(entries.Forget(self.random.randrange(self.state.index + 1)))
+        self.desk.forget(self.random.randrange(self.state.index + 1))
         self.desk.world.claims.compact()
 
 
@@ -229,7 +229,7 @@ def replayed(log, random):
         for at, entry in enumerate(log):
             for later in log[at : at + random.choice([0, 3, 30])]:
                 prefetch.expect(replica, later)
-            apply(replica, entry)
+            follow(replica, entry)
             if random.random() < eagerness:
                 replica.judge(random.choice([2, 1000]))
     return replica

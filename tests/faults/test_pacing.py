@@ -11,8 +11,6 @@ from rollcall.model.protocol.agent import QUIET_AFTER_S, Position, Report
 from rollcall.model.protocol.gateway import Batch, Quiet, Renew
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.decide import history, planner
-from rollcall.replica.decide.operator import chores
-from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
 from tests.agent.fakes import guest
 from tests.agent.world import World
@@ -110,11 +108,11 @@ def test_history_is_forgotten_and_reviewed_in_small_steps(monkeypatch):
             desk.world.judge()
             if before := history.due(desk.world):
                 looked_at.clear()
-                desk.commit(entries.Forget(before))
+                desk.forget(before)
                 steps.append(len(looked_at))
-            while chores.is_due(desk.world):
+            while desk.has_work:
                 looked_at.clear()
-                desk.commit(entries.Continue())
+                desk.carry_on()
                 steps.append(len(looked_at))
 
     churn(range(400))

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from msgspec import msgpack
 
-from rollcall.replica.ledger import snapshot
+from rollcall.replica.formats import snapshot
 from tests.formats import fields
 from tests.ledger.desk import Desk
 

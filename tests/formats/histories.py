@@ -15,10 +15,10 @@ import zstandard
 from rollcall.model.errors import RollcallError
 from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.requests import Provision, Ref
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.ledger import snapshot
-from rollcall.replica.ledger.apply import apply
+from rollcall.replica.formats import snapshot
 from rollcall.replica.queries import explain, readings, status
 from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk
@@ -127,17 +127,20 @@ def _refs(world):
 def _record(name, whole, last):
     end, world, snapshots = snapshot.read(io.BytesIO(last)), World(), {}
     for entry in whole:
-        apply(world, entry)
+        follow(world, entry)
         if entry.index == len(whole) // 2:
             snapshots[entry.index] = _written(world)
     written = (entries.decode(entry.data)[1] for entry in whole if entry.kind == "data")
     asks = (each.entry if isinstance(each, entries.ByClient) else each for each in written)
     requests = list(dict.fromkeys(ask.request for ask in asks if isinstance(ask, entries.Ask)))
-    if (world.state, world.claims.notes.unswept) != (end.state, end.claims.notes.unswept):  # Its test set a limit.
+    if (world.state, world.claims.notes.sweeps_from) != (
+        end.state,
+        end.claims.notes.sweeps_from,
+    ):  # Its test set a limit.
         whole, snapshots = [], {}
     snapshots[end.state.index] = last
     history = History(name, list(map(msgspec.structs.astuple, whole)), snapshots, _refs(end), requests)
-    apply(end, history.cold)
+    follow(end, history.cold)
     history.answers = answers(end, history)
     return history
 

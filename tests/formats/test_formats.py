@@ -17,11 +17,11 @@ from rollcall.export import unpack
 from rollcall.model.protocol import gateway, log
 from rollcall.model.protocol.agent import Position
 from rollcall.model.requests import Ref
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.formats import snapshot
 from rollcall.replica.formats.conversion import Conversion
-from rollcall.replica.ledger import snapshot
-from rollcall.replica.ledger.apply import apply
 from rollcall.replica.log import revoked
 from rollcall.replica.log.core.disk import Read, State
 from rollcall.replica.log.core.messages import term_of
@@ -75,7 +75,7 @@ def open_store(data):
     later = [log.Entry(index, term_of(r.stamp), r.kind, r.data) for index, r in enumerate(records, first)]
     for entry in later:
         if not conversion.takes_entry(entry):
-            apply(world, entry)
+            follow(world, entry)
     return finish(conversion) or world, later
 
 
@@ -101,7 +101,10 @@ def agents_return(world):
 def kinds_in(value):
     yield type(value).__name__
     nested = [getattr(value, name, None) for name in ("entry", "decision", "what", "message")]
-    for each in [*filter(None, nested), *getattr(value, "items", ())]:
+    for each in [
+        *filter(None, nested),
+        *(each for name in ("items", "rulings", "effects") for each in getattr(value, name, ())),
+    ]:
         yield from kinds_in(each)
 
 
@@ -113,7 +116,9 @@ def test_every_kind_of_entry_follows_the_snapshot(files):
     _, later = open_store(files / "store-snapshot")
     decoded = [decode(entry) for entry in later if entry.kind == "data"]
     assert later[0].index > 1
-    assert {entry.kind for entry in later}.union(*map(kinds_in, decoded)) >= KINDS
+    is_released = not any(isinstance(entry, entries.Judged) for entry in decoded)
+    kinds = KINDS if is_released else KINDS - {"Reserve", "Refuse", "Forget"} | {"Granted", "Failed", "Trimmed"}
+    assert {entry.kind for entry in later}.union(*map(kinds_in, decoded)) >= kinds
     assert {"Expire", "Probe"} & {type(entry).__name__ for entry in decoded}  # A release's, or this version's.
 
 

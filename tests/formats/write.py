@@ -15,7 +15,7 @@ from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway, leases
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.facts import entries
-from rollcall.replica.ledger import snapshot
+from rollcall.replica.formats import snapshot
 from rollcall.replica.log import revoked
 from rollcall.replica.log.core.disk import Adopt, Save, State, Trim, Write
 from rollcall.replica.log.core.messages import STAMP_BITS, Record
@@ -100,7 +100,7 @@ def have_trouble(desk, n):
     desk.commit(gateway.Probe("g", n))
     desk._append("member", leases.encode(leases.Holders(0, ["g"])))
     desk.commit(entries.Withdraw(100, f"added{n}", "reach", f"a claim from outside {n}"))
-    desk.commit(entries.Forget(1))
+    desk.forget(n)
     desk._append("member", b"")
     desk._append("lead", b"nonce-%d" % (n + 1))
 
@@ -126,7 +126,7 @@ def write_store(data, desk, ledger=None, index=0):
 def write(folder):
     """The same history twice: as entries alone, and with its first half in a snapshot."""
     desk, ledger = begin(), io.BytesIO()
-    order = [entry.data for entry in desk.log[2:4]]
+    order = [entry.data for entry in desk.log[2:6] if not isinstance(entries.decode(entry.data)[1], entries.Judged)]
     live_through(desk, 1)
     snapshot.write(desk.world, ledger)
     index = desk.world.state.index

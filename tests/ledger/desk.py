@@ -12,14 +12,18 @@ from rollcall.model import blocks, requests
 from rollcall.model.protocol import agent, gateway, leases, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import make_row
+from rollcall.replica.control.follow import follow
+from rollcall.replica.decide import history
+from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.planner import Planner
+from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.ledger import snapshot
-from rollcall.replica.ledger.apply import apply
+from rollcall.replica.formats import snapshot
 from rollcall.replica.queries import readings
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.queries.status import count_states
+from rollcall.replica.rules.cover import proving
 from rollcall.replica.rules.world import World
 from tests.sim.truth import merged
 
@@ -58,6 +62,10 @@ def scope_counts(world):
     return count_states(Scopes(world).states())
 
 
+def effects_in(planned):
+    return [effect for entry in planned for ruling in getattr(entry, "rulings", ()) for effect in ruling.effects]
+
+
 class Desk:
     def __init__(self, backup=None, order=True, roster=True):
         """Few tests cable their fleet. So with `roster`, the operator confirms a backup's list of hosts."""
@@ -66,6 +74,7 @@ class Desk:
         self._listed_at = 0.0
         self.connections, self._numbers = {}, count(1)
         self._planner = Planner(Random(1), self.now)
+        self._rulings, self._sweeper = self._planner._rulings, self._planner._sweeper
         self._append("cold", b"nonce-1")
         self.commit(gateway.Renew("g", 1, agent.Position()))
         if order:
@@ -77,9 +86,51 @@ class Desk:
 
     def _append(self, kind, data):
         self.log.append(log.Entry(self.state.index + 1, 1, kind, data))
-        apply(self.world, self.log[-1])
+        follow(self.world, self.log[-1])
 
     def commit(self, entry):
+        """With all that the leader then rules at once. Further slices of long work wait for `carry_on` or `run`."""
+        self.log_only(entry)
+        self.judge()
+
+    def judged(self):
+        """What the leader would propose now."""
+        return together(
+            self.world, [*self._rulings.routine(self.world), *filter(None, [self._rulings.last(self.world)])]
+        )
+
+    def judge(self):
+        while (entry := self.judged()).rulings:
+            self.log_only(entry)
+
+    def plan(self):
+        """One turn of the planner."""
+        for entry in self._planner.plan(self.world, self.now):
+            self.commit(entry)
+
+    def rule(self, ruling):
+        if ruling:
+            self.commit(together(self.world, [ruling]))
+
+    @property
+    def has_work(self):
+        return bool(self.state.operator.chores) or history.is_sweeping(self.world) or proving.is_due(self.world)
+
+    def carry_on(self):
+        """One more slice."""
+        if self.state.operator.chores:
+            return self.rule(chores.next_slice(self.world))
+        self.commit(self._sweeper.next_slice(self.world))
+        return self.rule(self._sweeper.turn(self.world))
+
+    def forget(self, before):
+        """Moves the horizon of history, and sweeps one slice."""
+        if ruling := self._sweeper.turn(self.world, before):
+            self.rule(ruling)
+            self.commit(self._sweeper.next_slice(self.world))
+            self.rule(self._sweeper.turn(self.world))
+
+    def log_only(self, entry):
         if self.now >= self._listed_at + 1:  # A leader lists the leases each second. The first and the last will do.
             for elapsed_s in (0.0, self.now - self._listed_at):
                 held = dict.fromkeys(self.state.fleet.gateways, 0.0)
@@ -135,7 +186,7 @@ class Desk:
 
     def roll_call(self, *names):
         self.commit(entries.CallRound(None))
-        self.send(gateway.Answered(self.state.index, [self.connections[n] for n in names or self.connections]))
+        self.send(gateway.Answered(self.state.fleet.round, [self.connections[n] for n in names or self.connections]))
 
     def settle(self):
         self.roll_call()
@@ -145,7 +196,7 @@ class Desk:
         id = f"decision-{next(self._numbers)}"
         self.commit(entries.Decide("operator", requests.Decision(id=id, what=what)))
         while isinstance(what, requests.Release) and id not in self.state.operator.decided:
-            self.commit(entries.Continue())
+            self.carry_on()
         decided, problem = self.state.operator.decided[id]
         return decided or problem
 
@@ -158,8 +209,7 @@ class Desk:
         for _ in range(round(seconds / 0.05)):
             self.now += 0.05
             self.commit(gateway.Renew("g", next(self._numbers), agent.Position()))
-            for entry in self._planner.plan(self.world, self.now):
-                self.commit(entry)
+            self.plan()
             for name, number in self.connections.items():
                 source = self.source(name)
                 if (called := max(source.called, self.state.fleet.round)) > source.round:
@@ -186,3 +236,4 @@ class Desk:
         snapshot.write(self.world, file)
         file.seek(0)
         self.world = snapshot.read(file)
+        self._sweeper.__init__()

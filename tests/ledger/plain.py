@@ -62,7 +62,7 @@ def load(desk, *backup, name="b", places=PLACES, renamed=True):
     for number, part in enumerate(parts):
         desk.commit(entries.BackupPart(name, number, part))
     while renamed and desk.world.state.operator.chores:
-        desk.commit(entries.Continue())
+        desk.carry_on()
 
 
 def cloud(backup, backup_first=True, places=PLACES, **held):

@@ -6,7 +6,6 @@ from rollcall.agent.core.inventory import Inventory
 from rollcall.drill.machine import Machine, Subnets
 from rollcall.model.machine import Change, Scan
 from rollcall.model.protocol import agent
-from rollcall.replica.facts import entries
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
@@ -82,7 +81,7 @@ class Racks:
         if step == "call":
             self.desk.roll_call(*(host for host in self.desk.connections if host not in self.quiet))
         elif step == "trim":
-            self.desk.commit(entries.Forget(self.desk.world.state.index - 1))
+            self.desk.forget(self.desk.world.state.index - 1)
             self.desk.restart()
         elif colon:
             (self.quiet.add if verb == "slow" else getattr(self, verb))(host)

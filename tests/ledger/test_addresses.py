@@ -6,9 +6,9 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.replica.columns import intake
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Job
-from rollcall.replica.ledger.apply import apply
 from rollcall.replica.queries import lists, plans, queue
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.world import World
@@ -281,7 +281,7 @@ def test_conflicts_match_a_naive_model_whenever_a_replica_merges(seed, monkeypat
     assert {key for (_, key), (_, reason) in found[0].items() if reason == "conflict"} == clashes
     lazy = World()
     for entry in desk.log:
-        apply(lazy, entry)
+        follow(lazy, entry)
     assert everything(lazy) == found
     for subnet in filter(None, map(lazy.topology.subnet, "pqw")):
         assert lazy.spaces.neighbours(subnet) == desk.world.spaces.neighbours(subnet)

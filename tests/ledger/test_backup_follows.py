@@ -9,10 +9,10 @@ from rollcall.model import blocks, requests
 from rollcall.model.protocol import log
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.columns import shelves
+from rollcall.replica.control.follow import follow
 from rollcall.replica.control.node import Node
 from rollcall.replica.facts import entries
 from rollcall.replica.ledger import prefetch
-from rollcall.replica.ledger.apply import apply
 from tests.ledger.desk import KEY, Desk, host_row, merged, rows, vm
 from tests.ledger.test_prefetch import ahead
 
@@ -112,10 +112,12 @@ def test_the_parts_of_another_reading_are_dropped(read_as, number):
 def test_a_part_beyond_the_count_leaves_no_row_although_it_was_indexed_ahead():
     desk = reported()
     early = [entries.BackupPart(EARLY, *part) for part in enumerate([*PARTS, STRAY])]
-    for entry in ahead(desk, *early[:2], closing(desk), early[2]):
+    for entry in (*early[:2], closing(desk)):
+        desk.log_only(entry)
+    for entry in ahead(desk, desk.judged(), early[2]):
         while not prefetch.is_ready(desk.world):
             pass
-        apply(desk.world, entry)
+        follow(desk.world, entry)
     lead(desk)
     assert desk.world.backup.find("vms", ("gone",)) and not desk.world.backup.find("vms", ("stray",))
 

@@ -11,7 +11,6 @@ from rollcall.export import unpack
 from rollcall.model import blocks, requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.decide import history
-from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff, explain, lists, readings
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.store import archive
@@ -31,7 +30,7 @@ def test_trimming_the_stay_between_two_others_does_not_bring_back_the_earlier():
     before = racks.desk.world.state.index
     racks.play("kill:b call start:b")
     assert shown(racks) == ["a"] * 4
-    racks.desk.commit(entries.Forget(before))
+    racks.desk.forget(before)
     assert shown(racks) == ["a"] * 4
 
 

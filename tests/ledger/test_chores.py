@@ -10,7 +10,7 @@ from rollcall.model import requests
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.decide import history
 from rollcall.replica.decide.operator import chores, roster
-from rollcall.replica.decide.planner import SLICES_AHEAD, Planner, is_settled
+from rollcall.replica.decide.planner import Planner, is_settled
 from rollcall.replica.facts import entries
 from rollcall.replica.queries import scopes, status
 from rollcall.replica.rules.moves import tracker
@@ -49,7 +49,7 @@ def test_a_decision_is_answered_once_after_its_last_slice(desk, what, record):
     begin(desk, what)
     begin(desk, what)
     if isinstance(what, requests.Release):  # Its first slice waits for the leader.
-        desk.commit(entries.Continue())
+        desk.carry_on()
     assert len(getattr(desk.world.state.operator, record)) == 2 and "slow" not in desk.world.effects.finished
     desk.restart()
     desk.run(0.1)
@@ -81,7 +81,7 @@ def test_a_seal_that_a_new_generation_undid_is_not_reported(desk):
 
 def test_old_sessions_all_end_with_the_generation_and_new_ones_follow(desk):
     index = advance_epoch(desk).index
-    assert [desk.source(host).session for host in HOSTS] == [index, index, 0, 0, 0]
+    assert [desk.source(host).session for host in HOSTS] == [index + 1, index + 1, 0, 0, 0]
     assert not any(desk.source(host).reachable for host in HOSTS) and not is_settled(desk.world)
     desk.connect("hv-4")
     own = desk.source("hv-4").session
@@ -118,7 +118,7 @@ def test_a_long_roster_counts_only_once_it_is_all_in_and_a_bad_row_changes_nothi
     while desk.world.state.operator.chores:
         assert not desk.world.state.operator.roster and "slow" not in desk.world.state.operator.decided
         desk.restart()
-        desk.commit(entries.Continue())
+        desk.carry_on()
     decided, problem = desk.world.state.operator.decided["slow"]
     if last_kind == "switch":
         assert desk.world.state.operator.roster and decided.count == len(desk.world.topology.hosts) == 11
@@ -211,7 +211,7 @@ def far_behind(desk, monkeypatch):
 def one_round_trip(desk, planner, meanwhile=0):
     """Returns how many rows each of the leader's entries has swept. A read may wait for them all."""
     desk.now += 0.3
-    planned, swept = planner.plan(desk.world, desk.now), []
+    planned, swept = [entry for _ in range(10) for entry in planner.plan(desk.world, desk.now)], []
     churn(desk, meanwhile)
     for entry in planned:
         before = rows_ended(desk)
@@ -225,7 +225,7 @@ def test_history_that_is_far_behind_is_swept_in_steps_of_the_usual_length(far_be
     planner = Planner(Random(1), far_behind.now)
     trips = [one_round_trip(far_behind, planner) for _ in range(30)]
     assert max(max(trip, default=0) for trip in trips) == history._SLICE
-    assert max(map(sum, trips)) == SLICES_AHEAD * history._SLICE
+    assert max(map(sum, trips)) == history.SLICES_AHEAD * history._SLICE
     assert rows_ended(far_behind) < 20
 
 

@@ -6,9 +6,9 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.replica.decide import history
-from rollcall.replica.decide.operator import decisions
 from rollcall.replica.facts import audit, clock, facts
 from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.ledger import decisions
 from tests import containers
 from tests.ledger.desk import Desk, rows, vm
 

@@ -4,7 +4,6 @@ from random import Random
 
 import pytest
 
-from rollcall.replica.facts import entries
 from rollcall.replica.rules.cover import claimants
 from tests.ledger.desk import Desk, host_row, rows
 
@@ -39,7 +38,7 @@ def test_strays_equal_a_look_at_every_claim(seed, monkeypatch):
         if random.random() < 0.05:
             desk.restart()
         if random.random() < 0.05:
-            desk.commit(entries.Forget(desk.world.state.index))
+            desk.forget(desk.world.state.index)
             desk.world.claims.compact()
         assert desk.world.claims.count("ips") == len(claims)
         if random.random() < 0.5:

@@ -5,7 +5,6 @@ from itertools import permutations
 import pytest
 
 from rollcall.model.requests import Filter
-from rollcall.replica.decide import history
 from rollcall.replica.queries import diff, lists
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
@@ -58,7 +57,7 @@ def test_the_order_is_the_same_on_a_replica_that_has_compacted_its_rows(restless
         old, new = (vm(restless, "b", ("running", "paused")[n % 2])["vms"] for n in (turn, turn + 1))
         desk.report("b", {"vms": new}, {"vms": old})
     desk.settle()
-    history.forget(desk.world, desk.world.state.index)
+    desk.forget(desk.world.state.index)
     before = diff.diff(desk.world, "", 100)
     desk.world.claims.compact()
     assert diff.diff(desk.world, "", 100) == before

@@ -71,14 +71,13 @@ def subnet_may_overlap():
 def test_the_planner_decides_if_an_answer_brings_a_doubt(story, code, case):
     desk, terms, news = story()
     request = ask(desk, **terms)
-    assert request.vm in desk.world.state.requests.choices
+    assert desk.state.requests.jobs[request.vm].choice
     if case != "no news":
         desk.report(*news)
     if case == "news and a snapshot":
         desk.restart()
     desk.roll_call()
+    desk.plan()
     is_granted = not case.startswith("news")
-    assert (
-        bool(desk.world.state.requests.jobs[request.vm].orders) == is_granted and not desk.world.state.requests.choices
-    )
+    assert bool(desk.world.reserved.addresses) == is_granted
     assert ending(desk, request) == ("created" if is_granted else code)

@@ -9,10 +9,10 @@ from rollcall.model.machine import UNCERTAIN, UNSTARTED
 from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import row_fields
+from rollcall.replica.control.follow import follow
 from rollcall.replica.decide.planner import VOUCH_S, Planner
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.ledger.apply import apply
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import KEY, Desk, host_row, new_id, rows, vm
 from tests.sim.truth import merged
@@ -58,7 +58,7 @@ def restart(desk, host, *added, **extra):
 
 def new_term(desk, kind):
     state = desk.world.state
-    apply(desk.world, log.Entry(state.index + 1, state.term + 1, kind, b"nonce-%d" % state.index))
+    follow(desk.world, log.Entry(state.index + 1, state.term + 1, kind, b"nonce-%d" % state.index))
     if kind == "cold":
         del state.fleet.expired["g"]  # The desk has one name for its gateway.
         desk.connections.clear()

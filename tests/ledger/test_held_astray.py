@@ -5,9 +5,9 @@ from itertools import permutations
 import pytest
 
 from rollcall.model import requests
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.ledger.apply import apply
 from rollcall.replica.rules.world import World
 from tests.ledger.desk import host_row, new_id, rows, vm
 from tests.ledger.test_grounds import LEFTOVERS, answer, approved, binding, ending, refusal, sent, start
@@ -38,7 +38,7 @@ def test_it_is_found_in_any_order_and_whenever_a_replica_looks(parts, between):
         desk.report("a", part)
     lazy = World()
     for entry in desk.log:
-        apply(lazy, entry)
+        follow(lazy, entry)
     for world in (desk.world, lazy):
         assert [claim.row[:3] for claim in world.held_astray.find(["n"], IP)] == [("t", IP, "w-port")]
     desk.roll_call()

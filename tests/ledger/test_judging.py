@@ -6,9 +6,8 @@ from random import Random
 import pytest
 
 from rollcall.model.tables import row_key
-from rollcall.replica.facts import entries
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts.rows.reported import JUDGED
-from rollcall.replica.ledger.apply import apply
 from rollcall.replica.rules.conflicts import judging
 from rollcall.replica.rules.conflicts.troubles import Troubles
 from rollcall.replica.rules.world import World
@@ -67,7 +66,7 @@ def twins(random):
         elif step < 0.95:
             desk.roll_call(*random.sample(HOSTS, 2))
         else:
-            desk.commit(entries.Forget(random.randrange(1, desk.world.state.index)))
+            desk.forget(random.randrange(1, desk.world.state.index))
     return desk.log
 
 
@@ -105,7 +104,7 @@ def test_no_way_of_judging_finds_anything_else(story, seed, monkeypatch):
     for entry in (log := story(random)):
         for world, least in ((each, 10**9), (batched, 1), (lazy, random.choice([1, 5]))):
             monkeypatch.setattr(judging, "WORTH_A_BATCH", least)
-            apply(world, entry)
+            follow(world, entry)
             if world is each or (world is batched and (random.random() < 0.4 or entry is log[-1])):
                 assert kept(world) == kept(each)
         lazy.judge(random.choice([0, 0, 0, 1, 3]))

@@ -9,8 +9,8 @@ from rollcall.client import rebuild as procedure
 from rollcall.model import blocks, requests
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Generation, sign
-from rollcall.replica.decide.operator import chores, lateness
 from rollcall.replica.facts import entries
+from rollcall.replica.ledger import decisions
 from rollcall.replica.store.service import StoreService
 from tests.api.scripted import status
 from tests.ledger.desk import KEY, Desk, host_row, rows
@@ -20,8 +20,8 @@ ATTEST, READMIT, RETIRE = (act(hosts=["dark"]) for act in (requests.Attest, requ
 
 def answer(desk, id, entry):
     desk.commit(entry)
-    while chores.is_due(desk.world) and id not in desk.world.state.operator.decided:
-        desk.commit(entries.Continue())
+    while desk.has_work and id not in desk.world.state.operator.decided:
+        desk.carry_on()
     decided, problem = desk.world.state.operator.decided[id]
     if problem:
         raise Refused(problem.message, code=problem.code)
@@ -115,7 +115,7 @@ def test_a_decision_is_void_in_another_epoch(rebuilt):
 
 
 def test_a_decision_too_old_to_judge_is_void(rebuilt, monkeypatch):
-    monkeypatch.setattr(lateness, "MAX_SUBJECTS", 10)
+    monkeypatch.setattr(decisions, "MAX_SUBJECTS", 10)
     made = rebuilt.status().index
     for what in (READMIT, *(requests.Abandon(vm=f"v{number}") for number in range(20))):
         rebuilt.desk.decide(what)

@@ -29,7 +29,7 @@ def match(desk, **terms):
     id = f"match-{desk.world.state.index}"
     desk.commit(entries.Decide("operator", requests.Decision(id=id, what=requests.Match(**terms))))
     while id not in desk.world.state.operator.decided:
-        desk.commit(entries.Continue())
+        desk.carry_on()
     return next(filter(None, desk.world.state.operator.decided[id]))
 
 

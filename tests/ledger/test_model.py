@@ -8,9 +8,8 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.tables import row_key
 from rollcall.replica.columns import intake
-from rollcall.replica.facts import entries
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts.rows import reported
-from rollcall.replica.ledger.apply import apply
 from rollcall.replica.queries import census
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.verdicts import verdicts
@@ -159,12 +158,12 @@ def test_replicas_agree_whenever_they_merge_restart_or_compact(seed):
     desk, _ = play(random, ["", "deleted", "migrated"])
     desk.cut(random.choice(HOSTS)) if seed % 2 else None
     before = everything(desk.world)
-    desk.commit(entries.Forget(random.randrange(1, desk.world.state.index)))
+    desk.forget(random.randrange(1, desk.world.state.index))
     desk.world.claims.compact()
     lazy, eager = World(), World()
     for entry in desk.log:
-        apply(lazy, entry)
-        apply(eager, entry)
+        follow(lazy, entry)
+        follow(eager, entry)
         eager.judge()
     after = everything(desk.world)
     assert everything(lazy) == everything(eager) == after

@@ -2,7 +2,6 @@
 
 import pytest
 
-from rollcall.replica.facts import entries
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import new_id, vm
 from tests.ledger.test_grants import advance, cloud, come_back, decline, new_term, said
@@ -21,7 +20,7 @@ def test_an_older_vm_is_not_taken_for_the_requests_own(trimmed):
     desk.report("a", {"vms": stopped["vms"]}, {"vms": running["vms"]})
     desk.roll_call()
     if trimmed:
-        desk.commit(entries.Forget(desk.world.state.index - 1))
+        desk.forget(desk.world.state.index - 1)
     assert len(desk.world.claims.find("vms", (new_id("web"),))) == (1 if trimmed else 2)
     desk.restart()
     assert not [command for item in queue(desk.world) for command in item.commands if "delete" in command]

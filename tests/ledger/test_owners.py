@@ -10,16 +10,17 @@ from rollcall import replica
 from rollcall.replica.facts.state import State
 
 OWNERS = {
-    "epoch": ("decide/operator", "facts/fleet/sessions", "ledger/apply"),
-    "gaps": ("decide/gaps", "facts/fleet/sessions", "ledger"),
-    "backup": ("decide/loading", "decide/operator/order", "facts/rows/renaming"),
-    "fleet": ("facts/fleet", "facts/rows/changes", "facts/rows/renaming", "decide/operator", "ledger"),
-    "map": ("facts/fleet", "decide/operator", "ledger/stand_ins"),
-    "evidence": ("decide/proving", "decide/operator/order"),
-    "moves": ("facts/moves", "facts/rows/changes", "facts/rows/renaming", "decide/history"),
-    "operator": ("decide/operator", "decide/history", "decide/loading", "facts/fleet/sessions", "facts/rows/renaming"),
-    "requests": ("decide/provision", "facts/requests", "facts/eras"),
-    "plans": ("decide/plans", "decide/operator/approvals"),
+    "epoch": ("ledger/order", "facts/fleet/sessions", "ledger/apply"),
+    "gaps": ("facts/fleet/sessions", "ledger"),
+    "backup": ("ledger/backup", "ledger/order", "facts/rows/renaming"),
+    "fleet": ("facts/fleet", "facts/rows/changes", "facts/rows/renaming", "ledger"),
+    "map": ("facts/fleet", "ledger/hosts", "ledger/resources", "ledger/reports"),
+    "evidence": ("ledger/gaps", "ledger/order", "ledger/rulings"),
+    "moves": ("facts/moves", "facts/rows/changes", "facts/rows/renaming", "ledger/trimming"),
+    "operator": ("ledger", "facts/fleet/sessions", "facts/rows/renaming"),
+    "requests": ("facts/requests", "facts/eras", "ledger/jobs", "ledger/tasks"),
+    "plans": ("ledger/plans",),
+    "news": ("facts/fleet/topology",),
     "audit": ("facts/audit", "facts/facts"),
 }
 CHANGING = {"add", "append", "clear", "discard", "extend", "insert", "pop", "popitem", "remove", "setdefault", "update"}

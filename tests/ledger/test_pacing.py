@@ -6,11 +6,11 @@ from random import Random
 from rollcall.model.protocol import gateway
 from rollcall.model.requests import Provision
 from rollcall.replica.decide.planner import Planner
-from rollcall.replica.facts import entries
+from rollcall.replica.facts import effects, entries
 from rollcall.replica.queries import status
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.store import scope_counter
-from tests.ledger.desk import Desk, host_row, new_id, rows, scope_counts
+from tests.ledger.desk import Desk, effects_in, host_row, new_id, rows, scope_counts
 
 HOSTS = {"a": "r1", "b": "r1", "c": "r2", "d": "r3"}
 
@@ -34,7 +34,7 @@ def test_a_waiting_provision_is_left_alone_until_its_last_host_answers(monkeypat
     desk.send(gateway.Answered(called, [desk.connections["a"]]))
     assert not planner.plan(desk.world, 0.001) and len(looks) == 1
     desk.send(gateway.Answered(called, [desk.connections["b"]]))
-    assert [type(entry) for entry in planner.plan(desk.world, 0.002)] == [entries.Reserve]
+    assert list(map(type, effects_in(planner.plan(desk.world, 0.002)))) == [effects.Granted, effects.OrderSent]
 
 
 def test_scopes_counted_in_steps_follow_the_ledger_and_let_others_run(monkeypatch):

@@ -7,7 +7,6 @@ from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings
 from rollcall.agent.machines.source import unnamed_disks
 from rollcall.model import requests
-from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff
 from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import host_row, rows
@@ -54,7 +53,7 @@ def test_a_heard_address_outlasts_history_and_is_released_once_its_guest_has_gon
     desk.decide(requests.Release())
     desk.roll_call()
     assert states(desk, "ip") == {"10.0.0.1": "reserved", "10.0.0.2": "absent"}
-    desk.commit(entries.Forget(desk.state.index))
+    desk.forget(desk.state.index)
     desk.restart()
     assert states(desk, "ip") == {"10.0.0.1": "reserved"}
     desk.report("a", removed=deaf, why="deleted", made_up=True)

@@ -6,9 +6,9 @@ from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.decide.planner import STRAGGLER_S, Planner
 from rollcall.replica.decide.provision.placement import FEW_JOBS, PATIENCE_S, Placement
-from rollcall.replica.facts import entries
+from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.requests import outcomes
-from tests.ledger.desk import Desk, host_row, new_id, rows
+from tests.ledger.desk import Desk, effects_in, host_row, new_id, rows
 
 HOSTS = [f"hv-{n}" for n in range(30)]
 SUBNET = {"subnet": "s", "cidr": "10.0.0.0/24"}
@@ -111,16 +111,17 @@ def settled_with_choice():
     return desk, request, Placement(Random(1)).choose(desk.world, request)
 
 
-def test_a_provision_with_a_choice_takes_three_entries_and_no_planner():
+def test_a_provision_with_a_choice_takes_four_entries():
     desk, request, choice = settled_with_choice()
     desk.commit(entries.Ask(request, "", choice))
     first, source = desk.world.state.index, desk.source(choice.host)
     assert source.called == first and not source.tasks
     desk.send(gateway.Answered(first, [source.connection]))
+    desk.plan()
     order = source.tasks[0].order
     desk.report(choice.host, order.rows, outcomes=[agent.Outcome(order.id, True)])
     made = outcomes.outcome(desk.world.state, request)
-    assert (made.outcome, made.host, made.ip, desk.world.state.index) == ("created", choice.host, choice.ip, first + 2)
+    assert (made.outcome, made.host, desk.world.state.index) == ("created", choice.host, first + 3)
 
 
 def test_an_answer_from_before_the_request_does_not_count():
@@ -132,14 +133,14 @@ def test_an_answer_from_before_the_request_does_not_count():
     assert not desk.source(choice.host).tasks
 
 
-def test_two_replicas_that_choose_one_address_give_it_once():
+def test_two_requests_with_one_choice_get_two_addresses():
     desk, request, choice = settled_with_choice()
     other = requests.Provision(request="r2", vm=new_id("w"), vcpus=1, ram_mb=1, subnet="s")
     desk.commit(entries.Ask(request, "", choice))
     desk.commit(entries.Ask(other, "", choice))
     desk.run(0.5)
     made = [outcomes.outcome(desk.world.state, each) for each in (request, other)]
-    assert [each.outcome for each in made] == ["created"] * 2 and made[0].ip == choice.ip != made[1].ip
+    assert [each.outcome for each in made] == ["created"] * 2 and made[0].ip != made[1].ip
 
 
 def test_another_host_is_chosen_if_the_first_falls_silent():
@@ -148,7 +149,7 @@ def test_another_host_is_chosen_if_the_first_falls_silent():
     desk.cut(choice.host)
     desk.run(0.5)
     made = outcomes.outcome(desk.world.state, request)
-    assert made.outcome == "created" and made.host != choice.host and not desk.world.state.requests.choices
+    assert made.outcome == "created" and made.host != choice.host
 
 
 def test_of_a_crowd_of_requests_one_plan_looks_at_some_and_none_is_passed_over():
@@ -158,5 +159,8 @@ def test_of_a_crowd_of_requests_one_plan_looks_at_some_and_none_is_passed_over()
     asked = {desk.ask(f"vm-{number}", ip="10.9.9.9").vm for number in range(2 * FEW_JOBS + 50)}
     planner, refused = Planner(Random(1), 0), []
     for now in (0, 0.001, 0.002, 0.003):
-        refused.append([entry.vm for entry in planner.plan(desk.world, now) if isinstance(entry, entries.Refuse)])
+        planned = planner.plan(desk.world, now)
+        refused.append([effect.vm for effect in effects_in(planned) if isinstance(effect, effects.Failed)])
+        for entry in planned:
+            desk.commit(entry)
     assert list(map(len, refused)) == [FEW_JOBS, FEW_JOBS, 50, 0] and set().union(*refused) == asked

@@ -10,12 +10,12 @@ from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns import intake
+from rollcall.replica.control.follow import follow
 from rollcall.replica.decide import history
-from rollcall.replica.decide.operator import chores
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.rows import compaction, origins, removals
-from rollcall.replica.ledger import prefetch, snapshot
-from rollcall.replica.ledger.apply import apply
+from rollcall.replica.formats import snapshot
+from rollcall.replica.ledger import prefetch
 from rollcall.replica.rules.addresses import crossings
 from rollcall.replica.rules.world import World
 from tests.ledger.desk import KEY, Desk, rows, vm
@@ -62,7 +62,7 @@ def test_a_row_that_is_indexed_but_not_applied_is_in_no_answer_and_no_snapshot()
     assert everything(desk.world) == before
     snapshot.write(desk.world, file := io.BytesIO())
     assert everything(snapshot.read(io.BytesIO(file.getvalue()))) == before
-    apply(desk.world, entry)
+    follow(desk.world, entry)
     assert desk.read("vm", "v") == "unknown conflict"
 
 
@@ -73,7 +73,7 @@ def test_the_rows_of_a_void_entry_never_count():
     good = batch(desk, "a", vm("v", "a", ip="10.0.0.1"))
     early, after = batch(desk, "b", vm("v", "b", ip="10.0.0.1"), later=3), batch(desk, "b", vm("w", "b"), later=2)
     for entry in ahead(desk, early, good, good, after):
-        apply(desk.world, entry)
+        follow(desk.world, entry)
     assert desk.read("vm", "v") == desk.read("vm", "w") == desk.read("ip", "10.0.0.1", "s") == "live"
     assert desk.world.claims.notes.forgotten == 6 and desk.world.claims.count("vms") == 2
 
@@ -87,10 +87,10 @@ def test_the_backup_has_only_the_parts_that_counted_and_shows_none_until_whole(i
     one, two, forged = (blocks.encode(vm(name, "a"))[0] for name in ("one", "two", "forged"))
     void = entries.ByClient("bad", "id", entries.BackupPart("b", 1, forged))
     for entry in ahead(desk, void, entries.BackupPart("b", 0, one), entries.BackupPart("b", 0, two)):
-        apply(desk.world, entry)
+        follow(desk.world, entry)
     interruption(desk)
     assert not desk.world.backup.find("vms", ("one",)) and desk.world.state.backup.missing == {1}
-    apply(desk.world, *ahead(desk, entries.BackupPart("b", 1, two)))
+    follow(desk.world, *ahead(desk, entries.BackupPart("b", 1, two)))
     assert sorted(row[0] for row in desk.world.backup.columns.rows("vms", slice(None))) == ["one", "two"]
 
 
@@ -110,7 +110,7 @@ def test_a_replica_that_works_ahead_in_bulk_and_in_slices_agrees(seed, monkeypat
         for later in desk.log[at : at + random.choice([0, 0, 5])]:
             prefetch.expect(replica, later)
         prefetch.pump(replica)
-        apply(replica, entry)
+        follow(replica, entry)
         replica.judge(random.randrange(4))
         compacting = compacting or compaction.Compaction(replica.claims)
         for _ in range(random.randrange(8)):
@@ -127,12 +127,12 @@ def test_rows_that_ended_in_one_entry_are_forgotten_a_slice_at_a_time(monkeypatc
     desk.join("sw", many)
     desk.report("sw", removed=many)
     desk.settle()
-    desk.commit(entries.Forget(desk.world.state.index))
+    desk.forget(desk.world.state.index)
     left = []
-    while chores.is_due(desk.world):
+    while desk.has_work:
         left.append(len(desk.world.claims.notes.endings["links"]))
         (desk.restart, desk.world.claims.compact)[len(left) % 2]()
-        desk.commit(entries.Continue())
+        desk.carry_on()
     assert left[:9] == list(range(85, 0, -10)) and not desk.world.claims.notes.endings["links"]
 
 

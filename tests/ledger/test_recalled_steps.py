@@ -3,7 +3,6 @@
 import pytest
 
 from rollcall.model.request_ids import port_for
-from rollcall.replica.facts import entries
 from tests.ledger.desk import wanted
 from tests.ledger.test_grounds import LEFTOVERS, answer, approved, binding, sent, start
 from tests.ledger.test_second_thoughts import EXPORT, cloud
@@ -34,5 +33,5 @@ def test_one_that_is_granted_does():
     assert sent(desk)
     desk.roll_call()
     job = desk.world.state.requests.jobs[request.vm]
-    desk.commit(entries.Reserve(request.vm, job.asked, job.tries, "a", "10.0.0.5"))
+    desk.plan()
     assert job.host and not sent(desk)

@@ -79,10 +79,10 @@ def test_any_story(seed):
                 desk.roll_call()
                 desk.commit(entries.Decide("operator", requests.Decision(id=f"r{step}", what=requests.Release())))
             case "forget":
-                desk.commit(entries.Forget(desk.state.index))
+                desk.forget(desk.state.index)
                 desk.world.claims.compact()
             case "more":
-                desk.commit(entries.Continue())
+                desk.carry_on()
             case "restart":
                 desk.restart()
         for host in HOSTS:
@@ -90,7 +90,7 @@ def test_any_story(seed):
                 told[host]
             )
     while desk.state.operator.chores:
-        desk.commit(entries.Continue())
+        desk.carry_on()
     desk.roll_call()
     diff.diff(desk.world, "", 100)
     for kind in ("vm", "port", "ip", "volume", "attachment"):

@@ -1,7 +1,7 @@
 """A log means the same whenever it is applied: however lazily its rows are merged."""
 
 from rollcall.model.protocol import agent
-from rollcall.replica.ledger.apply import apply
+from rollcall.replica.control.follow import follow
 from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk, rows
 
@@ -9,7 +9,7 @@ from tests.ledger.desk import Desk, rows
 def replayed(desk):
     world = World()
     for entry in desk.log:
-        apply(world, entry)
+        follow(world, entry)
     world.judge()
     return world
 

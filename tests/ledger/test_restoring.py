@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.replica.ledger import snapshot
+from rollcall.replica.formats import snapshot
 from rollcall.replica.store.restoring import Restoring
 from tests.ledger.desk import Desk, vm
 

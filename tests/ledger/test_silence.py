@@ -5,9 +5,8 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.views import Decided, Problem
-from rollcall.replica.decide import proving
-from rollcall.replica.facts import entries
 from rollcall.replica.queries import diff, explain, losses, plans, queue, readings
+from rollcall.replica.rules.cover import proving
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.ledger.test_model import everything
 
@@ -50,7 +49,7 @@ def act(desk, *decisions):
 
 def forget(desk):
     desk.roll_call()
-    desk.commit(entries.Forget(desk.world.state.index))
+    desk.forget(desk.world.state.index)
 
 
 def address(desk, ip=IP):
@@ -209,9 +208,9 @@ def test_subnets_are_proven_a_few_at_each_entry(monkeypatch):
     monkeypatch.setattr(proving, "SUBNETS_PER_ENTRY", 2)
     near = [PLAIN | {"subnet": f"s{n}", "network": f"n{n}", "racks": "r1"} for n in range(4)]
     desk = cloud(a=rows(subnets=near))
-    proven = [sorted(desk.world.state.evidence.subnet_proofs)]
+    proven = [sorted(desk.world.proofs.subnets)]
     desk.roll_call()
-    assert [*proven, sorted(desk.world.state.evidence.subnet_proofs)] == [["s0"], ["s0", "s1", "s2", "s3"]]
+    assert [*proven, sorted(desk.world.proofs.subnets)] == [["s0"], ["s0", "s1", "s2", "s3"]]
 
 
 def test_a_proof_lapses_if_it_left_a_host_out():

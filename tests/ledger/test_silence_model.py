@@ -6,8 +6,7 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.facts import entries
-from rollcall.replica.ledger.apply import apply
+from rollcall.replica.control.follow import follow
 from rollcall.replica.queries import census
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
@@ -119,15 +118,15 @@ def test_releasing_and_forgetting_under_silence(seed):
                 releasable = before["ips", key][0] == "reserved" and not world.claims.current("ips", key)
                 assert is_free(world, key) == releasable, (key, before["ips", key])
         else:
-            desk.commit(entries.Forget(world.state.index))
+            desk.forget(world.state.index)
             after = answers(world)
             assert after == {name: before[name] for name in after}
             assert all(is_free(world, key) for table, key in before.keys() - after.keys() if table == "ips")
     replica = World()
     for entry in desk.log:
-        apply(replica, entry)
+        follow(replica, entry)
     assert answers(replica) == answers(world)
-    assert (replica.state.evidence.proofs, replica.state.operator.releases) == (
-        world.state.evidence.proofs,
+    assert (replica.proofs.tables, replica.state.operator.releases) == (
+        world.proofs.tables,
         world.state.operator.releases,
     )

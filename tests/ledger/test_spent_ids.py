@@ -4,9 +4,9 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
-from rollcall.replica.decide.operator import decisions
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes, terms
+from rollcall.replica.ledger import decisions
 from tests.ledger.desk import Desk, host_row, new_id, rows, vm
 
 
@@ -61,7 +61,7 @@ def test_a_vm_id_is_not_given_out_again_when_all_else_of_that_vm_is_forgotten(de
         held = {table: [claim.row for claim in desk.world.claims.current(table, key)] for table, key in keys.items()}
         desk.report("a", removed=held, why="deleted")
     desk.settle()
-    desk.commit(entries.Forget(desk.world.state.index - 2))
+    desk.forget(desk.world.state.index - 2)
     desk.restart()
     assert (
         not desk.world.claims.find("vms", (new_id("web-0"),))

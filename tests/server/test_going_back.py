@@ -9,9 +9,9 @@ import pytest
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.protocol import log
 from rollcall.model.signed import Signed
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
-from rollcall.replica.ledger import snapshot
-from rollcall.replica.ledger.apply import apply
+from rollcall.replica.formats import snapshot
 from rollcall.replica.log.core.disk import Read, Write
 from rollcall.replica.log.core.messages import Record
 from rollcall.replica.log.core.tuning import Tuning
@@ -25,7 +25,7 @@ KNOWN = entries.Restored("ada", revoked=["1f"], revocations=[Signed(b"{}", b"")]
 
 
 def saved(store=b"ours"):
-    apply(world := World(), log.Entry(1, 1, "cold", store))
+    follow(world := World(), log.Entry(1, 1, "cold", store))
     snapshot.write(world, file := io.BytesIO())
     return file.getvalue()
 
@@ -52,7 +52,7 @@ def test_a_log_that_cannot_be_applied_to_its_end_still_gives_what_came_before():
     storage.perform(deque([Write(3, [Record(2 << 32, "data", b"\xff nonsense")])]))
     storage, done = restore(folder, saved())
     [[record]] = storage.perform(deque([Read(2, 2)]))
-    apply(world := going_back.load(saved()), log.Entry(2, 2, "data", bytes(record.data)))
+    follow(world := going_back.load(saved()), log.Entry(2, 2, "data", bytes(record.data)))
     epoch = world.state.epoch
     assert done.unread and (epoch.revoked, epoch.revocations, epoch.highest_generation) == (
         {"1f"},
@@ -65,7 +65,7 @@ def test_a_log_that_cannot_be_applied_to_its_end_still_gives_what_came_before():
 def test_a_replica_whose_entry_lost_the_cold_start_adds_what_it_knew(tmp_path):
     restore(FakeFolder(), saved(), KNOWN, going_back.Kept(tmp_path).write)
     world, kept = going_back.load(saved()), going_back.Kept(tmp_path)
-    apply(world, log.Entry(2, 2, "data", entries.encode(kept.missing_from(world.state.epoch), 6.0)))
+    follow(world, log.Entry(2, 2, "data", entries.encode(kept.missing_from(world.state.epoch), 6.0)))
     assert (world.state.epoch.revoked, world.state.epoch.highest_generation) == ({"1f"}, 9)
     assert not world.state.audit.decisions
     assert not kept.missing_from(world.state.epoch) and not going_back.Kept(tmp_path).entry

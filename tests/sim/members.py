@@ -8,7 +8,7 @@ from unittest.mock import patch
 from rollcall.model import requests
 from rollcall.model.protocol.log import AskMembers
 from rollcall.replica.facts import entries
-from rollcall.replica.ledger import snapshot
+from rollcall.replica.formats import snapshot
 from rollcall.replica.store import going_back
 from tests.log.fakes import FakeFolder
 from tests.log.members import change

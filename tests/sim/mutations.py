@@ -13,7 +13,6 @@ from rollcall.model.machine import Scan
 from rollcall.model.views import Problem
 from rollcall.replica.control import inbox, node
 from rollcall.replica.decide import history as ledger_history
-from rollcall.replica.decide import proving
 from rollcall.replica.decide.operator import release
 from rollcall.replica.decide.plans import last_calls
 from rollcall.replica.decide.provision import jobs
@@ -27,7 +26,7 @@ from rollcall.replica.log.core import history, leader, leases, member, quorum
 from rollcall.replica.log.core.messages import Standing
 from rollcall.replica.rules.addresses import spaces
 from rollcall.replica.rules.conflicts import latest
-from rollcall.replica.rules.cover import absences, cables, cover
+from rollcall.replica.rules.cover import absences, cables, cover, proving
 from rollcall.replica.rules.grants import proofs, repeats
 from rollcall.replica.rules.moves import destinations, flights, latecomers, traces
 from rollcall.replica.rules.verdicts import verdicts
@@ -226,7 +225,7 @@ FIXES = {
     "an export shows the destination": [(destinations, "exports", lambda *_: [])],
     "a retired host may have sent it": [(stays, "_add_losses", lambda *_: False)],
     "an address waits for its VM's witnesses": [(traces, "awaited", _for_all_but_addresses)],
-    "a release spares what is held": [(release, "_spare", lambda *_: None)],
+    "a release spares what is held": [(release, "_spare", lambda *_: [])],
     "a plan calls the roll before it removes": [(last_calls, "awaited", lambda *_, **__: "")],
 }
 

@@ -15,7 +15,7 @@ from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.queries import diff, explain, lists, plans, provisions, queue, readings, status
 from rollcall.replica.queries.scopes import Scopes
 
-_CHANGE_NO_VERDICT = (gateway.Probe, entries.Ask, entries.CallRound, entries.Reserve, entries.Refuse)
+_CHANGE_NO_VERDICT = (gateway.Probe, entries.Ask, entries.CallRound)
 _REPLICA = ReplicaView(replica=0, role="leader", term=0, leader=0, serving=True)
 
 

@@ -11,8 +11,8 @@ from rollcall.model.protocol.gateway import Renew
 from rollcall.replica.control.inbox import Inbox
 from rollcall.replica.control.node import Node
 from rollcall.replica.facts.rows.compaction import Compaction
+from rollcall.replica.formats import snapshot
 from rollcall.replica.front.core import Front
-from rollcall.replica.ledger import snapshot
 from tests.log.fakes import LogMachine
 from tests.sim.agents import KEY
 from tests.sim.wires import Process, answers, join

@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.requests.state import Phase
 from tests.sim.owed import Violation
 from tests.sim.stage import acts, rebuilt, restart
@@ -13,14 +14,14 @@ ABANDONED = "abandoned, a provision in doubt"
 
 
 def refusals_become_doubts():
-    def doubt_instead(world, job, problem, fail=jobs._fail):
+    def doubt_instead(world, job, problem, refuse=jobs.refuse):
         return (
-            jobs._doubt(world, job, Phase.UNCERTAIN, "no reason")
+            Ruling(jobs._doubt(world, job, Phase.UNCERTAIN, "no reason"))
             if problem.code == "create-failed"
-            else fail(world, job, problem)
+            else refuse(world, job, problem)
         )
 
-    return patch.object(jobs, "_fail", doubt_instead)
+    return patch.object(jobs, "refuse", doubt_instead)
 
 
 @pytest.mark.parametrize("unrelated", ["nothing", "before", "after", "elsewhere"])

@@ -10,7 +10,6 @@ from rollcall.model.machine import Change
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.decide import history
 from rollcall.replica.decide.planner import is_settled
-from rollcall.replica.facts import entries
 from rollcall.replica.facts.operator import Release
 from rollcall.replica.facts.proofs import Proof
 from rollcall.replica.facts.requests import outcomes
@@ -54,7 +53,7 @@ def test_a_silent_former_client_is_waited_for_while_an_export_awaits_a_vm(end, i
     assert desk.read("attachment", "v", "vol") == "unknown unconfirmed"
     desk.roll_call()
     if is_trimmed:
-        desk.commit(entries.Forget(desk.world.state.index))
+        desk.forget(desk.world.state.index)
         desk.restart()
     assert desk.read("attachment", "v", "vol") == "unknown unconfirmed"
     if end == "it answers":
@@ -75,7 +74,7 @@ def test_history_keeps_one_export_for_a_silent_client():
         desk.report("st", added=export("dark"))
         desk.report("st", removed=export("dark"))
     desk.roll_call()
-    desk.commit(entries.Forget(desk.world.state.index))
+    desk.forget(desk.world.state.index)
     assert len(desk.world.claims.find("exports", ("vol",))) == 1
 
 
@@ -150,7 +149,7 @@ def test_the_rows_of_a_finished_migration_are_forgotten():
     desk.report("a", removed=vm("v", "a"), why="migrated")
     desk.report("b", added=vm("v", "b"))
     desk.roll_call()
-    desk.commit(entries.Forget(desk.world.state.index))
+    desk.forget(desk.world.state.index)
     assert [claim.source for claim in Reader(desk.world).describe("vm", "v").claims] == ["agent:b"]
 
 
@@ -159,7 +158,7 @@ def test_forgetting_changes_no_verdict_on_an_address_that_stays_reserved():
     desk.report("b", passed={"ips": vm("v", "b", ip="10.0.0.5")["ips"]}, why="deleted")
     desk.report("a", passed=vm("v", "a", ip="10.0.0.5"), why="migrated")
     desk.roll_call()
-    desk.commit(entries.Forget(desk.world.state.index))
+    desk.forget(desk.world.state.index)
     before = desk.read("ip", "10.0.0.5", "s")
     desk.world.claims.touch("ips", ("s", "10.0.0.5"))  # As a replica may, when it merges reports in bulk.
     assert desk.read("ip", "10.0.0.5", "s") == before
@@ -201,7 +200,7 @@ def test_a_release_spares_an_address_that_may_have_moved_a_moment_ago():
 def test_a_departure_is_not_forgotten_before_a_roll_call_has_followed_it():
     desk = pair(vm("v", "a"))
     desk.report("a", removed=vm("v", "a"))
-    desk.commit(entries.Forget(desk.world.state.index + 1))
+    desk.forget(desk.world.state.index + 1)
     assert desk.read("vm", "v") == "unknown unconfirmed"
 
 

@@ -5,9 +5,12 @@ from pathlib import Path
 
 import pytest
 
-from rollcall.replica import rules
+from rollcall.replica import decide, rules
+from rollcall.replica.control.follow import follow
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.ledger.apply import apply
+from rollcall.replica.rules.world import World
 from tests.sim import chaos
-from tests.sim.reader import Witness
 
 # Seeds that have shown it. A change to the product shifts the timing of every seed, so others are tried too.
 SEEDS = {
@@ -43,14 +46,20 @@ def test_each_cause_is_written_up():
     assert [cause for cause in SEEDS if not (Path(__file__).parents[2] / f"journal/bugs/{cause}.md").exists()] == []
 
 
-@expected("apply-calls-rules")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/apply-calls-rules.md")
 def test_applying_a_log_calls_no_rule():
+    """Bare facts, with no rule's cache beside them, come to the state that a whole replica has."""
     log = [entry for _, entry in sorted(chaos.run(0, "restores").promises.log.items())]
-    folder, witness, called = str(Path(rules.__file__).parent), Witness(), set()
+    folders, facts, called = tuple(str(Path(each.__file__).parent) for each in (rules, decide)), Facts(), set()
     sys.setprofile(lambda frame, *_: called.add(frame.f_code))
     try:
-        witness.follow(log)
+        for entry in log:
+            apply(facts, entry)
     finally:
         sys.setprofile(None)
-    if names := sorted(code.co_qualname for code in called if code.co_filename.startswith(folder)):
-        raise KnownIssue(f"{len(names)} functions, such as {names[:5]}")
+    assert sorted(code.co_qualname for code in called if code.co_filename.startswith(folders)) == []
+    world = World()
+    for entry in log:
+        follow(world, entry)
+        world.judge()
+    assert facts.state.requests.created and facts.state == world.state

@@ -4,9 +4,8 @@ from collections import Counter
 from unittest.mock import patch
 
 from rollcall.model.views import Problem
-from rollcall.replica.decide.planner import Planner
 from rollcall.replica.decide.provision import jobs
-from rollcall.replica.facts import entries
+from rollcall.replica.decide.provision.placement import Placement
 from tests.sim import chaos, needless
 from tests.sim.recovery import Recovery
 
@@ -33,18 +32,11 @@ def test_few_answers_are_needless():
 def test_a_store_that_grants_little_after_a_cold_start_fails():
     """It is safe, so only the ceilings catch it."""
 
-    def plan(self, world, now, original=Planner.plan):
-        wary = now < self._began_at + 8 and world.state.gaps.cold > 1
-        return [
-            refused(each) if wary and isinstance(each, entries.Reserve) else each for each in original(self, world, now)
-        ]
+    def reserve(self, world, job, *choices, original=Placement._reserve):
+        began = self.__dict__.setdefault("began", self._planned_at)
+        if self._planned_at < began + 8 and world.state.gaps.cold > 1:
+            return jobs.refuse(world, job, Problem(code="too-soon", message="Too soon."))
+        return original(self, world, job, *choices)
 
-    def refused(entry):
-        return entries.Refuse(entry.vm, entry.asked, entry.tries, Problem(code="too-soon", message="Too soon."))
-
-    with (
-        patch.object(Planner, "plan", plan),
-        patch.object(jobs, "try_choices", lambda world: None),
-        patch.object(Recovery, "_provision_once_more"),
-    ):
+    with patch.object(Placement, "_reserve", reserve), patch.object(Recovery, "_provision_once_more"):
         assert "plain requests not granted" in too_many(range(100, 106))

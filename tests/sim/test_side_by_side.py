@@ -58,7 +58,9 @@ def test_every_promise_holds_and_every_plan_ends(monkeypatch, batch, workload):
     monkeypatch.setattr(people, "requests", SimpleNamespace(**overlapping))
     monkeypatch.setattr(estates, "drawn", with_leftovers)
     monkeypatch.setattr(
-        runs, "advance", lambda world, run: (advance(world, run), busy.append(len({*run.under_way.values()})))
+        runs,
+        "advance",
+        lambda world, run, call: busy.append(len({*run.under_way.values()})) or advance(world, run, call),
     )
     for seed in range(batch * 12, (batch + 1) * 12):
         check_plans(workload(seed, chaos.PROFILES["medium"]).run())

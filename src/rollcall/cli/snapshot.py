@@ -19,7 +19,7 @@ from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput, Refused
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.state import State
-from rollcall.replica.ledger.snapshot import MAGIC
+from rollcall.replica.formats.snapshot import MAGIC
 from rollcall.replica.log import admin, revoked
 from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.folder import RealFolder

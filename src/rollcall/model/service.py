@@ -58,7 +58,7 @@ class Service(Protocol):
         """
 
     def snapshot(self) -> AsyncIterator[bytes]:
-        """The whole ledger at one log position, as `rollcall.replica.ledger.snapshot` writes it."""
+        """The whole ledger at one log position, as `rollcall.replica.formats.snapshot` writes it."""
 
     async def members(self) -> Members:
         """As this replica's log knows them, with no quorum. This and the next never reach the store."""

@@ -13,6 +13,7 @@ from rollcall.model.protocol.agent import Held
 from rollcall.model.requests import Provision
 from rollcall.model.views import Expiry
 from rollcall.replica.control.admission import Admission
+from rollcall.replica.control.follow import follow
 from rollcall.replica.decide.planner import Planner
 from rollcall.replica.decide.provision.placement import Placement
 from rollcall.replica.facts import entries
@@ -23,7 +24,6 @@ from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.rows.compaction import Compaction
 from rollcall.replica.ledger import prefetch
-from rollcall.replica.ledger.apply import apply
 from rollcall.replica.rules.grants import repeats
 from rollcall.replica.rules.world import World
 
@@ -88,7 +88,7 @@ class Node:
                 prefetch.expect(self.world, entry)
             for entry in message.entries:
                 if entry.index == self.world.state.index + 1:
-                    apply(self.world, entry)
+                    follow(self.world, entry)
                     self.applied_bytes += len(entry.data) + 64
             if self.to_log and isinstance(self.to_log[-1], log.Applied):
                 self.to_log.pop()

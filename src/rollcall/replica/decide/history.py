@@ -1,14 +1,17 @@
 """The bound on history: how many ended rows the ledger keeps, and which it may never drop."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
-from itertools import islice, takewhile
-from math import ceil, inf
+from itertools import islice, product, takewhile
+from math import inf
 from operator import attrgetter
 
 from rollcall.model.rows import ExportRow
-from rollcall.model.tables import COLUMNS, Key, row_key
+from rollcall.model.tables import Key, row_key
 from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.facts import effects, entries
+from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.rows import dropped
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.claims import Claims
@@ -22,13 +25,19 @@ KEPT_ROWS = 100_000  # At least this many of the most recently ended rows stay r
 _STEP = 5_000  # The horizon moves once it can pass this many.
 _SLICE = 600  # Rows looked at in one entry: about 25 ms.
 _MOST_BEHIND = 500_000  # Beyond this many rows that wait, the sweep must keep pace with those that end.
-MOST_SLICES_AHEAD = 8
+SLICES_AHEAD, MOST_SLICES_AHEAD = 2, 8  # So that one is committed while the next is judged.
+_LOST_S = 0.5  # A slice that has not been applied by then may be lost. Its rows stay until they are reviewed.
+_Explaining = Callable[[str], Iterable[int]]
+
+
+def is_sweeping(world: World) -> bool:
+    return world.claims.notes.sweeps_from is not None
 
 
 def due(world: World) -> int:
     """The index to forget up to, or 0."""
     notes = world.claims.notes
-    if notes.unswept or sum(map(len, notes.endings.values())) < notes.kept + KEPT_ROWS + _STEP:
+    if world.claims.unswept or sum(map(len, notes.endings.values())) < notes.kept + KEPT_ROWS + _STEP:
         return 0
     newest_first = (map(attrgetter("log_index"), reversed(table.values())) for table in notes.endings.values())
     recent = [index for table in newest_first for index in islice(takewhile(notes.horizon.__lt__, table), KEPT_ROWS)]
@@ -41,21 +50,17 @@ def _confirmed(world: World, before: int) -> int:
     return min([before, *(max(source.round, source.baseline) for source in late)])
 
 
-def forget(world: World, before: int) -> None:
+def _begin(world: World, before: int) -> Ruling | None:
     """Move the horizon, and begin to sweep the rows that it passes. Rows that had to be kept are swept again once a
     release may have freed them, and whenever they have doubled."""
     state, notes = world.state, world.claims.notes
-    if notes.unswept or (before := _confirmed(world, before)) <= notes.horizon:
-        return
+    if (before := _confirmed(world, before)) <= notes.horizon:
+        return None
     released = max(
         [*(release.index for release in state.operator.releases.values()), *state.operator.released.values()], default=0
     )
-    since, notes.horizon = notes.horizon, before
-    if released > notes.forgot_at or notes.kept > 2 * notes.kept_checked:
-        since, notes.forgot_at, notes.kept_checked = 0, state.index, notes.kept
-    for table, endings in notes.endings.items():
-        notes.unswept[table] = [n for n, ended in reversed(endings.items()) if since <= ended.log_index < before]
-    sweep(world)
+    again = released > notes.forgot_at or notes.kept > 2 * notes.kept_checked
+    return Ruling([effects.SweepBegan(0 if again else notes.horizon, before)])
 
 
 def _is_far_behind(world: World) -> bool:
@@ -63,65 +68,98 @@ def _is_far_behind(world: World) -> bool:
     return sum(map(len, notes.endings.values())) - notes.kept - KEPT_ROWS > _MOST_BEHIND
 
 
-class Pace:
-    """For the leader. A read waits for every slice that is committed, so it proposes no more than churn calls for."""
+class Sweeper:
+    """For the leader, whose reads wait while it judges a slice. So it takes no more of them than churn calls for."""
 
     def __init__(self) -> None:
-        self._ended, self._owed = inf, 0.0
+        self._horizon, self._ended, self._owed = 0, inf, 0.0
+        self._proposed, self._proposed_at = 0, 0.0
+        self._trimmed: dict[tuple[str, Key], int] = {}  # By the slice with this number, which is still on its way.
 
-    def owed(self, world: World) -> int:
-        """Slices for twice the rows that have lately ended, so that it gains on them, if the sweep is far behind."""
+    def plan(self, world: World, now: float) -> list[entries.Trimmed]:
         notes = world.claims.notes
         ended = sum(map(len, notes.endings.values())) + notes.forgotten  # Only compaction lowers it.
-        self._owed = min(self._owed + 2 * max(ended - self._ended, 0) / _SLICE, MOST_SLICES_AHEAD)
-        self._ended = ended
-        if world.state.operator.chores or not (notes.unswept and _is_far_behind(world)):
-            self._owed = 0
-        return ceil(self._owed)
+        # Slices for twice the rows that have lately ended, so that it gains on them.
+        owed = min(self._owed + 2 * max(ended - self._ended, 0) / _SLICE, MOST_SLICES_AHEAD)
+        self._ended, self._owed = ended, owed if is_sweeping(world) and _is_far_behind(world) else 0
+        if now > self._proposed_at + _LOST_S:
+            self._proposed, self._trimmed = notes.sweeps, {}
+        if not self._waiting(world) or self._proposed - notes.sweeps >= (
+            MOST_SLICES_AHEAD if self._owed else SLICES_AHEAD
+        ):
+            return []
+        self._proposed_at, self._owed = now, max(self._owed - 1, 0)
+        return [self.next_slice(world)]
 
-    def pay(self, slices: int) -> None:
-        self._owed = max(self._owed - slices, 0)
+    def _waiting(self, world: World) -> dict[str, list[int]]:
+        claims, notes = world.claims, world.claims.notes
+        if notes.sweeps_from is None:
+            claims.unswept = {}
+        elif self._horizon != notes.horizon:
+            self._horizon, stretch = notes.horizon, range(notes.sweeps_from, notes.horizon)
+            claims.unswept = {
+                table: [number for number, ended in reversed(endings.items()) if ended.log_index in stretch]
+                for table, endings in notes.endings.items()
+            }
+        return claims.unswept
+
+    def next_slice(self, world: World) -> entries.Trimmed:
+        notes, unswept, trims = world.claims.notes, self._waiting(world), list[entries.Trim]()
+        before, room = _confirmed(world, notes.horizon), _SLICE
+        explaining = cache(partial(traces.explaining, world))
+        self._proposed = max(self._proposed, notes.sweeps) + 1
+        self._trimmed = {name: number for name, number in self._trimmed.items() if number > notes.sweeps}
+        for table, waiting in list(unswept.items()):
+            endings, old = notes.endings[table], list[int]()
+            while waiting and (len(old) < room or waiting[-1] not in endings):
+                if (number := waiting.pop()) in endings:
+                    old.append(number)
+            for key, rows, due in _resources(world.claims, table, old):
+                if table in JUDGED and (table, key) in self._trimmed:  # That slice has weighed all its rows.
+                    continue
+                if spent := _spent(world, table, key, rows, due, before, explaining):
+                    self._trimmed[table, key] = self._proposed
+                    trims.append(_trim(world, table, key, rows, spent))
+            if waiting:
+                break
+            room -= len(old)
+            del unswept[table]
+        return entries.Trimmed(sessions.position(world.state), trims)
+
+    def turn(self, world: World, before: int = 0) -> Ruling | None:
+        """Ends the sweep once every slice is in. If the next is due, up to `before`, it waits for none."""
+        if self._waiting(world):
+            return None
+        following = _begin(world, before) if before else None
+        if not is_sweeping(world) or not (following or self._proposed <= world.claims.notes.sweeps):
+            return following
+        ruling = _forget_the_rest(world)
+        ruling.effects += following.effects if following else ()
+        return ruling
 
 
-def sweep(world: World) -> None:
-    """One slice. It depends on the order in which rows ended, and not on their numbers, which replicas do not share."""
-    notes = world.claims.notes
-    before, room = _confirmed(world, notes.horizon), _SLICE
-    notes.sweeps += 1
-    for table in [table for table in COLUMNS if table in notes.unswept]:
-        waiting, endings, old = notes.unswept[table], notes.endings[table], list[int]()
-        while waiting and (len(old) < room or waiting[-1] not in endings):
-            if (number := waiting.pop()) in endings:
-                old.append(number)
-        _forget_rows(world, table, old, before)
-        if waiting:
-            return
-        room -= len(old)
-        del notes.unswept[table]
-    notes.kept = sum(ending.log_index < notes.horizon for table in notes.endings.values() for ending in table.values())
-    notes.kept_checked = min(notes.kept_checked, notes.kept)
-    _forget_the_rest(world)
+def _trim(world: World, table: str, key: Key, rows: list[Claim], spent: set[int]) -> entries.Trim:
+    kept = [claim for claim in rows if claim.number not in spent]
+    marks = {dropped.mark(world.claims, table, claim) for claim in rows if claim.number in spent}
+    if table not in JUDGED:
+        return entries.Trim(table, key, sorted(marks), False)
+    marks.difference_update(dropped.mark(world.claims, table, claim) for claim in kept if claim.ending)
+    return entries.Trim(table, key, sorted(marks), all(claim.role != "claim" for claim in kept))
 
 
-def _forget_rows(world: World, table: str, old: list[int], before: int) -> None:
-    claims, state = world.claims, world.state
-    explaining = cache(partial(traces.explaining, world))
-    for key, rows in _resources(claims, table, old) if table in JUDGED else ():
-        spent = _expendable(world, table, key, rows, before)
-        if table == "attachments" and spent:
-            spent = [claim for claim in spent if claim.number not in explaining(key[0])]
-        needed = latest.needed(claims, table, rows, {claim.number for claim in spent})
-        spent = [claim for claim in spent if claim.number not in needed]
-        for claim in spent:
-            claims.forget(table, claim)
-        numbers, told = {claim.number for claim in spent}, [claim for claim in rows if claim.role == "claim"]
-        if told and all(claim.number in numbers for claim in told):
-            dropped.remember(claims, table, told)
-        if len(spent) == len(rows) and key[0] in state.moves.itineraries.get(table, ()):
-            state.moves.bygone[table, key[0]] = None
-    for claim in claims.at(table, old) if table not in JUDGED else ():
-        if not (table == "exports" and _names_a_silent_client(world, claim)):
-            claims.forget(table, claim)
+def _spent(
+    world: World, table: str, key: Key, rows: list[Claim], due: list[int], before: int, explaining: _Explaining
+) -> set[int]:
+    if table not in JUDGED:
+        return {
+            c.number
+            for c in world.claims.at(table, due)
+            if not (table == "exports" and _names_a_silent_client(world, c))
+        }
+    spent = {claim.number for claim in _expendable(world, table, key, rows, before)}
+    if table == "attachments" and spent:
+        spent.difference_update(explaining(key[0]))
+    return spent.difference(latest.needed(world.claims, table, rows, spent))
 
 
 def _names_a_silent_client(world: World, export: Claim[ExportRow]) -> bool:
@@ -133,30 +171,27 @@ def _names_a_silent_client(world: World, export: Claim[ExportRow]) -> bool:
     return bool(claims.current("volumes", (volume,))) and last_mention(own) == ended
 
 
-def _forget_the_rest(world: World) -> None:
-    state = world.state
-    _forget_itineraries(world)
-    dropped.thin(world, 2 * KEPT_ROWS)
-    state.operator.abandoned = {
-        vm: index for vm, index in state.operator.abandoned.items() if _is_remembered(world, "vms", vm)
-    }
-    state.operator.abandoned_ports = {
-        id: at for id, at in state.operator.abandoned_ports.items() if _is_remembered(world, "ports", id)
-    }
-
-
-def _forget_itineraries(world: World) -> None:
-    """They outlast their rows while a silent or retired host may yet tell of a departure that they have ended."""
+def _forget_the_rest(world: World) -> Ruling:
+    """Itineraries outlast their rows while a silent or retired host may yet tell of a departure that they ended."""
     state, everyone = world.state, world.cover.everyone()
     kept = KEPT_ROWS // 2 if everyone.missing or everyone.attested or state.map.retired else 0
-    for table, name in list(islice(state.moves.bygone, max(0, len(state.moves.bygone) - kept))):
-        del state.moves.bygone[table, name]
-        if _is_known(world, table, name):  # Its stays are all that shows how something in the backup ended.
-            continue
-        if flights.is_open(state, table, name, []):  # A departure was told after its rows had gone.
-            state.moves.bygone[table, name] = None
-        else:
-            state.moves.itineraries[table].pop(name, None)
+    reviewed = list(islice(state.moves.bygone, max(0, len(state.moves.bygone) - kept)))
+    rowless = [each for each in reviewed if not _is_known(world, *each)]  # Only stays show how the backup's VMs ended.
+    told_late = [each for each in rowless if flights.is_open(state, *each, [])]
+    over = set(rowless).difference(told_late)
+    said = [*product(["vms"], state.operator.abandoned), *product(["ports"], state.operator.abandoned_ports)]
+    spent = [each for each in said if each in over or not _is_remembered(world, *each)]
+    effect = effects.SweepEnded(_dropped_floor(world), reviewed, told_late, sorted(over), spent)
+    return Ruling([effect], sorted({name for _, name in (*over, *spent)}))
+
+
+def _dropped_floor(world: World) -> int:
+    """Whatever is no longer remembered by name counts as if it were any resource. See `dropped`."""
+    notes, most = world.claims.notes, 2 * KEPT_ROWS
+    floor = world.proofs.of("ips").round - 1  # Every host has answered a call since.
+    if len(notes.dropped) > most:
+        floor = max(floor, sorted(notes.dropped.values())[-most - 1])
+    return max(notes.dropped_floor, min(floor, notes.dropped_to))
 
 
 def _is_known(world: World, table: str, name: str) -> bool:
@@ -167,13 +202,14 @@ def _is_remembered(world: World, table: str, name: str) -> bool:
     return name in world.state.moves.itineraries[table] or _is_known(world, table, name)
 
 
-def _resources(claims: Claims, table: str, numbers: list[int]) -> Iterator[tuple[Key, list[Claim]]]:
-    """All rows of each resource that these rows belong to. A volume's attachments are looked up once."""
+def _resources(claims: Claims, table: str, numbers: list[int]) -> Iterator[tuple[Key, list[Claim], list[int]]]:
+    """All rows of each resource that these rows belong to, and which of these they are."""
     found: dict[Key, list[Claim]] = {}
     for claim in claims.alike(table, numbers):
         found.setdefault(row_key(table, claim.row), []).append(claim)
     wanted = set(numbers)
-    return ((key, rows) for key, rows in found.items() if not wanted.isdisjoint(claim.number for claim in rows))
+    own = ((key, rows, [claim.number for claim in rows if claim.number in wanted]) for key, rows in found.items())
+    return (each for each in own if each[2])
 
 
 def _may_be_traced(world: World, table: str, key: Key, rows: list[Claim]) -> bool:

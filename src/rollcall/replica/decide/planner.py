@@ -1,7 +1,4 @@
-"""What only the leader does: it watches the ledger and its own clock, and proposes what should happen next.
-
-Nothing here decides anything. Each proposal is checked again when it is applied, so a deposed leader does no harm.
-"""
+"""What only the leader does: it watches the ledger and its own clock, and proposes what should happen next."""
 
 from dataclasses import dataclass
 from math import inf
@@ -13,8 +10,11 @@ from rollcall.replica.decide.calls import regulars
 from rollcall.replica.decide.calls.laggards import Laggards
 from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.provision.placement import RETRY_S, Calls, IsBusy, Placement
+from rollcall.replica.decide.rulings import Rulings, together
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.rules.cover import proving
 from rollcall.replica.rules.world import JUDGED_KEYS, World
 
 CALM_S = 0.03  # While agents are connecting, a roll call of everyone waits this long for the next.
@@ -23,7 +23,6 @@ STRAGGLER_S = 1.0  # Agents that have not reported hold one up until none of the
 FEW_OWING = 0.01  # Of all hosts. Once it is only these, each further report holds it up no longer.
 REGULARS_GAPS = 3  # Between calls that follow only the end of some hosts' silence.
 PREPARE_S = 10.0  # A chore waits this long at most for what would make its first slice short.
-SLICES_AHEAD = 2  # Of a chore, so that the next is committed while one is applied.
 REMOVAL_GAP_S = 1.5  # The pace of roll calls that only confirm removals.
 CHORES_EVERY_S = 0.25
 VOUCH_S = 6.0  # After a cold start, provisions wait this long at most for the agents that were reachable before it.
@@ -64,8 +63,8 @@ class Planner:
         self._paid_at = now - REMOVAL_GAP_S  # When the last call would have come, had each waited for the gap.
         self._wanted: _Wanted | None = None
         self._settled_at = self._waited_at = -inf
-        self._slices, self._slices_at, self._prepared_at = 0, now, now
-        self._sweeping = history.Pace()
+        self._rulings, self._sweeper = Rulings(), history.Sweeper()
+        self._judged, self._judged_at, self._prepared_at, self._horizon = -1, now, now, 0
         self._doubts: dict[tuple[str, str, str], int] = {}
 
     def plan(self, world: World, now: float) -> list[entries.Planned]:
@@ -73,7 +72,7 @@ class Planner:
         # If every disk is old, the one agent that ran a later command may be the only one to know.
         state = world.state
         doubted = state.awaits_vouching and not state.gaps.rolled_back and now < self._began_at + VOUCH_S
-        planned = [] if doubted else self._placement.plan(world, now, calls)
+        planned: list[entries.Planned] = []
         if state.awaits_vouching and not doubted and now > self._waited_at + RETRY_S:
             self._waited_at = now
             planned.append(entries.Waited(state.gaps.cold))
@@ -82,7 +81,7 @@ class Planner:
             self._placement.note_silence(world, now)
             planned += self._withdrawals(world, calls) + self._laggards.plan(world, now, _slowness(world))
             if before := history.due(world):
-                planned.append(entries.Forget(before))
+                self._horizon = before
                 calls.everyone = max(calls.everyone, before)  # Nothing is forgotten until a call has followed it.
         first = state.reports_count and not state.epoch.has_settled and state.fleet.round_wanted > 0
         called = state.fleet.round > state.fleet.round_wanted or (
@@ -91,23 +90,33 @@ class Planner:
         if first and called and now > self._settled_at + RETRY_S and is_settled(world):
             self._settled_at = now
             planned.append(entries.Warm(state.epoch.generation))
-        return planned + self._rounds(world, now, calls) + self._next_slices(world, now)
+        judged = self._judge(world, now, None if doubted else calls)
+        return [*judged, *planned, *self._rounds(world, now, calls), *self._sweeper.plan(world, now)]
 
-    def _next_slices(self, world: World, now: float) -> list[entries.Planned]:
-        applied, owed = world.state.operator.slices, self._sweeping.owed(world)
+    def _judge(self, world: World, now: float, calls: Calls | None) -> list[entries.Planned]:
+        """One such entry is on its way at a time, since it voids all that were judged before it was applied.
+
+        Without `calls`, provisions wait."""
+        if world.state.news.barrier <= self._judged and now < self._judged_at + RETRY_S:
+            return []
+        rulings = self._rulings.routine(world) + (self._placement.plan(world, now, calls) if calls else [])
+        if last := self._rulings.last(world) or self._next_slice(world, now) or self._sweep(world):
+            rulings.append(last)
+        if not (rulings or proving.is_due(world)):
+            return []
+        self._judged, self._judged_at = world.state.index, now
+        return [together(world, rulings)]
+
+    def _next_slice(self, world: World, now: float) -> Ruling | None:
         if not chores.prepare(world):
             self._prepared_at = now
         elif now < self._prepared_at + PREPARE_S:
-            return []
-        if not chores.is_due(world):
-            return []
-        if self._slices < applied or now > self._slices_at + RETRY_S:
-            self._slices = applied
-        ahead = self._slices - applied
-        if more := max(SLICES_AHEAD - ahead, min(owed, history.MOST_SLICES_AHEAD - ahead), 0):
-            self._slices, self._slices_at = self._slices + more, now
-            self._sweeping.pay(more)
-        return [entries.Continue()] * more
+            return None
+        return chores.next_slice(world) if world.state.operator.chores else None
+
+    def _sweep(self, world: World) -> Ruling | None:
+        before, self._horizon = self._horizon, 0
+        return self._sweeper.turn(world, before)
 
     def _withdrawals(self, world: World, calls: Calls) -> list[entries.Planned]:
         """Evidence against a registrar or a reach becomes final once both sides have rescanned and it still stands."""

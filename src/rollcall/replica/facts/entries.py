@@ -1,18 +1,19 @@
 """What the ledger finds in the log. Format 3 is a version byte, then MessagePack of (time, entry).
 
-Any entry may commit twice or late, so each is harmless when repeated and checks its own conditions when applied.
+Any entry may commit twice or late, so each is harmless when repeated and names what makes it void.
 """
 
 from typing import Literal
 
 import msgspec
 
-from rollcall.model.protocol.agent import Message
+from rollcall.model.protocol.agent import Message, Position
 from rollcall.model.protocol.gateway import Batch, Probe, Renew, Turned
 from rollcall.model.requests import Decision, Provision, Rebuild
 from rollcall.model.signed import Signed
-from rollcall.model.views import Problem
-from rollcall.replica.facts.requests.state import Choice, Phase
+from rollcall.model.tables import Key
+from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.requests.state import Choice
 
 FORMAT = b"\x03"
 SECRET_BYTES = 16
@@ -53,39 +54,6 @@ class ByClient(Message, frozen=True):
     entry: Begin | BackupPart | Decide | Ask
 
 
-class Reserve(Message, frozen=True):
-    vm: str
-    asked: int
-    tries: int
-    host: str
-    ip: str
-
-
-class Refuse(Message, frozen=True):
-    vm: str
-    asked: int
-    tries: int
-    problem: Problem
-
-
-class Confirm(Message, frozen=True):
-    """Reports have settled a job that was in doubt."""
-
-    vm: str
-
-
-class Resolve(Message, frozen=True):
-    """The reports end a job that this era does not carry out. It is void if the job or the era has changed."""
-
-    era: str
-    vm: str
-    asked: int
-    tries: int
-    phase: Phase
-    host: str = ""  # Where its VM was found, if it was.
-    ip: str = ""
-
-
 class Waited(Message, frozen=True):
     """Agents have had their time to vouch for the history before this cold start."""
 
@@ -114,12 +82,25 @@ class Overdue(Message, frozen=True):
     sources: list[int]
 
 
-class Forget(Message, frozen=True):
-    before: int
+class Trim(Message, frozen=True):
+    table: str
+    key: Key
+    marks: list[int]  # See `dropped.mark`.
+    is_last: bool  # The resource has no other claim.
 
 
-class Continue(Message, frozen=True):
-    """Apply one more slice of the work in hand, if there is any."""
+class Trimmed(Message, frozen=True):
+    """Ended rows that no verdict needed at this position."""
+
+    at: Position
+    trims: list[Trim]
+
+
+class Judged(Message, frozen=True):
+    """What the leader has decided, on the facts at this position. It is void if another was recorded since."""
+
+    at: Position
+    rulings: list[Ruling]
 
 
 class BeginReceipts(Message, frozen=True):
@@ -142,7 +123,7 @@ class Restored(Message, frozen=True):
     highest_generation: int = 0
 
 
-Planned = Reserve | Refuse | Confirm | Resolve | Waited | CallRound | Warm | Withdraw | Overdue | Forget | Continue
+Planned = Waited | CallRound | Warm | Withdraw | Overdue | Trimmed | Judged
 Written = Begin | BackupPart | Decide | Ask
 Entry = Written | ByClient | Renew | Probe | Batch | Turned | BeginReceipts | Migrated | Restored | Planned
 

@@ -18,7 +18,7 @@ def begin(facts: Facts, nonce: bytes) -> None:
 
 
 def _end_jobs(state: State) -> None:
-    state.requests.choices.clear()
+    state.requests.due.clear()
     for job in state.requests.jobs.values():
         job.enter(Phase.ENDED, ERA_ENDED)
     for source in state.fleet.sources.values():

@@ -16,6 +16,7 @@ from rollcall.replica.facts.requests.reserved import Reserved
 from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.macs import Macs
 from rollcall.replica.facts.rows.reported import Notes
+from rollcall.replica.facts.rows.volume_names import VolumeNames, backend_ids
 from rollcall.replica.facts.state import State
 
 MAX_DECISION_TIMES = 1000
@@ -52,6 +53,7 @@ class Facts:
         self.renamed_reports: dict[int, tuple[Report, Joins, Report]] = {}  # Of expected entries. See `renaming`.
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
         self.reserved = Reserved(state.requests.jobs.values())
+        self.answered_at = 0  # The last entry that brought an answer to a roll call.
         self.effects = Effects()
         self.travelled = deque[str](maxlen=0)  # VMs whose stays have changed, once `tracker` has made room.
         self.decisions_at = deque[tuple[int, float]](maxlen=MAX_DECISION_TIMES)  # Index, and proposer's time of day.
@@ -70,6 +72,11 @@ class Facts:
     def changed(self, source: Source) -> None:
         self.topology.touch_source(source)
         self.notify(source.gateway, source.connection)
+
+    def backup_changed(self) -> None:
+        """It has become whole, or has been dropped."""
+        self.claims.rename_volumes(VolumeNames(backend_ids(self.backup.columns)))
+        self.claims.changed = self.claims.has_another_backup = True
 
     def audit(self, record: AuditRecord) -> None:
         self.state.audit.add(record)

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from rollcall.model.requests import Rebuild
+from rollcall.model.requests import Decision, Rebuild
 from rollcall.model.tables import Key
 from rollcall.model.views import Decided, Problem
 from rollcall.replica.facts.proofs import Proof
@@ -44,6 +44,20 @@ class Chore(msgspec.Struct):
     secret: bytes = b""  # Of the decision's entry.
     observed: bool = False  # The roster is only to be looked at.
 
+    @property
+    def is_over(self) -> bool:
+        return self.next >= len(self.items)
+
+
+class Pending(msgspec.Struct):
+    """A decision, or an order to rebuild, that the leader has yet to judge."""
+
+    who: str
+    serial: str  # Of the sender's certificate.
+    secret: bytes  # Of its entry.
+    decision: Decision | None = None
+    order: Rebuild | None = None
+
 
 class Operator(msgspec.Struct):
     """Numbers are the log positions at which a thing was said."""
@@ -70,4 +84,7 @@ class Operator(msgspec.Struct):
     spoken: dict[str, int] = {}  # By subject: the last decision on it, oldest first. See `lateness`.
     spoken_floor: int = 0  # Subjects before this index may have been dropped.
     chores: list[Chore] = []
-    slices: int = 0  # How many `Continue` entries there have been.
+    pending: dict[str, Pending] = {}  # By id, oldest first.
+
+    def has_in_hand(self, id: str) -> bool:
+        return id in self.pending or any(chore.id == id for chore in self.chores)

@@ -3,7 +3,7 @@
 import msgspec
 
 from rollcall.model import views
-from rollcall.model.signed import Signed
+from rollcall.model.signed import Approval, Signed, contents
 
 
 class Run(msgspec.Struct):
@@ -19,15 +19,10 @@ class Run(msgspec.Struct):
     began: int = 0  # The index at which it was applied.
     uncertain_since: int = 0
 
-
-class LastCall(msgspec.Struct):
-    """See `last_calls`."""
-
-    index: int = 0  # Only answers to calls from here on count. 0: a new one is due.
-    used_at: float | None = None
-    waits_since: float | None = None  # None: the next step waits only for those before it.
+    def step(self, place: int) -> Approval:
+        return contents(self.approvals[place], Approval)
 
 
 class Plans(msgspec.Struct):
     runs: dict[str, Run] = {}  # By plan.
-    last_calls: dict[str, LastCall] = {}  # Of each plan that is running.
+    running: list[str] = []

@@ -14,13 +14,24 @@ class Proof(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
 NO_PROOF = Proof()
 
 
-class Evidence(msgspec.Struct):
-    """What roll calls have proved, kept so that a host which falls silent later does not undo it."""
+class Proofs(msgspec.Struct):
+    """What roll calls have proved, kept so that a host which falls silent later does not undo it.
 
-    proofs: dict[str, Proof] = {}  # By table: the last that the whole fleet gave.
-    subnet_proofs: dict[str, Proof] = {}  # Later ones, from a subnet's own reach.
-    proofs_sought: tuple[int, int, int] = (0, 0, 0)  # The last occasion on which they were looked for.
+    The rules derive these as the log goes by, and a snapshot saves them. They are no part of `State`.
+    """
+
+    tables: dict[str, Proof] = {}  # The last that the whole fleet gave.
+    subnets: dict[str, Proof] = {}  # Later ones, from a subnet's own reach.
+    sought: tuple[int, int, int] = (0, 0, 0)  # The last occasion on which they were looked for.
     subnets_due: tuple[int, int] = (0, 0)  # The place of the next subnet to look at, and how many are left.
+
+    def of(self, table: str) -> Proof:
+        return self.tables.get(table, NO_PROOF)
+
+
+class Evidence(msgspec.Struct):
+    proved: int = 0  # The last call that the leader has found every hypervisor to have answered.
+    lost: int = 0  # When a rollback was last accepted. The entries that were lost may have undone any proof.
     # By subnet: what has shown its registrar, or its reach, to be false. That lasts for the generation.
     untrusted_registrars: dict[str, str] = {}
     untrusted_reaches: dict[str, str] = {}

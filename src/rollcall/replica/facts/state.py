@@ -5,6 +5,7 @@ A snapshot holds this as it stands. A new field needs only a default. Any other 
 
 from msgspec import Struct, field
 
+from rollcall.model.rows import SubnetRow
 from rollcall.replica.facts.audit import Audit
 from rollcall.replica.facts.backup.state import BackupState
 from rollcall.replica.facts.epoch import Epoch
@@ -15,6 +16,14 @@ from rollcall.replica.facts.operator import Operator
 from rollcall.replica.facts.plans import Plans
 from rollcall.replica.facts.proofs import Evidence
 from rollcall.replica.facts.requests.state import Requests
+
+
+class News(Struct):
+    """What can void a ruling, besides rows and sessions. See `news`."""
+
+    barrier: int = 0  # All that was judged before this index is void.
+    subnets: dict[SubnetRow, int] = {}  # When each was first reported, if that is since the barrier.
+    doubts: dict[str, int] = {}  # Likewise, by rack: when a host there last told of something that it cannot see.
 
 
 class State(Struct):
@@ -35,6 +44,11 @@ class State(Struct):
     requests: Requests = field(default_factory=Requests)
     plans: Plans = field(default_factory=Plans)
     audit: Audit = field(default_factory=Audit)
+    news: News = field(default_factory=News)
+
+    def raise_barrier(self) -> None:
+        """For a change that any ruling may depend on. Those that agents can cause must be rare."""
+        self.news = News(self.index)
 
     @property
     def awaits_vouching(self) -> bool:

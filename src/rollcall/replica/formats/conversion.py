@@ -13,8 +13,7 @@ from typing import TYPE_CHECKING, BinaryIO
 from rollcall.model.errors import UnknownFormat
 from rollcall.model.protocol import log
 from rollcall.replica.facts import entries
-from rollcall.replica.formats import from_4
-from rollcall.replica.ledger import snapshot
+from rollcall.replica.formats import from_4, snapshot
 
 if TYPE_CHECKING:
     from rollcall_v04.replay import Replay

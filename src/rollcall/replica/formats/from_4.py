@@ -7,21 +7,21 @@ import msgspec
 from rollcall.model.request_ids import era_name
 from rollcall.replica.facts.requests import released
 from rollcall.replica.facts.requests.state import ERA_ENDED
-from rollcall.replica.ledger import frames
+from rollcall.replica.formats import frames
 
 _OLD_MAGIC, _NEW_MAGIC = b"rollcall ledger 4\n", b"rollcall ledger 5\n"
 _SECTIONS = {
     "epoch": "ordered signed generation highest_generation has_settled secret revoked revocations",
     "gaps": "cold cold_before_advance rolled_back unvouched",
     "fleet": "gateways expired sources last_source round round_wanted seal_call removed_index changed_index",
-    "evidence": "proofs subnet_proofs proofs_sought subnets_due untrusted_registrars untrusted_reaches",
+    "evidence": "untrusted_registrars untrusted_reaches",
     "moves": "itineraries bygone vanished own_exports",
     "operator": (
         "roster attested once_attested written_off sealed releases released spared unheard_at_release "
-        "listed_since abandoned abandoned_ports decided decided_terms spoken spoken_floor chores slices"
+        "listed_since abandoned abandoned_ports decided decided_terms spoken spoken_floor chores"
     ),
-    "requests": "jobs choices created refused open_terms created_terms refused_terms spent_ids",
-    "plans": "runs last_calls",
+    "requests": "jobs created refused open_terms created_terms refused_terms spent_ids",
+    "plans": "runs running",
     "audit": "decisions provisions refusals",
 }
 _BACKUP = {
@@ -32,6 +32,7 @@ _BACKUP = {
     "missing": "backup_missing",
     "index": "backup_index",
 }
+_PROOFS = {"tables": "proofs", "subnets": "subnet_proofs", "sought": "proofs_sought", "subnets_due": "subnets_due"}
 _STAY_FLAG = 13  # The place of `wary` among a stay's fields.
 _CREATED_FIELDS = 5  # Those that stay.
 _DROPPED = "cold_in_doubt cold_before_loss never_heard added_before_loss own_bindings receipts_from"
@@ -41,7 +42,10 @@ _DROPPED_OF_JOBS = "wary heedful revived revived_in rolled_back met_a_vm"
 def migrate(old: bytes) -> bytes:
     counts, packed, *columns = frames.split(memoryview(old)[len(_OLD_MAGIC) :])
     header = msgspec.msgpack.decode(frames.unpack(packed))
+    header["proofs"] = {new: header["state"].pop(old) for new, old in _PROOFS.items()}
+    header["notes"]["sweeps_from"] = 0 if header["notes"].pop("unswept") else None
     _migrate_state(header["state"])
+    header["state"]["evidence"]["proved"] = header["proofs"]["tables"].get("vms", [0])[0]
     del header["notes"]["thorough"], header["notes"]["across"]
     return b"".join([_NEW_MAGIC, *frames.join([counts, frames.pack(msgspec.msgpack.encode(header)), *columns])])
 
@@ -57,6 +61,8 @@ def _migrate_state(state: dict[str, Any]) -> None:
         for stays, _ in itineraries.values():
             for stay in stays:
                 del stay[_STAY_FLAG]
+    state["running"] = [plan for plan, run in state["runs"].items() if run["progress"]["state"] == "running"]
+    del state["last_calls"], state["slices"], state["choices"]
     state["backup"] = {new: state.pop(old) for new, old in _BACKUP.items()}
     for section, fields in _SECTIONS.items():
         state[section] = {name: state.pop(name) for name in fields.split()}

@@ -4,47 +4,46 @@ from msgspec.structs import replace
 
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.decide.provision import jobs
+from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
 from rollcall.replica.facts.moves import stays
 from rollcall.replica.facts.rows import dropped, renaming
 from rollcall.replica.facts.rows.changes import change_rows
 from rollcall.replica.facts.rows.state import Provenance
-from rollcall.replica.ledger import stand_ins
-from rollcall.replica.rules.world import World
+from rollcall.replica.ledger import tasks
 
 
-def save(world: World, connection: Connection, source: Source, report: Report) -> None:
-    state = world.state
+def save(facts: Facts, connection: Connection, source: Source, report: Report) -> None:
+    state = facts.state
     if not source.session or report.session != source.session or report.sequence <= source.sequence:
         return
     if report.sequence != source.sequence + 1 or report.base != source.digest:
-        sessions.drop(world, connection, "its report does not build on what the store holds")
+        sessions.drop(facts, connection, "its report does not build on what the store holds")
         return
-    report = renaming.to_save(world, source, report)
+    report = renaming.to_save(facts, source, report)
     when = state.epoch.generation, state.term, state.index, state.at
     origin = Provenance(source.id, source.session, report.sequence, *when, source.round, not source.last_report)
-    firsts = world.claims.columns.seen[:] if world.claims.notes.dropped_to else None
+    firsts = facts.claims.columns.seen[:] if facts.claims.notes.dropped_to else None
     alters = report.added or report.removed or report.departures or report.passages
     standing = report.obeys and not report.unfit, report.unfit[:300], report.legacy
     is_news = alters or report.sequence == 1 or (source.obeys, source.unfit, source.legacy) != standing
     hello, is_baseline = connection.hello, report.sequence == 1
-    former = displaced.by(world, source, hello) if is_baseline else None
+    former = displaced.by(facts, source, hello) if is_baseline else None
     saved = SavedReport(report, origin, source.heard_version, source.boot, former)
-    own = displaced.returning(world, source.host, hello) if is_baseline else []
-    resumed = stays.resume(world, source.host, own) if own else {}
+    own = displaced.returning(facts, source.host, hello) if is_baseline else []
+    resumed = stays.resume(facts, source.host, own) if own else {}
     if alters:
-        change_rows(world, saved)
+        change_rows(facts, saved)
     if resumed:
-        stays.settle(world, source, saved, resumed)
+        stays.settle(facts, source, saved, resumed)
     if former:
-        displaced.note_awaited(world, source, former)
-        displaced.keep(world, source.host, replace(former, is_interim=bool(own)))
+        displaced.note_awaited(facts, source, former)
+        displaced.keep(facts, source.host, replace(former, is_interim=bool(own)))
     if state.map.displaced and (alters or former):
-        displaced.note_returns(world, source)
-        if own or len(world.claims.numbers_of("volumes", source)):
-            displaced.note_renamed(world)
+        displaced.note_returns(facts, source)
+        if own or len(facts.claims.numbers_of("volumes", source)):
+            displaced.note_renamed(facts)
     source.place = hello.place
     restarted = not source.heard or source.heard[0] != source.boot
     source.heard = source.boot, report.version
@@ -54,23 +53,25 @@ def save(world: World, connection: Connection, source: Source, report: Report) -
         source.baseline = state.fleet.round_wanted = state.index
         state.gaps.unvouched.discard(source.id)
     if report.round:
-        sessions.answer(world, (source,), report.round)
+        sessions.answer(facts, (source,), report.round)
     if firsts:
-        dropped.screen(world.claims, source, firsts, bool(report.departures))
+        dropped.screen(facts.claims, source, firsts, bool(report.departures))
     if is_news:
-        world.changed(source)
+        facts.changed(source)
     else:  # As when a whole fleet tells of commands that it refused.
-        world.notify(source.gateway, source.connection)
+        facts.notify(source.gateway, source.connection)
     for refusal in report.rejections:
         who = f"{refusal.sender[:100]} (generation {refusal.generation})"
         what = f"{refusal.action[:20]} {refusal.resource[:100]} on {source.host}"
         why, count = refusal.reason[:200], refusal.count
-        world.audit(
+        facts.audit(
             AuditRecord(
                 index=state.index, at=state.at, kind="refused-command", who=who, what=what, why=why, count=count
             )
         )
     if source.tasks:
-        jobs.settle(world, source, report, restarted)
+        tasks.settle(facts, source, report, restarted)
     if state.map.stand_ins and (alters or is_baseline):
-        stand_ins.retire_renamed(world, source)
+        for other in [state.fleet.sources[id] for id in state.map.stand_ins]:
+            if other.retired or facts.topology.sources[other.host][0] is other:
+                del state.map.stand_ins[other.id]

@@ -3,18 +3,14 @@
 from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.gaps import BY_AN_OPERATOR
+from rollcall.replica.ledger import order
 
 
 def carry_over(facts: Facts, entry: entries.Restored) -> None:
     """Other replicas' entries may come at any later time. They only add what the first one lacked."""
     state, epoch = facts.state, facts.state.epoch
-    epoch.revoked.update(entry.revoked)
-    for gateway in state.fleet.gateways.values():
-        for connection in [c for c in gateway.connections.values() if c.serial in epoch.revoked]:
-            sessions.drop(facts, connection, "its certificate is revoked", barred=True)
-    epoch.revocations += [each for each in entry.revocations if each not in epoch.revocations]
+    order.revoke(facts, entry.revoked, entry.revocations)
     epoch.highest_generation = max(epoch.highest_generation, entry.highest_generation)
     if state.index == entry.snapshot + 1:
         state.gaps.rolled_back = BY_AN_OPERATOR if epoch.signed else state.gaps.rolled_back

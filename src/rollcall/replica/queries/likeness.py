@@ -53,7 +53,7 @@ class Grounds:
         moments.update(state.operator.released_attachments.values())
         moments.update(source.round for source in state.fleet.sources.values())
         moments.update(window.round for source in state.fleet.sources.values() for window in source.windows)
-        for proof in (*state.evidence.proofs.values(), *state.evidence.subnet_proofs.values()):
+        for proof in (*world.proofs.tables.values(), *world.proofs.subnets.values()):
             moments.update((proof.round, proof.index))
         for release in state.operator.releases.values():
             moments.update((release.index, release.round, release.proof.round, release.proof.index))
@@ -333,7 +333,7 @@ class Likeness:
     def _subnet(self, name: str) -> Hashable:
         world, subnet = self._world, self._world.topology.subnet(name)
         trusted = bool(subnet and verdicts.trusted_registrar(world, subnet))
-        remembered = world.state.evidence.subnet_proofs.get(name), world.state.operator.releases.get(name)
+        remembered = world.proofs.subnets.get(name), world.state.operator.releases.get(name)
         return trusted, self._shown_by(world.cover.reach(subnet)), remembered
 
     def _node(self, host: str) -> Hashable:

@@ -6,8 +6,8 @@ from math import inf
 from rollcall.model.errors import Unavailable
 from rollcall.model.tables import Key
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.proofs import Proofs
 from rollcall.replica.facts.rows.reported import Notes
-from rollcall.replica.facts.rows.volume_names import VolumeNames, backend_ids
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses.held_astray import HeldAstray
 from rollcall.replica.rules.addresses.spaces import Spaces
@@ -31,6 +31,7 @@ class World(Facts):
         self._troubles = Troubles(state, self.topology, self.claims, self.backup, self._spaces)
         self._judging = Judging(state, self.topology, self.claims, self._spaces, self._troubles)
         self._lookalikes = Lookalikes(self)
+        self.proofs = Proofs()
         self._judged = False
         self.spoiled = False  # A change failed half-way. Only the log can put that right.
 
@@ -99,9 +100,3 @@ class World(Facts):
     def check_sound(self) -> None:
         if self.spoiled:
             raise Unavailable("This replica's store has failed, and is starting again.")
-
-    def backup_changed(self) -> None:
-        """It has become whole, or has been dropped."""
-        self.claims.rename_volumes(VolumeNames(backend_ids(self.backup.columns)))
-        self._judging.backup_changed()
-        self.claims.changed = True

@@ -28,8 +28,9 @@ from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.rows.compaction import Compaction
+from rollcall.replica.formats import snapshot
 from rollcall.replica.formats.upgrade import Handover, Upgrade
-from rollcall.replica.ledger import prefetch, snapshot
+from rollcall.replica.ledger import prefetch
 from rollcall.replica.log import revoked
 from rollcall.replica.log.admin import socket_address
 from rollcall.replica.rules.world import JUDGED_KEYS, World
@@ -188,7 +189,7 @@ class Driver:
                     and world.state.reports_count
                     and world.judge_ahead()
                 )
-            if (done := world.judge(JUDGED_KEYS)) and chores.prepare(world):
+            if (done := world.judge(JUDGED_KEYS)) and self.node.status.role == "leader" and chores.prepare(world):
                 return True
         if done and (spent := time.monotonic() - began) > LONG_SLICE_S:
             self._judge_at = began + JUDGING_REST * spent

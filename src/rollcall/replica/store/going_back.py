@@ -16,11 +16,11 @@ from msgspec.structs import replace
 
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.protocol import log
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.epoch import Epoch
 from rollcall.replica.facts.state import State
-from rollcall.replica.ledger import snapshot
-from rollcall.replica.ledger.apply import apply
+from rollcall.replica.formats import snapshot
 from rollcall.replica.log.begin_at import begin_at
 from rollcall.replica.log.core.disk import Read, ReadChunk, Stored
 from rollcall.replica.log.core.messages import term_of
@@ -81,7 +81,7 @@ def _replay(storage: Storage, stored: Stored) -> Iterator[World]:
     for first in range(world.state.index + 1, last + 1, _READ_AT_ONCE):
         records = storage.perform(deque([Read(first, min(first + _READ_AT_ONCE - 1, last))]))[0]
         for index, record in enumerate(records, first):
-            apply(world, log.Entry(index, term_of(record.stamp), record.kind, bytes(record.data)))
+            follow(world, log.Entry(index, term_of(record.stamp), record.kind, bytes(record.data)))
 
 
 def _with(known: entries.Restored, epoch: Epoch) -> entries.Restored:

@@ -3,7 +3,7 @@
 from contextlib import suppress
 from pathlib import Path
 
-from rollcall.replica.ledger import snapshot
+from rollcall.replica.formats import snapshot
 from rollcall.replica.rules.world import World
 
 

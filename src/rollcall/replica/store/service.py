@@ -234,7 +234,7 @@ class StoreService:
         return Revoked.certificate(serial) if self.revoked(serial) else self._no_quorum()
 
     async def _decide(self, id: str, entry: entries.Written, serial: str) -> views.Decided:
-        is_written = await self._write(id, entry, serial)
+        is_written = await self._write(id, entry, serial, lambda: self._node.world.state.operator.has_in_hand(id))
         if is_written and isinstance(entry, entries.Decide):
             terms.check(self._node.world.state, entry.decision)
         if not is_written or id not in self._node.world.state.operator.decided:
@@ -272,7 +272,7 @@ class StoreService:
             await self._call_for_seal()
         if isinstance(decision.what, requests.Seal | requests.Release):
             await self._await_roll_call()
-            await self._judge_all(WRITE_S)  # Or else applying it would, in one step.
+            await self._judge_all(WRITE_S)  # Or else judging it would, in one step.
         if not decision.after and lateness.can_undo(decision):
             decision = await self._dated(decision, since)
         secret = secrets.token_bytes(entries.SECRET_BYTES)

@@ -11,7 +11,7 @@ import msgspec
 from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 from rollcall.model.requests import Filter
 from rollcall.model.views import Listing, Problem
-from rollcall.replica.ledger import snapshot
+from rollcall.replica.formats import snapshot
 from rollcall.replica.queries import lists
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World

@@ -3,16 +3,13 @@
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Approval, contents
-from rollcall.model.views import Progress
 from rollcall.replica.decide.operator.common import Result, need_rebuild
-from rollcall.replica.decide.plans import runs
-from rollcall.replica.facts.plans import Run
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.rules.world import World
 
-MAX_RUNS = 1000
 
-
-def apply_plan(world: World, what: requests.Apply) -> Result:
+def apply_plan(world: World, what: requests.Apply, ruling: Ruling) -> Result:
     need_rebuild(world)
     state = world.state
     steps = [contents(signed, Approval) for signed in what.approvals]
@@ -24,10 +21,6 @@ def apply_plan(world: World, what: requests.Apply) -> Result:
         raise Refused("The plan is of another generation.", code="plan-lapsed", next_step="Draft it again.")
     if plan in state.plans.runs:
         raise Refused("This plan has been applied already.", code="plan-used", next_step="Draft it again.")
-    for old in [name for name, run in state.plans.runs.items() if run.progress.state != "running"][:-MAX_RUNS]:
-        del state.plans.runs[old]
-    progress = Progress(plan=plan, state="running", done=0, steps=len(steps))
-    run = state.plans.runs[plan] = Run(progress, what.approvals, what.side_by_side, began=state.index)
-    runs.advance(world, run)
+    ruling.effects.append(effects.PlanBegan(plan, what.approvals, what.side_by_side))
     actions = [f"({step.step + 1}) {step.action} {step.resource} on {step.host}" for step in steps]
     return f"Applied plan {plan[:16]}: {', '.join(actions)}", len(steps)

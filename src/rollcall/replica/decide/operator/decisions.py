@@ -1,100 +1,86 @@
 """Giving each decision its one outcome, whichever kind it is."""
 
 from collections.abc import Callable
+from functools import partial
 
 from rollcall.model import requests
 from rollcall.model.errors import RollcallError
-from rollcall.model.views import AuditRecord, Decided, Problem
+from rollcall.model.views import Problem
 from rollcall.replica.decide.operator import lateness, volumes
 from rollcall.replica.decide.operator.abandon import abandon
 from rollcall.replica.decide.operator.approvals import apply_plan
 from rollcall.replica.decide.operator.common import Result
 from rollcall.replica.decide.operator.hosts import attest, readmit, retire
 from rollcall.replica.decide.operator.match import match
-from rollcall.replica.decide.operator.order import revoke, set_epoch
+from rollcall.replica.decide.operator.order import begin, revoke, set_epoch
 from rollcall.replica.decide.operator.release import release_addresses
 from rollcall.replica.decide.operator.roster import confirm_roster
 from rollcall.replica.decide.operator.subnets import add_subnet, seal
-from rollcall.replica.facts.bounded import remember
-from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.facts.operator import Chore
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.operator import Chore, Pending
 from rollcall.replica.rules.world import World
 
-MAX_DECIDED = 10_000
 _BAD_APPROVALS = ("bad-plan", "plan-lapsed", "plan-used")
 
 
-def decide(world: World, id: str, who: str, why: str, act: Callable[[], Result | Chore], secret: bytes) -> None:
-    state = world.state
-    if id in state.operator.decided:
-        world.effects.finished.append(id)
-        return
-    if not any(chore.id == id for chore in state.operator.chores):
-        carry_out(world, id, who, why, act, secret)
+def decide(world: World, id: str, pending: Pending) -> Ruling:
+    return carry_out(id, pending.who, pending.decision.why if pending.decision else "", partial(_act, world, pending))
 
 
-def carry_out(world: World, id: str, who: str, why: str, act: Callable[[], Result | Chore], secret: bytes) -> None:
-    """It is answered now, unless it leaves a chore.
-
-    The secret begins with a generation, so that whoever remembers that generation has a receipt.
-    """
-    state, generation = world.state, world.state.epoch.generation
+def carry_out(id: str, who: str, why: str, act: Callable[[Ruling], Result | Chore]) -> Ruling:
+    """It is answered by this ruling, unless it leaves a chore. `act` adds its effects once it has nothing to refuse."""
+    ruling = Ruling()
     try:
-        result = act()
+        result = act(ruling)
     except RollcallError as error:
-        world.effects.finished.append(id)
         problem = Problem(code=error.code, message=error.message, evidence=error.evidence, next_step=error.next_step)
-        remember(state.operator.decided, id, (None, problem), MAX_DECIDED)
+        ruling.effects.append(effects.Concluded(id, problem=problem))
         if error.code in _BAD_APPROVALS:
-            world.audit(AuditRecord(index=state.index, at=state.at, kind="turned-away", who=who, what=error.message))
+            ruling.effects.append(effects.Audited("turned-away", who, error.message))
+        return Ruling(ruling.effects)
+    if isinstance(result, Chore):
+        result.id, result.who, result.why = id, who, why
+        ruling.effects.append(effects.ChoreBegan(result))
     else:
-        if isinstance(result, Chore):
-            result.id, result.who, result.why, result.secret = id, who, why, secret
-            state.operator.chores.append(result)
-        else:
-            _conclude(world, id, who, why, result)
-    if state.epoch.generation != generation:
-        state.epoch.secret = state.epoch.secret or secret
+        ruling.effects += effects.Concluded(id, *result), effects.Audited("decision", who, result[0], why)
+    return ruling
 
 
-def _conclude(world: World, id: str, who: str, why: str, result: Result) -> None:
-    state, (summary, count) = world.state, result
-    world.effects.finished.append(id)
-    remember(state.operator.decided, id, (Decided(index=state.index, summary=summary, count=count), None), MAX_DECIDED)
-    world.audit(AuditRecord(index=state.index, at=state.at, kind="decision", who=who, what=summary, why=why))
-
-
-def act(world: World, decision: requests.Decision) -> Result | Chore:
-    lateness.admit(world, decision)
-    match what := decision.what:
+def _act(world: World, pending: Pending, ruling: Ruling) -> Result | Chore:
+    if pending.decision:
+        lateness.admit(world, pending.decision, ruling)
+    match what := pending.decision.what if pending.decision else pending.order:
+        case requests.Rebuild():
+            return begin(world, what, pending.secret, ruling)
         case requests.Epoch():
-            return set_epoch(world, what.generation)
+            return set_epoch(world, what.generation, pending.secret, ruling)
         case requests.Attest():
-            return attest(world, what)
+            return attest(world, what, ruling)
         case requests.Readmit():
-            return readmit(world, what)
+            return readmit(world, what, ruling)
         case requests.Retire():
             return retire(world, what)
         case requests.Roster():
-            return confirm_roster(world, what)
+            return confirm_roster(world, what, pending.secret)
         case requests.Seal():
-            return seal(world, what)
+            return seal(world, what, ruling)
         case requests.Release():
-            return release_addresses(world, what)
+            return release_addresses(world, what, ruling)
         case requests.AddSubnet():
-            return add_subnet(world, what)
+            return add_subnet(world, what, ruling)
         case requests.Revoke():
-            return revoke(world, what)
+            return revoke(what, ruling)
         case requests.Abandon():
-            return abandon(world, what.vm)
+            return abandon(world, what.vm, ruling)
         case requests.Match():
-            return match(world, what)
+            return match(world, what, ruling)
         case requests.VolumeKind():
-            return volumes.set_kind(world, what)
+            return volumes.set_kind(world, what, ruling)
         case requests.ReleaseVolumes():
-            return volumes.release(world, what)
+            return volumes.release(world, what, ruling)
         case requests.Apply():
-            return apply_plan(world, what)
+            return apply_plan(world, what, ruling)
         case _:
-            sessions.call(world, None)
+            ruling.effects.append(effects.Called(None))
             return "Called the roll", 0

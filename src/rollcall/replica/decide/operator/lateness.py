@@ -7,12 +7,12 @@ that was refused counts too: whoever readmits a host that is not attested does n
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.replica.decide.operator import hosts
-from rollcall.replica.facts.bounded import remember
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.requests import terms
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.world import World
 
-MAX_SUBJECTS = 100_000
 ORDER, EPOCH, _ROSTER, _RETIREMENT = "order", "epoch", "roster", "retirement"
 # A late one of these is refused by its own checks, or undoes nothing.
 _TIMELESS = requests.RollCall | requests.Revoke | requests.Apply | requests.AddSubnet
@@ -35,13 +35,6 @@ def _overtaken() -> Refused:
     return Refused(message, code="overtaken", next_step="See `rollcall audit`. If you still mean it, run it again.")
 
 
-def note(state: State, subjects: list[str]) -> None:
-    for subject in subjects:
-        state.operator.spoken.pop(subject, None)
-        if remember(state.operator.spoken, subject, state.index, MAX_SUBJECTS):
-            state.operator.spoken_floor = next(iter(state.operator.spoken.values()))
-
-
 def can_undo(decision: requests.Decision) -> bool:
     return not isinstance(decision.what, _TIMELESS)
 
@@ -51,12 +44,13 @@ def is_overtaken(world: World, decision: requests.Decision, after: int) -> bool:
     return _is_spoken_of(world.state, after, subjects + rivals) or 0 < after < world.state.backup.index
 
 
-def admit(world: World, decision: requests.Decision) -> None:
+def admit(world: World, decision: requests.Decision, ruling: Ruling) -> None:
     if not can_undo(decision):
         return
     if is_overtaken(world, decision, decision.after):
         raise _overtaken()
-    note(world.state, _subjects(world, decision)[0] + [_RETIREMENT] * isinstance(decision.what, requests.Retire))
+    subjects = _subjects(world, decision)[0] + [_RETIREMENT] * isinstance(decision.what, requests.Retire)
+    ruling.effects.append(effects.Spoke(subjects))
 
 
 def _subjects(world: World, decision: requests.Decision) -> tuple[list[str], list[str]]:

@@ -4,8 +4,9 @@ from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.made_up import CARD, attribute, made_up_columns, reported_id
 from rollcall.replica.decide.operator.common import Result, name_some
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.operator import Chore
-from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.verdicts import identity, lookalikes
 from rollcall.replica.rules.verdicts.lookalikes import TABLES
@@ -14,44 +15,46 @@ from rollcall.replica.rules.world import World
 _Word = tuple[str, str, str]  # A table, the id that the store has for a reported thing, and the backup's id or "".
 
 
-def match(world: World, what: requests.Match) -> Chore:
+def match(world: World, what: requests.Match, ruling: Ruling) -> Chore:
     backup = world.state.backup
     if not (backup.id and backup.is_in):
         raise Refused(
             "There is no whole backup to match anything with.", code="no-backup", next_step="See `rollcall status`."
         )
+    ruling.names = [what.listed] if what.listed else []
     if what.reported or what.new:
-        return _begin(world, [_one(world, what)] if what.reported else _all_as_new(world), Chore("match", []))
-    return _begin(world, _all_that_are_clear(world), Chore("match-all", []))
+        return _begin(world, [_one(world, what)] if what.reported else _all_as_new(world), Chore("match", []), ruling)
+    return _begin(world, _all_that_are_clear(world), Chore("match-all", []), ruling)
 
 
-def _begin(world: World, words: list[_Word], chore: Chore) -> Chore:
-    sources = {source for word in words for source in _record(world, *word)}
-    chore.items = renaming.rejoin(world, sources) if sources else []
+def _begin(world: World, words: list[_Word], chore: Chore, ruling: Ruling) -> Chore:
+    said: list[tuple[str, str, str | None]] = []
+    if sources := sorted({source for word in words for source in _spell(world, said, *word)}):
+        said.sort(key=lambda word: word[2] is not None)  # No word of this decision is taken back.
+        ruling.effects.append(effects.Matched(said, sources))
+    chore.items = list(map(str, sources))
     chore.done = [*chore.done, *(f"{id} is {listed or 'new'}" for _, id, listed in words)]
     return chore
 
 
-def matched_all(world: World, chore: Chore) -> Result | Chore:
+def matched_all(world: World, chore: Chore, ruling: Ruling) -> Result | Chore:
     """Once its VM is known, a card may be like one of that VM's ports."""
     if chore.items and world.state.backup.is_in and (words := _all_that_are_clear(world)):
-        return _begin(world, words, Chore("match-all", [], done=chore.done))
-    return matched(world, chore)
+        return _begin(world, words, Chore("match-all", [], done=chore.done), ruling)
+    return matched(world, chore, ruling)
 
 
-def matched(world: World, chore: Chore) -> Result:
+def matched(world: World, chore: Chore, ruling: Ruling) -> Result:
     return f"Decided on {len(chore.done)} made-up ids: {name_some(chore.done)}", len(chore.done)
 
 
-def _record(world: World, table: str, id: str, listed: str) -> set[int]:
-    """Returns the sources whose rows it may rename."""
-    matches, rows = world.state.backup.matches, world.claims.find(table, (id,))
-    for key in _made_up_ids(table, rows):
-        matches.setdefault(TABLES[table], {})[key] = listed
+def _spell(world: World, said: list[tuple[str, str, str | None]], table: str, id: str, listed: str) -> set[int]:
+    """Adds the word to `said`. Returns the sources whose rows it may rename."""
+    rows = world.claims.find(table, (id,))
+    said += ((TABLES[table], key, listed) for key in _made_up_ids(table, rows))
     if table == "vms" and listed:  # Its cards may have been taken for new along with it.
-        for key in _made_up_ids("ports", world.claims.children_of("ports", id)):
-            if matches.get("port", {}).get(key) == "":
-                del matches["port"][key]
+        cards = _made_up_ids("ports", world.claims.children_of("ports", id))
+        said += (("port", key, None) for key in cards if world.state.backup.matches.get("port", {}).get(key) == "")
     # A word on a port is one on its card, which may have another id wherever else its VM is or was.
     vms = {claim.row.vm for claim in rows if claim.row.vm}
     kin = (claim for vm in vms for claim in (*world.claims.find("vms", (vm,)), *world.claims.children_of("ports", vm)))

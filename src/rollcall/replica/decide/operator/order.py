@@ -1,15 +1,26 @@
 """Ordering the rebuild, and who may take part in it: the epoch and revocations."""
 
+from itertools import islice
+
+import numpy as np
+
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Generation, Signed, canonical_serial, contents
-from rollcall.replica.decide import gaps, loading
+from rollcall.model.tables import Key
+from rollcall.replica.columns.column import view
 from rollcall.replica.decide.operator import lateness
 from rollcall.replica.decide.operator.common import Result, need_rebuild
+from rollcall.replica.facts import effects
 from rollcall.replica.facts.backup import parts
-from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.rows.chains import under
+from rollcall.replica.facts.rows.reported import CURRENT
+from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
+
+_MOST_RELEASES_KEPT = 500_000  # When a backup is replaced. They must fit one entry. Any more read `reserved` again.
 
 
 def _changes_backup(world: World, order: requests.Rebuild) -> bool:
@@ -60,42 +71,41 @@ def check(world: World, order: requests.Rebuild) -> None:
         _checked_generation(world, signed, above=order.backup_epoch)
 
 
-def begin(world: World, order: requests.Rebuild) -> Result:
+def begin(world: World, order: requests.Rebuild, secret: bytes, ruling: Ruling) -> Result:
     check(world, order)
-    state, first_order, other_backup = world.state, not world.state.epoch.ordered, _changes_backup(world, order)
-    is_sequel = parts.continues(state, order)
-    lateness.note(state, [lateness.ORDER])
+    state, is_sequel = world.state, parts.continues(world.state, order)
+    generation, backup = state.epoch.generation if state.epoch.signed else 0, state.backup.id
+    ruling.effects.append(effects.Spoke([lateness.ORDER]))
     if signed := _new_generation(world, order):
-        _advance(world, signed)
-    elif not state.epoch.ordered:
-        state.epoch.ordered = True
-        sessions.regrant(world, state.fleet.sources.values())
-    if first_order:
-        _ask_the_blind(world)
-    state.epoch.highest_generation = max(state.epoch.highest_generation, order.backup_epoch)
+        generation = _advance(world, signed, secret, ruling)
+    if other_backup := _changes_backup(world, order):
+        backup = order.backup
+    ruling.effects.append(effects.Ordered(order.backup_epoch, not state.epoch.ordered, backup if order.trust else None))
     if other_backup:
-        loading.change_backup(world, order)
-    if order.trust:
-        state.backup.trusted = state.backup.id
+        ruling.effects += [] if is_sequel else [effects.BackupDropped(_released_rows(world), order.rows)]
+        count = 1 if requests.is_being_read(backup) else order.parts
+        ruling.effects.append(effects.BackupNamed(backup, count, state.backup.id if is_sequel else ""))
     if is_sequel:
-        return f"Finished reading the backup, which is {state.backup.id[:16]}", 0
-    what = f"rebuild in generation {state.epoch.generation}" if state.epoch.signed else "observation"
-    return f"Ordered the {what}, with {_describe_backup(state.backup.id)}", 0
+        return f"Finished reading the backup, which is {backup[:16]}", 0
+    what = f"rebuild in generation {generation}" if generation else "observation"
+    return f"Ordered the {what}, with {_describe_backup(backup)}", 0
+
+
+def _released_rows(world: World) -> list[Key]:
+    state, listed, claims = world.state, world.backup.columns, world.claims
+    if not (state.operator.releases or state.operator.released):
+        return []
+    unused = np.ones(len(listed.keys["ips"]), np.bool_)
+    at, rows = under(claims.columns.index["ips"], view(listed.keys["ips"]))
+    unused[at[view(claims.status["ips"])[rows] == CURRENT]] = False
+    found = sorted(listed.rows("ips", np.flatnonzero(unused), 4))
+    return list(islice((row[:3] for row in found if absences.is_released(world, row)), _MOST_RELEASES_KEPT))
 
 
 def _describe_backup(id: str) -> str:
     if requests.is_being_read(id):
         return "a backup that was still being read"
     return f"backup {id[:16]}" if id else "no backup"
-
-
-def _ask_the_blind(world: World) -> None:
-    """Some may see by now. They say hello again, and those that are still blind say that too."""
-    for source, lapse in [(s, s.lapse) for s in world.state.fleet.sources.values() if s.lapse and s.blind]:
-        lapse.past = False
-        world.topology.touch(source.host)
-        if connection := sessions.connection_of(world.state, source):
-            sessions.drop(world, connection, "it was blind before the order")
 
 
 def _checked_generation(world: World, signed: Signed, above: int = 0) -> Generation:
@@ -108,39 +118,23 @@ def _checked_generation(world: World, signed: Signed, above: int = 0) -> Generat
     return generation
 
 
-def _advance(world: World, signed: Signed) -> None:
-    state, generation = world.state, _checked_generation(world, signed)
-    lateness.note(state, [lateness.EPOCH])
-    gaps.note_advance(world)
-    epoch = state.epoch
-    epoch.ordered, epoch.signed, epoch.has_settled = True, signed, False
-    epoch.generation = epoch.highest_generation = generation.number
-    state.operator.sealed, state.evidence.untrusted_registrars, state.evidence.untrusted_reaches = {}, {}, {}
-    for source in state.fleet.sources.values():
-        if source.counted:
-            source.counted = False
-            world.topology.touch_source(source)
-    sessions.regrant(world, state.fleet.sources.values())
+def _advance(world: World, signed: Signed, secret: bytes, ruling: Ruling) -> int:
+    number = _checked_generation(world, signed).number
+    ruling.effects += effects.Spoke([lateness.EPOCH]), effects.Advanced(number, signed, secret)
+    return number
 
 
-def set_epoch(world: World, signed: Signed) -> Result:
+def set_epoch(world: World, signed: Signed, secret: bytes, ruling: Ruling) -> Result:
     state, generation = world.state, contents(signed, Generation)
     if not state.epoch.signed:
         need_rebuild(world)
     if (generation.number, generation.store) != (state.epoch.generation, state.store):
-        _advance(world, signed)
-        return f"Advanced the epoch to generation {generation.number}", 0
-    state.epoch.signed = signed
-    sessions.regrant(world, [source for source in state.fleet.sources.values() if not source.obeys])
+        return f"Advanced the epoch to generation {_advance(world, signed, secret, ruling)}", 0
+    ruling.effects.append(effects.Renewed(signed))
     return f"Renewed generation {generation.number}", 0
 
 
-def revoke(world: World, what: requests.Revoke) -> Result:
-    serials = set(map(canonical_serial, what.serials))
-    world.state.epoch.revoked |= serials
-    if what.signed and what.signed not in world.state.epoch.revocations:
-        world.state.epoch.revocations.append(what.signed)
-    for gateway in world.state.fleet.gateways.values():
-        for connection in [c for c in gateway.connections.values() if c.serial in serials]:
-            sessions.drop(world, connection, "its certificate is revoked", barred=True)
-    return f"Revoked {', '.join(sorted(serials))}", len(serials)
+def revoke(what: requests.Revoke, ruling: Ruling) -> Result:
+    serials = sorted(set(map(canonical_serial, what.serials)))
+    ruling.effects.append(effects.Revoked(serials, what.signed))
+    return f"Revoked {', '.join(serials)}", len(serials)

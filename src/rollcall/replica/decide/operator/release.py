@@ -7,8 +7,10 @@ from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.commands import command
 from rollcall.model.errors import Refused
-from rollcall.model.tables import ANY_SUBNET
+from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.replica.decide.operator.common import Result, need_rebuild
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.operator import Chore, Release
 from rollcall.replica.facts.proofs import NO_PROOF
 from rollcall.replica.rules.addresses import unplaced, unseen
@@ -29,7 +31,7 @@ def _release(world: World, name: str) -> Release | None:
     return Release(state.index, proof, max(min(earlier.round, earlier.index), min(reach.round, state.index)))
 
 
-def release_addresses(world: World, what: requests.Release) -> Result | Chore:
+def release_addresses(world: World, what: requests.Release, ruling: Ruling) -> Result | Chore:
     need_rebuild(world)
     state = world.state
     if what.ips:
@@ -51,9 +53,9 @@ def release_addresses(world: World, what: requests.Release) -> Result | Chore:
             if hosts := traces.awaited(world, "ips", key, rows, verdict.backup):
                 message = f"Nobody saw the VM that had {key[1]} deleted, and {hosts[0]} may have a trace of it."
                 raise Refused(message, code="still-held", next_step="See `rollcall queue`.")
-        state.operator.released |= dict.fromkeys(keys, state.index)
-        state.operator.spared.get(what.subnet, set()).difference_update(ip for _, ip in keys)
-        return f"Released {', '.join([ip for _, ip in keys])} in subnet {what.subnet}", len(keys)
+        ruling.names = [ip for _, ip in keys]
+        ruling.effects.append(effects.AddressesReleased(what.subnet, ruling.names, state.index))
+        return f"Released {', '.join(ruling.names)} in subnet {what.subnet}", len(keys)
     if not what.subnet:
         undescribed = sorted(filterfalse(world.topology.subnet, world.spaces.named()))
         return Chore("release", [*world.topology.subnet_names(), *undescribed])
@@ -65,32 +67,24 @@ def release_addresses(world: World, what: requests.Release) -> Result | Chore:
     return Chore("release", [what.subnet])
 
 
-def _spare(world: World, subnets: Set[str]) -> None:
+def _spare(world: World, subnets: Set[str]) -> list[Key]:
     """What a flight, a trace or a doubt holds now needs a release of its own once that has ended."""
-    state, spared, everyone = world.state, world.state.operator.spared, world.cover.everyone()
-    silent = everyone.missing + everyone.attested + everyone.fresh
-    unheard = (host for host in silent if not absences.has_answered(world, host))
-    state.operator.unheard_at_release |= dict.fromkeys(unheard, state.index)
     moving = (key for key, trouble in world.troubles.found["ips"].items() if not trouble.sources)
     held = {*traced.addresses(world, subnets), *moving}
     held.update(unsure.hidden_keys(world, "ips"), unplaced.unplaced_keys(world), left_out.addresses(world))
-    for subnet in spared.keys() & subnets:
-        del spared[subnet]
-    for key in sorted(key for key in held if key[0] in subnets and not world.claims.current("ips", key)):
-        spared.setdefault(key[0], set()).add(key[1])
+    return sorted(key for key in held if key[0] in subnets and not world.claims.current("ips", key))
 
 
-def release_some(world: World, names: list[str]) -> list[str]:
-    state = world.state
-    releases = {name: release for name in names if state.reports_count and (release := _release(world, name))}
+def release_some(world: World, names: list[str], ruling: Ruling) -> list[str]:
+    releases = {name: release for name in names if world.state.reports_count and (release := _release(world, name))}
     if releases:
-        _spare(world, releases.keys())
-    state.operator.releases |= releases
-    passed = {name: release.proof.round for name, release in releases.items()}
-    state.operator.released = {key: at for key, at in state.operator.released.items() if at > passed.get(key[0], 0)}
+        everyone = world.cover.everyone()
+        silent = everyone.missing + everyone.attested + everyone.fresh
+        unheard = [host for host in silent if not absences.has_answered(world, host)]
+        ruling.effects.append(effects.SubnetsReleased(releases, _spare(world, releases.keys()), unheard))
     return list(releases)
 
 
-def released(world: World, chore: Chore) -> Result:
+def released(world: World, chore: Chore, ruling: Ruling) -> Result:
     names = chore.done
     return f"Released the unbound reserved addresses of {len(names)} subnets: {', '.join(names)}", len(names)

@@ -1,9 +1,10 @@
-"""The operator's list of all hosts. A long one is checked in slices, and only then taken in, also in slices.
+"""The operator's list of all hosts. It is checked in slices, and only then taken in, also in slices.
 
 Until the last of them the list is not confirmed, or is the one that was confirmed before with some more rows.
 """
 
 import msgspec
+from msgspec.structs import replace
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
@@ -11,6 +12,8 @@ from rollcall.model.rows import HostRow
 from rollcall.model.tables import make_row
 from rollcall.replica.decide.operator import order
 from rollcall.replica.decide.operator.common import Result
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.rules.world import World
 
@@ -18,20 +21,13 @@ HOSTS_PER_PIECE = 1000
 _decode = msgspec.json.Decoder(list[dict[str, str]]).decode
 
 
-def confirm_roster(world: World, what: requests.Roster) -> Result | Chore:
+def confirm_roster(world: World, what: requests.Roster, secret: bytes) -> Chore:
     if what.order:
         order.check(world, what.order)
     _refuse_two_places(what.hosts)
-    chore = Chore("check-roster", [], order=what.order, observed=what.observed)
-    if len(what.hosts) > HOSTS_PER_PIECE:
-        pieces = (what.hosts[first : first + HOSTS_PER_PIECE] for first in range(0, len(what.hosts), HOSTS_PER_PIECE))
-        chore.items = [msgspec.json.encode(piece).decode() for piece in pieces]
-        return chore
-    if what.observed:
-        chore.done = _observe(world, _rows(what.hosts))
-    else:
-        _take(world, _rows(what.hosts))
-    return confirmed(world, chore)
+    pieces = (what.hosts[first : first + HOSTS_PER_PIECE] for first in range(0, len(what.hosts), HOSTS_PER_PIECE))
+    items = [msgspec.json.encode(piece).decode() for piece in pieces]
+    return Chore("check-roster", items, order=what.order, secret=secret, observed=what.observed)
 
 
 def _refuse_two_places(hosts: list[dict[str, str]]) -> None:
@@ -48,38 +44,7 @@ def _rows(hosts: list[dict[str, str]]) -> list[HostRow]:
     return [HostRow._make(make_row("hosts", fields)) for fields in hosts]
 
 
-def _take(world: World, rows: list[HostRow]) -> None:
-    """A host that was retired is waited for again."""
-    state = world.state
-    for row in rows:
-        if state.map.retired.pop(row.host, None):
-            state.fleet.changed_index = state.index
-        state.map.roster_hosts[row.host] = row
-        state.map.pulled_before_roster[row.host] = world.topology.pulled_from(row.host)
-        world.topology.locate(row.host)
-
-
-def _observe(world: World, rows: list[HostRow]) -> list[str]:
-    """They count as a backup's rows do: the hosts are expected, but neither their places nor the list are proven."""
-    for row in rows:
-        world.state.map.observed_hosts[row.host] = row
-        world.topology.locate(row.host)
-    return [row.host for row in rows]
-
-
-def observe_some(world: World, pieces: list[str]) -> list[str]:
-    return [name for piece in pieces for name in _observe(world, _rows(_decode(piece)))]
-
-
-def _forget_observed(world: World, but: list[str]) -> None:
-    known, kept = world.state.map, set(but)
-    for name in [name for name in known.observed_hosts if name not in kept]:
-        del known.observed_hosts[name]
-        if not ((row := known.roster_hosts.get(name)) and row.rack):
-            world.topology.locate(name)
-
-
-def check_some(world: World, pieces: list[str]) -> list[str]:
+def check_some(world: World, pieces: list[str], ruling: Ruling) -> list[str]:
     """Returns those that are bad."""
     return [piece for piece in pieces if not _is_good(piece)]
 
@@ -92,37 +57,41 @@ def _is_good(piece: str) -> bool:
     return True
 
 
-def checked(world: World, chore: Chore) -> Chore:
+def checked(world: World, chore: Chore, ruling: Ruling) -> Chore:
     for bad in chore.done:
         _rows(_decode(bad))
     if chore.order:
         order.check(world, chore.order)
-    return Chore(
-        "observed-roster" if chore.observed else "roster", chore.items, order=chore.order, observed=chore.observed
-    )
+    return replace(chore, kind="observed-roster" if chore.observed else "roster", next=0, done=[])
 
 
-def take_some(world: World, pieces: list[str]) -> list[str]:
-    for piece in pieces:
-        _take(world, _rows(_decode(piece)))
-    return []
+def take_some(world: World, pieces: list[str], ruling: Ruling, observed: bool = False) -> list[str]:
+    """Observed rows count as a backup's do: the hosts are expected, but their places and the list are unproven."""
+    rows = [row for piece in pieces for row in _rows(_decode(piece))]
+    ruling.effects.append(effects.Listed(rows, observed))
+    return [row.host for row in rows if observed]
 
 
-def confirmed(world: World, chore: Chore | None = None) -> Result:
+def _is_only_observed(world: World, name: str) -> bool:
+    known, topology = world.state.map, world.topology
+    lists = known.roster_hosts, known.backup_hosts, known.backup_holders, known.named_hosts, topology.sources
+    return name in topology.hosts and not any(name in each for each in lists)
+
+
+def confirmed(world: World, chore: Chore, ruling: Ruling) -> Result:
     """One that comes with an order does not speak for the store's backup, which that order or the next may drop.
 
     The order comes last, or the store could call a scope complete without waiting for the roster's hosts.
     """
-    hosts, ordered = world.topology.hosts, chore.order if chore else None
-    if ordered:
-        order.check(world, ordered)
-    if chore and ordered:
-        _forget_observed(world, but=chore.done)
-    if not ordered:
-        only_observed = world.state.map.observed_hosts.keys() - world.state.map.roster_hosts.keys()
-        for name in [host.name for host in hosts.values() if host.known_from == "backup" or host.name in only_observed]:
-            world.topology.witness(name)  # It is on the confirmed list now, even if the list that named it is replaced.
-    count, observed = len(hosts), bool(chore and chore.observed)
-    world.state.operator.roster |= not observed
-    summary = f"Expecting {count} hosts, unconfirmed" if observed else f"Confirmed the list of {count} hosts"
-    return f"{summary}. {order.begin(world, ordered)[0]}" if ordered else summary, count
+    hosts, known = world.topology.hosts, world.state.map
+    unobserved, kept = [], []
+    if chore.order:
+        order.check(world, chore.order)
+        unobserved = sorted(known.observed_hosts.keys() - chore.done)
+    else:
+        only_observed = known.observed_hosts.keys() - known.roster_hosts.keys()
+        kept = [host.name for host in hosts.values() if host.known_from == "backup" or host.name in only_observed]
+    ruling.effects.append(effects.RosterEnded(not chore.observed, unobserved, kept))
+    count = len(hosts) - sum(_is_only_observed(world, name) for name in unobserved)
+    summary = f"Expecting {count} hosts, unconfirmed" if chore.observed else f"Confirmed the list of {count} hosts"
+    return f"{summary}. {order.begin(world, chore.order, chore.secret, ruling)[0]}" if chore.order else summary, count

@@ -6,6 +6,8 @@ from rollcall.model.errors import BadInput, Refused
 from rollcall.model.rows import SubnetRow
 from rollcall.model.tables import make_row
 from rollcall.replica.decide.operator.common import Result, need_rebuild
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.operator import Chore
@@ -13,7 +15,7 @@ from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.world import World
 
 
-def seal(world: World, what: requests.Seal) -> Result | Chore:
+def seal(world: World, what: requests.Seal, ruling: Ruling) -> Result | Chore:
     """Named subnets are sealed all or none, so in one step."""
     need_rebuild(world)
     if not what.subnets:
@@ -24,7 +26,7 @@ def seal(world: World, what: requests.Seal) -> Result | Chore:
         if not isinstance(proof := _proof(world, subnet), str):
             evidence = proof.problem().evidence
             raise Refused(f"{proof.message}.", code=proof.code, evidence=evidence, next_step=proof.next_step)
-    world.state.operator.sealed |= dict.fromkeys(what.subnets, world.state.index)
+    ruling.effects.append(effects.Sealed(what.subnets))
     return _summary(list(what.subnets))
 
 
@@ -33,14 +35,14 @@ def _proof(world: World, subnet: Subnet) -> str | proofs.Obstacle:
     return proofs.cover_proof(world, subnet, world.state.fleet.seal_call - 1)
 
 
-def seal_some(world: World, names: list[str]) -> list[str]:
+def seal_some(world: World, names: list[str], ruling: Ruling) -> list[str]:
     subnets = filter(None, map(world.topology.subnet, names if world.state.reports_count else ()))
     proven = [subnet.name for subnet in subnets if isinstance(_proof(world, subnet), str)]
-    world.state.operator.sealed |= dict.fromkeys(proven, world.state.index)
+    ruling.effects.append(effects.Sealed(proven))
     return proven
 
 
-def sealed(world: World, chore: Chore) -> Result:
+def sealed(world: World, chore: Chore, ruling: Ruling) -> Result:
     """A new generation may have come between two slices, and undone the earlier ones."""
     return _summary([name for name in chore.done if name in world.state.operator.sealed])
 
@@ -57,7 +59,7 @@ def _check_within(row: SubnetRow) -> None:
             raise BadInput(f"{word!r} is not a pool of {row.cidr}.", next_step="Write it as FIRST-LAST.")
 
 
-def add_subnet(world: World, what: requests.AddSubnet) -> Result:
+def add_subnet(world: World, what: requests.AddSubnet, ruling: Ruling) -> Result:
     need_rebuild(world)
     topology = world.topology
     fields = {"subnet": what.subnet, "network": what.network, "cidr": what.cidr, "racks": " ".join(what.racks)}
@@ -76,8 +78,6 @@ def add_subnet(world: World, what: requests.AddSubnet) -> Result:
             old = " ".join(ranges.listed(other.row, "cidrs")) or other.row.cidr
             message = f"{new} overlaps {old}, subnet {other.name} of the same network."
             raise Refused(message, code="subnet-overlaps", next_step="Choose another range.")
-    topology.map.added_subnets[what.subnet] = row
-    topology.forget_subnet(what.subnet)
-    world.claims.redescribed.add(what.subnet)
-    world.state.operator.sealed[what.subnet] = world.state.index
+    ruling.addresses, ruling.networks = row.cidr, [row.network]
+    ruling.effects += effects.SubnetAdded(row), effects.Sealed([row.subnet])
     return f"Added subnet {what.subnet}, {new}, to network {what.network}", 1

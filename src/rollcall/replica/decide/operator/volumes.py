@@ -4,12 +4,14 @@ from rollcall.model import requests
 from rollcall.model.commands import command
 from rollcall.model.errors import Refused
 from rollcall.replica.decide.operator.common import Result, need_rebuild
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
 
-def set_kind(world: World, what: requests.VolumeKind) -> Result:
+def set_kind(world: World, what: requests.VolumeKind, ruling: Ruling) -> Result:
     need_rebuild(world)
     claims = world.claims
     keys = [claims.names.own("volumes", (volume,)) for volume in what.volumes]
@@ -21,13 +23,12 @@ def set_kind(world: World, what: requests.VolumeKind) -> Result:
         if others := (marks if told == "unknown" else {told}) - {what.kind}:
             message = f"A machine reports volume {key[0]} as {others.pop()}-attach. Nothing was changed."
             raise Refused(message, code="kind-reported", next_step="Correct it there. `rollcall explain` names it.")
-    world.state.operator.volume_kinds |= {volume: what.kind for (volume,) in keys}
-    claims.touched["volumes"].update(keys)
-    claims.changed = True
+    ruling.names = [name for volume in what.volumes for name in claims.names.all(volume)]
+    ruling.effects.append(effects.KindDeclared([volume for (volume,) in keys], what.kind))
     return f"Declared {what.kind}-attach: {', '.join(what.volumes)}", len(keys)
 
 
-def release(world: World, what: requests.ReleaseVolumes) -> Result:
+def release(world: World, what: requests.ReleaseVolumes, ruling: Ruling) -> Result:
     """Only what is reserved now. An attachment that is still in doubt needs a release of its own later."""
     need_rebuild(world)
     freed: list[tuple[str, str]] = []
@@ -40,6 +41,6 @@ def release(world: World, what: requests.ReleaseVolumes) -> Result:
             next_step = f"See `{command('explain', 'volume', name)}`."
             raise Refused(f"Volume {name} is reserved for no VM.", code="not-reserved", next_step=next_step)
         freed += [(volume, vm) for vm in kept]
-    world.state.operator.released_attachments |= dict.fromkeys(freed, world.state.index)
-    world.claims.changed = True
+    ruling.names = [name for volume, vm in freed for name in (*world.claims.names.all(volume), vm)]
+    ruling.effects.append(effects.AttachmentsReleased(freed, world.state.index))
     return "Released " + ", ".join(f"volume {volume} from VM {vm}" for volume, vm in freed), len(what.volumes)

@@ -3,9 +3,10 @@
 Steps that run side by side share one call, for a few seconds.
 """
 
-from rollcall.replica.facts import clock
-from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.facts.plans import LastCall
+from dataclasses import dataclass
+
+from rollcall.replica.facts import clock, effects
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.rules.grants.grounds import Witnesses
 from rollcall.replica.rules.world import World
 
@@ -13,21 +14,32 @@ FRESH_S = 5.0  # From the first step that a call has let pass.
 PATIENCE_S = 60.0  # A step that has waited this long lapses.
 
 
-def awaited(world: World, call: LastCall, witnesses: Witnesses, *, everyone: bool) -> str:
+@dataclass(slots=True)
+class LastCall:
+    """Only the leader knows of it, so the next one calls again."""
+
+    index: int = 0  # Only answers to calls from here on count. 0: a new one is due.
+    used_at: float | None = None
+    waits_since: float | None = None  # None: the next step waits only for those before it.
+    checked: int = 0  # The steps under way still had their grounds at this index.
+
+
+def awaited(world: World, call: LastCall, witnesses: Witnesses, ruling: Ruling, *, everyone: bool) -> str:
     """Call those who have yet to answer, and name one. With `everyone`, one call serves many steps."""
     state, windows = world.state, witnesses.windows
     if silent := windows.missing + windows.attested:
         call.index = 0  # The others' answers will be old by the time that it is back.
         return silent[0]
     if not call.index or (call.used_at is not None and clock.now(state) > call.used_at + FRESH_S):
-        call.index, call.used_at = state.index, None
+        call.index, call.used_at = state.index + 1, None
     if windows.answered(call.index - 1):
         call.used_at = clock.now(state) if call.used_at is None else call.used_at
         return ""
     sources = sorted(filter(None, map(world.topology.agent, witnesses.hosts or ())), key=lambda source: source.round)
     if state.fleet.round < call.index:
         uncalled = [source.host for source in sources if source.called < call.index]
-        sessions.call(world, None if everyone or witnesses.hosts is None else uncalled)
+        if (hosts := None if everyone or witnesses.hosts is None else uncalled) != []:
+            ruling.effects.append(effects.Called(hosts))
     return sources[0].host if sources else "every host"
 
 

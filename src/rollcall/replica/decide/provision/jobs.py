@@ -1,94 +1,64 @@
-"""Carrying out provisions, one order at a time.
-
-An order belongs to one session. It ends with its outcome, or with the baseline of a later session, which shows
-whether it took effect and after which it never can. Until then the job's reservation stands.
+"""What follows each step of a provision. Its reservation stands until its order has ended.
 
 A create that may have made a VM is never tried again or refused. If its agent cannot say how it ended, the job is in
 *doubt* until the whole VM is reported, or the operator abandons it.
 """
 
 import msgspec
+from msgspec.structs import replace
 
 from rollcall.model.machine import UNCERTAIN
-from rollcall.model.protocol.agent import Order, Outcome, Report
+from rollcall.model.protocol.agent import Order
+from rollcall.model.request_ids import era_of
 from rollcall.model.signed import Creating
 from rollcall.model.tables import COLUMNS, Tables, make_row
 from rollcall.model.views import Problem
-from rollcall.replica.decide.plans import runs
-from rollcall.replica.facts import entries
-from rollcall.replica.facts.fleet import ranges, sessions
+from rollcall.replica.facts import effects, news
+from rollcall.replica.facts.effects import Effect, Ruling
+from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
-from rollcall.replica.facts.fleet.state import Source, Task
+from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.facts.requests.state import Job, Phase
-from rollcall.replica.facts.state import State
-from rollcall.replica.rules.grants import made, proofs
+from rollcall.replica.facts.requests.state import Job, Phase, Said
+from rollcall.replica.rules.grants import made, proofs, repeats
 from rollcall.replica.rules.world import World
 
 MAX_TAKEN = 8
-_AWAITS_ANSWERS = "no roll call of every hypervisor has shown that it made nothing"
+_RESTARTED = "the agent on {} has restarted, and no roll call of every hypervisor has shown that it made nothing"
 
 
-def try_choices(world: World) -> None:
-    """Reserve with the entry that brings the last answer. Waiting for the planner would cost another commit."""
-    state, agent = world.state, world.topology.agent
-    for vm, choice in list(state.requests.choices.items()):
-        job = state.requests.jobs[vm]
-        while choice.call and (source := agent(choice.call[-1])) and source.round > job.asked:
-            choice.call.pop()
-        if choice.call or state.awaits_vouching or proofs.answering(world, choice.host, "hypervisor", job.asked):
-            continue
-        if _needs_the_planner(world, job, choice.host):
-            del state.requests.choices[vm]
-        else:
-            reserve(world, entries.Reserve(vm, job.asked, job.tries, choice.host, choice.ip))
+def _guarded(world: World, job: Job, decided: list[Effect]) -> Ruling:
+    """What lets an agent act falls with any news of the job's address or volume. The rest, only with news of its VM."""
+    ruling, request = Ruling(decided, [job.request.vm, *repeats.ports(world, job)]), job.request
+    if isinstance(last := decided[-1], effects.OrderSent | effects.LeaveGiven):
+        subnet = world.topology.subnet(request.subnet)
+        ruling.hosts = news.presence(world, [world.state.fleet.sources[last.source].host])
+        ruling.addresses, ruling.networks = job.ip, list(world.spaces.networks(subnet)) if subnet else []
+        if request.volume:
+            ruling.names += world.claims.names.all(request.volume)
+            ruling.racks = None
+    return ruling
 
 
-def _needs_the_planner(world: World, job: Job, host: str) -> bool:
-    """Since the choice was made, something has come that `reserve` does not weigh. An answer may have brought it."""
-    request = job.request
-    subnet = world.topology.subnet(request.subnet)
-    return bool(
-        not subnet
-        or not (world.state.epoch.has_settled and job.generation == world.state.epoch.generation)
-        or world.claims.bindings_to(job.port, since=0, changed=True)
-        or proofs.check_host(world, subnet, host, job)
-        or not all(each.is_sure for each in world.spaces.possible_neighbours(subnet))
-    )
+def refuse(world: World, job: Job, problem: Problem) -> Ruling:
+    return _guarded(world, job, _finds_its_port(world, job) or [effects.Failed(job.request.vm, problem)])
 
 
-def _waiting(state: State, entry: entries.Reserve | entries.Refuse) -> Job | None:
-    job = state.requests.jobs.get(entry.vm)
-    return job if job and job.phase is Phase.WAITING and (job.asked, job.tries) == (entry.asked, entry.tries) else None
+def reserve(world: World, job: Job, grant: proofs.Grant, host: str, ip: str) -> Ruling:
+    overlapping = [subnet for subnet, spans in grant.supply.registrars if ranges.holds(spans, ip)]
+    granted = replace(job, tries=job.tries + 1, host=host, ip=ip, proof=grant.supply.proof)
+    granted.bound_in = [subnet.name for subnet in overlapping]
+    granted.volume_ids = list(world.claims.names.all(job.request.volume))
+    granted.orders = _orders(granted, grant, overlapping)
+    ruling = _guarded(world, granted, _finds_its_port(world, job) or _grant(world, granted))
+    if ruling.racks is not None and granted.proof != "sealed":
+        ruling.racks = list(grant.subnet.racks) if world.cover.trusts_reach(grant.subnet) else None
+    return ruling
 
 
-def refuse(world: World, entry: entries.Refuse) -> None:
-    if (job := _waiting(world.state, entry)) and not _finds_its_port(world, job):
-        outcomes.fail(world, job, entry.problem)
-
-
-def reserve(world: World, entry: entries.Reserve) -> None:
-    """The planner chose the host and address. Everything is checked again here, where requests are in one order."""
-    if not (job := _waiting(world.state, entry)) or _finds_its_port(world, job):
-        return
-    job.tries += 1
-    world.state.requests.choices.pop(entry.vm, None)
-    grant = proofs.check_request(world, job)
-    if isinstance(grant, list):
-        return
-    if proofs.check_host(world, grant.subnet, entry.host, job) or not ranges.holds(grant.supply.spans, entry.ip):
-        return
-    if proofs.check_address(world, grant.subnet, entry.ip, job):
-        return
-    job.exported &= job.host == entry.host
-    job.host, job.ip, job.proof, job.generation = entry.host, entry.ip, grant.supply.proof, world.state.epoch.generation
-    overlapping = [subnet for subnet, spans in grant.supply.registrars if ranges.holds(spans, job.ip)]
-    job.bound_in = [subnet.name for subnet in overlapping]
-    job.volume_ids = list(world.claims.names.all(job.request.volume))
-    job.orders = _orders(job, grant, overlapping)
-    job.enter(Phase.ORDERED)
-    world.reserved.add(job)
-    _issue(world, job)
+def _grant(world: World, job: Job) -> list[Effect]:
+    granted = effects.Granted(job.request.vm, job.host, job.ip, job.proof, job.bound_in, job.volume_ids, job.orders)
+    return [granted, *_issue(world, replace(job, generation=world.state.epoch.generation), job.orders[0][0])]
 
 
 def _order_id(job: Job, step: str) -> str:
@@ -128,169 +98,109 @@ def _orders(job: Job, grant: proofs.Grant, overlapping: list[Subnet]) -> list[tu
     return orders
 
 
-def _issue(world: World, job: Job) -> None:
-    host, order = job.orders[0]
+def _issue(world: World, job: Job, host: str) -> list[Effect]:
     source = proofs.commandable(world, host, "host")
     if isinstance(source, Source) and world.state.reports_count and job.generation == world.state.epoch.generation:
-        job.exported |= order.action == "export"
-        asks = order.action == "create"
-        source.tasks.append(Task(order, source.session, vm=job.request.vm, intent="awaited" if asks else ""))
-        world.changed(source)
-    else:
-        _requeue(world, job)
+        return [effects.OrderSent(job.request.vm, source.id)]
+    return _requeue(world, job)
 
 
-def _requeue(world: World, job: Job) -> None:
+def _requeue(world: World, job: Job, *, ip_is_taken: bool = False) -> list[Effect]:
     """Back to the planner, which needs fresh answers before it tries again."""
-    if _finds_its_port(world, job):
-        return
-    world.reserved.remove(job)
-    job.orders, job.asked = [], world.state.index
-    job.enter(Phase.WAITING)
+    return _finds_its_port(world, job) or [effects.Requeued(job.request.vm, ip_is_taken)]
 
 
-def settle(world: World, source: Source, report: Report, restarted: bool) -> None:
-    """After a report of the source was saved."""
-    said = {outcome.command: outcome for outcome in report.outcomes}
-    failed = {outcome.command for outcome in said.values() if not outcome.done}
-    # A failed step first, so that one which succeeded beside it sends no more.
-    for task in sorted(source.tasks, key=lambda task: not (task.plan and task.order.id in failed)):
-        outcome = said.get(task.order.id)
-        if not outcome and task.session == source.session:
-            continue
-        source.tasks.remove(task)
-        if task.plan:
-            runs.settle(world, source, task, outcome)
-        else:
-            # An outcome of another session says nothing of what this order did in its own.
-            same = task.session == source.session or (
-                outcome and (outcome.done or outcome.reason.startswith(UNCERTAIN))
-            )
-            job = world.state.requests.jobs[task.vm]
-            if task.order.again and not (outcome and outcome.done):
-                _settle_again(world, job, source, outcome if task.session == source.session else None)
-                continue
-            if task.intent and task.session != source.session and _made_nothing(job, task, outcome):
-                _requeue(world, job)
-                continue
-            if task.order.action == "create":
-                job.create_unheard = restarted
-            forgotten = task.session < report.creates_from or (restarted and task.intent == "saved" and not outcome)
-            _settle_order(world, job, source, outcome if same else None, forgotten)
-    for task in source.tasks:
-        if task.vm and task.order.id == report.intent and task.session == source.session:
-            _give_leave(world, source, task)
+def carry_on(world: World, vm: str) -> Ruling | None:
+    """For a job that is due."""
+    job = world.state.requests.jobs[vm]
+    decided = _settle(world, job, job.said) if job.said else _give_leave(world, job)
+    return _guarded(world, job, decided) if decided else None
 
 
-def _settle_again(world: World, job: Job, source: Source, outcome: Outcome | None) -> None:
-    """Whatever became of this order, the one before it may have made something."""
-    if not outcome or (source.unfit and not outcome.reason.startswith(UNCERTAIN)):
-        _doubt(world, job, Phase.UNHEARD, f"the agent on {source.host} has restarted, and {_AWAITS_ANSWERS}")
-    elif world.claims.current("vms", (job.request.vm,)):
-        _doubt(
-            world,
-            job,
-            Phase.UNCERTAIN,
-            f"{source.host} would not finish it: {outcome.reason.removeprefix(UNCERTAIN)[:300]}",
-        )
-    else:
-        job.create_unheard = False
-        _settle_order(world, job, source, outcome, forgotten=False)
+def _give_leave(world: World, job: Job) -> list[Effect]:
+    """A create may have waited long at its agent. If the grant no longer holds, a new session drops it."""
+    for source in world.topology.sources.get(job.host, ()):
+        if any(task.vm == job.request.vm and task.asks and task.session == source.session for task in source.tasks):
+            if world.state.reports_count and made.may_begin(world, job):
+                return [effects.LeaveGiven(job.request.vm, source.id)]
+            return [effects.SessionEnded(source.id, source.session)]
+    return []
 
 
-def _made_nothing(job: Job, task: Task, outcome: Outcome | None) -> bool:
-    """Its agent never had leave to begin, or says that it failed."""
-    if outcome and outcome.done:
-        return False
-    return task.intent == "awaited" or (outcome is not None and not outcome.reason.startswith(UNCERTAIN))
+def _settle(world: World, job: Job, said: Said) -> list[Effect]:
+    (host, order), vm, outcome = job.orders[0], job.request.vm, said.outcome
+    has_failed = outcome is not None and not (outcome.done or outcome.reason.startswith(UNCERTAIN))
+    if order.again:  # Whatever became of it, the one before may have made something.
+        if not (outcome and said.is_of_its_session) or (said.unfit and has_failed):
+            return _doubt(world, job, Phase.UNHEARD, _RESTARTED.format(host))
+        if world.claims.current("vms", (vm,)):
+            why = f"{host} would not finish it: {outcome.reason.removeprefix(UNCERTAIN)[:300]}"
+            return _doubt(world, job, Phase.UNCERTAIN, why)
+    elif not said.is_of_its_session and (has_failed or said.intent == "awaited"):
+        return _requeue(world, job)  # It says that it failed, or it never had leave to begin.
+    if order.action != "create":
+        return _settle_order(world, job, said)
+    unheard = said.restarted and not order.again
+    return [effects.CreateUnheard(vm, unheard), *_settle_create(world, replace(job, create_unheard=unheard), said)]
 
 
-def _give_leave(world: World, source: Source, task: Task) -> None:
-    """A create may have waited long at its agent, which begins it on hearing that this report is saved. If the grant no
-    longer holds, a new session sees to it that it never hears so."""
-    job = world.state.requests.jobs[task.vm]
-    if world.state.reports_count and made.may_begin(world, job):
-        task.intent, job.had_leave = "saved", True
-    else:
-        sessions.grant(world, source)
+def _settle_create(world: World, job: Job, said: Said) -> list[Effect]:
+    """A roll call can settle one of the agent's predecessor, whose programs have all ended by now."""
+    outcome, source = said.outcome, world.state.fleet.sources[said.source]
+    if job.create_unheard and (not (outcome or said.forgotten) or made.would_show(world, source)):
+        return _doubt(world, job, Phase.UNHEARD, _RESTARTED.format(job.host))
+    if outcome and outcome.reason.startswith(UNCERTAIN):
+        return _doubt(world, job, Phase.UNCERTAIN, f"on {job.host}, {outcome.reason[len(UNCERTAIN) : 300]}")
+    if not outcome and (said.forgotten or made.has_trace(world, job)):
+        return _doubt(world, job, Phase.UNCERTAIN, f"the agent on {job.host} has lost its record of the order")
+    return _settle_order(world, job, said)
 
 
-def _settle_order(world: World, job: Job, source: Source, outcome: Outcome | None, forgotten: bool) -> None:
-    order, request = job.orders[0][1], job.request
-    uncertain = outcome is not None and outcome.reason.startswith(UNCERTAIN)
-    if order.action != "create" and outcome and (outcome.done or uncertain):
-        what = "binding of" if order.action == "bind" else "export of volume"
-        job.left = list(dict.fromkeys([*job.left, f"the {what} {order.resource} on {source.host}"]))
-    if order.action == "create" and outcome and outcome.done:
-        outcomes.succeed(world, job, job.host, job.ip)
-    elif job.create_unheard and order.action == "create" and _awaits_answers(world, source, outcome, forgotten):
-        _doubt(world, job, Phase.UNHEARD, f"the agent on {source.host} has restarted, and {_AWAITS_ANSWERS}")
-    elif order.action == "create" and outcome and uncertain:
-        _doubt(world, job, Phase.UNCERTAIN, f"on {source.host}, {outcome.reason[len(UNCERTAIN) : 300]}")
-    elif order.action == "create" and not outcome and (forgotten or made.has_trace(world, job)):
-        _doubt(world, job, Phase.UNCERTAIN, f"the agent on {source.host} has lost its record of the order")
-    elif not outcome or (outcome.done and not proofs.still_holds(world, job)):
-        _requeue(world, job)
-    elif outcome.done:
-        del job.orders[0]
-        _issue(world, job)
-    elif source.unfit and not uncertain:  # Another host may do.
-        _requeue(world, job)
-    elif order.action == "bind" and not request.ip and len(job.taken) < MAX_TAKEN:
-        job.taken.append(job.ip)
-        _requeue(world, job)
-    elif not _finds_its_port(world, job):
-        message = f"{source.host} would not {order.action} {order.resource}: {outcome.reason[:300]}. No VM was created."
-        outcomes.fail(
-            world, job, Problem(code=f"{order.action}-failed", message=message, next_step="See `rollcall queue`.")
-        )
+def _settle_order(world: World, job: Job, said: Said) -> list[Effect]:
+    (host, order), outcome = job.orders[0], said.outcome
+    if outcome and outcome.done and proofs.still_holds(world, job):
+        return _issue(world, job, job.orders[1][0])
+    if not outcome or outcome.done or (said.unfit and not outcome.reason.startswith(UNCERTAIN)):
+        return _requeue(world, job)
+    if order.action == "bind" and not job.request.ip and len(job.taken) < MAX_TAKEN:
+        return _requeue(world, job, ip_is_taken=True)
+    message = f"{host} would not {order.action} {order.resource}: {outcome.reason[:300]}. No VM was created."
+    problem = Problem(code=f"{order.action}-failed", message=message, next_step="See `rollcall queue`.")
+    return refuse(world, job, problem).effects
 
 
-def _awaits_answers(world: World, source: Source, outcome: Outcome | None, forgotten: bool) -> bool:
-    """Whether a roll call can settle a create of the agent's predecessor, whose programs have all ended by now."""
-    return not (outcome or forgotten) or made.would_show(world, source)
-
-
-def _doubt(world: World, job: Job, phase: Phase, why: str) -> None:
+def _doubt(world: World, job: Job, phase: Phase, why: str) -> list[Effect]:
     """No further order is sent, and what the job has reserved stays so."""
-    job.enter(phase, why)
-    world.state.requests.choices.pop(job.request.vm, None)
-    confirm(world, job.request.vm)
+    return [effects.Doubted(job.request.vm, phase, why), *_confirm(world, replace(job, phase=phase))]
 
 
-def _finds_its_port(world: World, job: Job) -> bool:
+def _finds_its_port(world: World, job: Job) -> list[Effect]:
     """Puts the job in doubt if a create that seemed to have made nothing has made that."""
-    if job.create_unheard and made.has_trace(world, job):
-        _doubt(world, job, Phase.UNCERTAIN, "an agent had no record of its create, but its port has been reported")
-    return job.in_doubt
+    why = "an agent had no record of its create, but its port has been reported"
+    return _doubt(world, job, Phase.UNCERTAIN, why) if job.create_unheard and made.has_trace(world, job) else []
 
 
-def confirm(world: World, vm: str) -> None:
-    if not ((job := world.state.requests.jobs.get(vm)) and job.in_doubt):
-        return
+def _confirm(world: World, job: Job) -> list[Effect]:
     step = made.next_step(world, job)
     if step == "confirm" and (found := made.whole(world, job)):
-        outcomes.succeed(world, job, *found)
-    elif step == "order-again":
-        job.enter(Phase.ORDERED)
-        job.tries += 1
-        job.generation = world.state.epoch.generation
-        host, order = job.orders[0]
-        job.orders = [(host, msgspec.structs.replace(order, id=_order_id(job, "create"), again=True))]
-        _issue(world, job)
-    elif step == "requeue":
-        job.enter(Phase.ORDERED)  # As before the doubt.
-        _requeue(world, job)
+        return [effects.Succeeded(job.request.vm, *found)]
+    if step == "order-again":
+        (host, order), again = job.orders[0], replace(job, tries=job.tries + 1)
+        again.orders = [(host, replace(order, id=_order_id(again, "create"), again=True))]
+        return _grant(world, again)
+    return _requeue(world, job) if step == "requeue" else []
 
 
-def abandon_tasks(world: World, source: Source) -> None:
-    """The source is retired, so nothing will ever settle its orders."""
-    problem = Problem(code=outcomes.LOST, message=f"{source.host} was retired before it said what it had done.")
-    for task in source.tasks:
-        if task.plan:
-            runs.abandon(world, task, problem)
-        elif task.order.action == "create":
-            outcomes.fail(world, world.state.requests.jobs[task.vm], problem)
-        else:
-            _requeue(world, world.state.requests.jobs[task.vm])
-    source.tasks = []
+def end_doubt(world: World, job: Job) -> Ruling | None:
+    if job.phase is Phase.ENDED:
+        return resolve(world, job) if made.whole(world, job) or not repeats.may_have_a_vm(world, job) else None
+    return _guarded(world, job, decided) if (decided := _confirm(world, job)) else None
+
+
+def resolve(world: World, job: Job) -> Ruling:
+    """The reports end a job that this era does not carry out."""
+    if found := made.whole(world, job):
+        return _guarded(world, job, [effects.Succeeded(job.request.vm, *found)])
+    if job.phase is Phase.ENDED and (era_of(job.ids[0]) or job.had_leave or job.create_unheard):
+        return _guarded(world, job, [effects.Failed(job.request.vm, outcomes.LAPSED)])
+    return _guarded(world, job, [effects.Dismissed(job.request.vm)])

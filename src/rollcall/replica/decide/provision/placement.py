@@ -5,17 +5,17 @@ from dataclasses import dataclass, field
 from itertools import chain
 from random import Random
 
-from rollcall.model.request_ids import era_of
 from rollcall.model.requests import Provision
 from rollcall.model.tables import ANY_NETWORK, unpack_attributes
-from rollcall.replica.facts import entries
+from rollcall.replica.decide.provision.jobs import end_doubt, refuse, reserve, resolve
+from rollcall.replica.facts.effects import Granted, Ruling
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Choice, Job, Phase
 from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.roll import ANSWERING, FRESH, LOST
-from rollcall.replica.rules.grants import made, proofs, repeats
+from rollcall.replica.rules.grants import made, proofs, repeats, room
 from rollcall.replica.rules.grants.proofs import Obstacle
 from rollcall.replica.rules.world import World
 
@@ -29,7 +29,7 @@ LOOK_AGAIN_S = 0.1  # The longest that a waiting job goes unchecked, unless ther
 PAUSE_PER_LOOK_S, PAUSE_PER_JOB_S = 0.002, 0.00006
 FEW_JOBS = 100  # Of more, one plan looks at this many or a tenth.
 STALE_S = 30.0  # A job that has been interrupted for this long is refused, since its caller has gone.
-MOST_CHOICES = 32  # With more under way, requests do better to share the planner's calls.
+MOST_CHOICES = 64  # With more jobs under way, requests do better to share the planner's calls.
 _RANDOM_TRIES = 200
 _SWEEP_STEP = 1000
 _READY, _BUSY, _REFUSES, _NONE = range(4)  # Hosts, from best to worst. One that refuses at least says what to change.
@@ -106,24 +106,12 @@ def _would_refuse(world: World, host: str, subnet: Subnet) -> bool:
     return networks not in (None, ANY_NETWORK) and f" {subnet.row.network} " not in f" {networks} "
 
 
-def _new_draft(world: World, vm: str, now: float) -> Draft:
-    """A job that came with a choice needs the planner only if that fails, or takes long."""
-    if not (choice := world.state.requests.choices.get(vm)):
+def _new_draft(job: Job, now: float) -> Draft:
+    """A job that came with a choice has made its own call."""
+    if not job.choice:
         return Draft(now)
-    job = world.state.requests.jobs[vm]
-    return Draft(now, (job.asked, job.tries), now + LOOK_AGAIN_S, hosts=[choice.host], chosen_at=now)
-
-
-def _resolution(world: World, job: Job) -> entries.Resolve:
-    found = made.whole(world, job) or ("", "")
-    return entries.Resolve(world.state.gaps.era, job.request.vm, job.asked, job.tries, job.phase, *found)
-
-
-def _settle(world: World, job: Job) -> list[entries.Planned]:
-    """For a job in doubt."""
-    if job.phase is not Phase.ENDED:
-        return [entries.Confirm(job.request.vm)] if made.next_step(world, job) else []
-    return [_resolution(world, job)] if made.whole(world, job) or not repeats.may_have_a_vm(world, job) else []
+    calls = Calls(dict.fromkeys(job.choice.call, job.asked))
+    return Draft(now, (job.asked, job.tries), now + LOOK_AGAIN_S, calls, [job.choice.host], now)
 
 
 class Placement:
@@ -131,6 +119,9 @@ class Placement:
         self._random, self._is_busy = random, is_busy
         self._drafts: dict[str, Draft] = {}
         self._sweeps: dict[str, _Sweep] = {}  # By subnet, if it is large.
+        # What this plan has granted so far, of which the facts know nothing yet:
+        self._guests: dict[str, list[Provision]] = {}
+        self._addresses: set[tuple[str, str]] = set()
         self._silent_since: dict[str, float] = {}
         self._backlog, self._planned_at, self._next_plan_at = 0, 0.0, 0.0
         self._busy_at = -PATIENCE_S  # When the store was last working through a backlog, or held up.
@@ -146,14 +137,15 @@ class Placement:
             self._busy_at = now
         self._backlog, self._planned_at = backlog, now
 
-    def plan(self, world: World, now: float, calls: Calls) -> list[entries.Planned]:
+    def plan(self, world: World, now: float, calls: Calls) -> list[Ruling]:
         if jobs := world.state.requests.jobs:
             self._note_backlog(world, now)
         if len(jobs) > FEW_JOBS and now < self._next_plan_at:
             return []
         looks = max(FEW_JOBS, len(jobs) // 10)
-        self._drafts = {vm: self._drafts.get(vm) or _new_draft(world, vm, now) for vm in jobs}
-        planned: list[entries.Planned] = []
+        self._drafts = {vm: self._drafts.get(vm) or _new_draft(job, now) for vm, job in jobs.items()}
+        planned: list[Ruling] = []
+        self._guests, self._addresses = {}, set()
         for vm, draft in self._drafts.items():
             job = jobs[vm]
             if job.host and (not draft.placed_at or _waits_its_turn(world, job)):
@@ -161,7 +153,7 @@ class Placement:
             if looks and job.in_doubt and now >= draft.look_at:
                 looks -= 1
                 draft.look_at, draft.calls = now + max(LOOK_AGAIN_S, PAUSE_PER_LOOK_S * len(jobs)), None
-                planned += _settle(world, job)
+                planned += filter(None, [end_doubt(world, job)])
             elif looks and job.phase is Phase.WAITING and self._is_due(world, job, draft, now):
                 looks -= 1
                 planned += self._look_at(world, job, draft, now, calls)
@@ -173,27 +165,21 @@ class Placement:
     def choose(self, world: World, request: Provision) -> Choice | None:
         """On any replica, before the request is logged. None unless all that it lacks is a call of a few hosts."""
         state = world.state
-        if not state.epoch.has_settled or state.awaits_vouching or len(state.requests.choices) >= MOST_CHOICES:
+        if not state.epoch.has_settled or state.awaits_vouching or len(state.requests.jobs) >= MOST_CHOICES:
             return None
-        job = outcomes.new_job(state, request)
-        if proofs.foreign_backup(world) or isinstance(grant := proofs.check_request(world, job), list):
+        job, subnet, calls = (
+            outcomes.new_job(state, request, state.index),
+            world.topology.subnet(request.subnet),
+            Calls(),
+        )
+        obstacles = found if isinstance(found := proofs.check_request(world, job), list) else []
+        if not subnet or not all(obstacle.call for obstacle in obstacles):
             return None
-        if state.gaps.may_hide_grants and not era_of(request.request):
-            return None  # An answer may yet name a host that has its VM.
-        if repeats.may_be_a_repeat(world, job, granting=True):
-            return None
-        if not all(each.is_sure for each in world.spaces.possible_neighbours(grant.subnet)):
-            return None  # Only the planner waits for their proofs.
-        if request.host and proofs.check_host(world, grant.subnet, request.host, job):
-            return None
-        hosts = [request.host] if request.host else self._choose_host(world, grant.subnet, job, [])
-        if not hosts or not isinstance(ip := self._address(world, grant, job, Draft(0)), str):
-            return None
-        job.asked, calls = state.index, Calls({hosts[0]: 0})
-        for obstacle in found if isinstance(found := proofs.check_request(world, job), list) else ():
+        for obstacle in obstacles:
             calls.want(obstacle)
-        call = [host for host in calls.hosts if world.topology.answers(host)]
-        return Choice(hosts[0], ip, call) if calls.everyone < 0 else None
+        hosts = [request.host] if request.host else self._choose_host(world, subnet, job, [])
+        call = [host for host in dict.fromkeys([*hosts, *calls.hosts]) if world.topology.answers(host)]
+        return Choice(hosts[0], call) if hosts else None
 
     def _is_due(self, world: World, job: Job, draft: Draft, now: float) -> bool:
         """Checking every waiting job after every input would cost the most just when the leader is behind."""
@@ -201,15 +187,16 @@ class Placement:
             return True
         return draft.calls is not None and _answered(world, draft.calls)
 
-    def _look_at(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> list[entries.Planned]:
+    def _look_at(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> list[Ruling]:
         draft.state, own = (job.asked, job.tries), Calls()
-        entry = self._step(world, job, draft, now, own)
-        if entry and (doubt := repeats.may_be_a_repeat(world, job, granting=isinstance(entry, entries.Reserve))):
+        ruling = self._step(world, job, draft, now, own)
+        granting = bool(ruling and isinstance(ruling.effects[0], Granted))
+        if ruling and (doubt := repeats.may_be_a_repeat(world, job, granting=granting)):
             waits = self._may_pass(world, doubt, now) and not self._is_outwaited(draft, now)
-            entry = None if waits and not made.whole(world, job) else _resolution(world, job)
-        if entry:
-            draft.look_at, draft.calls = now + RETRY_S, None
-            return [entry]
+            ruling = None if waits and not made.whole(world, job) else resolve(world, job)
+        if ruling:
+            draft.look_at, draft.calls = now, None  # If it still waits at the next plan, the ruling was void.
+            return [ruling]
         for host, after in own.hosts.items():
             calls.hosts[host] = max(calls.hosts.get(host, 0), after)
         draft.calls = None if _answered(world, own) else own
@@ -219,11 +206,11 @@ class Placement:
         calls.everyone = max(calls.everyone, own.everyone)
         return []
 
-    def _step(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> entries.Planned | None:
+    def _step(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> Ruling | None:
         request = job.request
         if job.host and (now > (draft.placed_at or now) + STALE_S or job.generation != world.state.epoch.generation):
             interrupted = Obstacle("interrupted", f"A fault interrupted the work on {job.host}", "Try again.")
-            return entries.Refuse(request.vm, job.asked, job.tries, interrupted.problem())
+            return refuse(world, job, interrupted.problem())
         misfit = None if job.host else proofs.foreign_backup(world)
         grant = [misfit] if misfit else proofs.check_request(world, job)
         obstacles = grant if isinstance(grant, list) else []
@@ -234,16 +221,27 @@ class Placement:
                 "" if isinstance(grant, list) or isinstance(host, Obstacle) else self._address(world, grant, job, draft)
             )
             obstacles += [choice for choice in (host, ip) if isinstance(choice, Obstacle)]
-            if not obstacles:
-                return entries.Reserve(request.vm, job.asked, job.tries, str(host), str(ip))
+            if not (obstacles or isinstance(grant, list)):
+                return self._reserve(world, job, grant, str(host), str(ip))
         lasting = [obstacle for obstacle in obstacles if not self._may_pass(world, obstacle, now)]
         called = all(obstacle.call != () for obstacle in obstacles)
         outwaited = not called and draft.sweeps_from is None and self._is_outwaited(draft, now)
         if lasting or outwaited or now > draft.since + LONGEST_WAIT_S:
-            return entries.Refuse(request.vm, job.asked, job.tries, (lasting or obstacles)[0].problem())
+            return refuse(world, job, (lasting or obstacles)[0].problem())
         for obstacle in obstacles:
             calls.want(obstacle)
         return None
+
+    def _reserve(self, world: World, job: Job, grant: proofs.Grant, host: str, ip: str) -> Ruling | None:
+        """None if this plan has given the host's room to others. The next will know whether they got it."""
+        guests = [*self._guests.get(host, ()), job.request]
+        if guests[1:]:
+            vcpus, ram_mb = room.free(world, world.topology.sources[host][0])
+            if vcpus < sum(each.vcpus for each in guests) or ram_mb < sum(each.ram_mb for each in guests):
+                return None
+        self._guests[host] = guests
+        self._addresses.add((grant.subnet.name, ip))
+        return reserve(world, job, grant, host, ip)
 
     def _is_outwaited(self, draft: Draft, now: float) -> bool:
         return now > max(draft.since, self._busy_at) + PATIENCE_S
@@ -318,13 +316,13 @@ class Placement:
         draft.sweeps_from = None
         for place in places:
             ip = ranges.nth(spans, place)
-            if proofs.is_unnamed(world, subnet, ip, job):
+            if (subnet.name, ip) not in self._addresses and proofs.is_unnamed(world, subnet, ip, job):
                 sweep.found = sweep.seen
                 return ip
         if sweep.left(began, size):
             draft.sweeps_from = began
             message = f"The search for a free address of subnet {subnet.name} has not ended"
             return Obstacle("subnet-blocked", message, "Try again, or name an address.", passing=True)
-        passing = any(key[0] in world.spaces.mates(subnet) for key in world.reserved.addresses)
+        passing = any(key[0] in world.spaces.mates(subnet) for key in chain(world.reserved.addresses, self._addresses))
         next_step = "Release reserved addresses (`rollcall release`), or add a range (`rollcall subnet add`)."
         return Obstacle("subnet-full", f"Subnet {subnet.name} has no free address", next_step, passing=passing)

@@ -12,6 +12,7 @@ class BackupState(msgspec.Struct):
     index: int = 0  # Of the entry that named it.
     meets_made_up_ids: bool = False  # Whether any agent has reported one. See `joins`.
     unrenamed: set[int] = set()  # Sources whose rows may still go by the joins before. See `renaming`.
+    renamed: int = 0  # When any last were renamed.
     matches: dict[str, dict[str, str]] = {}  # The operator's, by column and made-up id. "": it is not in the backup.
 
     @property

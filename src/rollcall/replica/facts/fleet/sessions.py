@@ -207,7 +207,7 @@ def regrant(facts: Facts, sources: Iterable[Source]) -> None:
     facts.state.operator.chores.append(Chore("grant", waiting))
 
 
-def grant_waiting(facts: Facts, ids: list[str]) -> list[str]:
+def grant_waiting(facts: Facts, ids: list[str]) -> None:
     """One that has connected again meanwhile has its session already."""
     state = facts.state
     for source in map(state.fleet.sources.__getitem__, map(int, ids)):
@@ -217,7 +217,6 @@ def grant_waiting(facts: Facts, ids: list[str]) -> list[str]:
             facts.topology.touch_source(source)
         _begin_session(state, source, state.fleet.gateways[source.gateway].connections[source.connection])
         facts.notify(source.gateway, source.connection)
-    return []
 
 
 def _begin_session(state: State, source: Source, connection: Connection) -> None:
@@ -279,6 +278,8 @@ def end_session(facts: Facts, source: Source, message: Blinded | Declined) -> No
         source.lapse = Lapse("declined", f"{message.code[:40]} (it remembers {message.generation})")
         _hear_of(state, message.generation)
         if not message.unproven and _knows_better(state, source, message):
+            if not state.gaps.rolled_back:
+                state.raise_barrier()
             state.gaps.rolled_back = source.host
     else:
         return
@@ -317,6 +318,7 @@ def mark_overdue(facts: Facts, ids: list[int]) -> None:
 def answer(facts: Facts, sources: Iterable[Source], called: int) -> None:
     """They have scanned since this call, and the ledger holds all that they saw."""
     state, answered, host_of = facts.state, facts.topology.answered, facts.topology.host_of
+    facts.answered_at = state.index
     of_everyone, counts = called <= state.fleet.round, state.reports_count
     for source in sources:
         if source.baseline and source.session < called and (of_everyone or called <= source.called):
@@ -353,7 +355,7 @@ def standing(state: State, connection: Connection) -> Standing:
         source.session,
         source.proof,
         source.digest,
-        source.sequence,
+        source.sequence - (bool(tasks) and any(task.asks and task.session == source.session for task in tasks)),
         source.called,
         challenge,
         orders,

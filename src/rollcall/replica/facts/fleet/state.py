@@ -60,6 +60,7 @@ class Task(msgspec.Struct, array_like=True):
     vm: str = ""  # Whose provisioning it serves,
     plan: str = ""  # or else which plan.
     intent: Literal["", "awaited", "saved"] = ""  # Of a create whose agent asks before it begins.
+    asks: bool = False  # It has, in its last report. It hears that this is saved only once it has the leader's leave.
 
 
 class Window(msgspec.Struct, array_like=True, gc=False):

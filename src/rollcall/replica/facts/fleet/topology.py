@@ -28,12 +28,18 @@ LOCATED_AT_ONCE = 2500  # Hosts of the backup: about 15 ms.
 # With `port-ids` a VM reports every port and address, but perhaps under other ids than those on record.
 _HIDES = {"vms": ("vms", "ports", "ips", "attachments"), "ports": ("ports", "ips"), "port-ids": ("ports",)}
 _HIDES["cards"] = ("ports",)  # It may have a card that is not reported. Its host then says that it is `unfiltered`.
+_DOUBTS = "unsure", "needs_witness", "bases", "unfiltered", "omits"  # Attributes of a host.
 
 
 def unsure_of(row: Row) -> list[str]:
     """The tables of which a host or a VM may have more than is reported. What is hidden hides its parts too."""
     named = unpack_attributes(row[-1]).get("unsure", "").split() if "unsure" in row[-1] else []
     return list(dict.fromkeys(chain(*(_HIDES.get(word, (word,)) for word in named))))
+
+
+def _doubts(row: HostRow | None) -> set[tuple[str, str]]:
+    attributes = unpack_attributes(row.attributes) if row else {}
+    return {(name, word) for name in _DOUBTS if name in attributes for word in gathered(attributes, name)}
 
 
 def _with_pools(row: SubnetRow, earlier: SubnetRow | None) -> SubnetRow:
@@ -178,13 +184,21 @@ class Topology:
         if not current:
             return []
         for row in summary.hosts:
+            before = self.map.reported_hosts.get(source.id)
             self._report_host(source, row)
+            if row.attributes and _doubts(row) - _doubts(before):
+                self._note_doubt(source)
         if summary.vms:
             self._use(source, summary.vms, summary.vcpus, summary.ram_mb)
         for vm in summary.unsure_vms:
-            if unsure_of(vm):
+            if tables := unsure_of(vm):
+                if any(table not in self.unsure_guests[vm.host] for table in tables):
+                    self._note_doubt(source)
                 self._doubt_vm(vm, 1)
         return self._report_subnets(source, bytes(summary.subnets))
+
+    def _note_doubt(self, source: Source) -> None:
+        self._state.news.doubts[self.host_of[source.id].rack] = self._state.index
 
     def take_back(self, source: Source, table: str, row: Row) -> None:
         """A current row has ended."""
@@ -479,7 +493,7 @@ class Topology:
         except KeyError:
             self.map.reported_subnets.setdefault(row.subnet, {})[row] = {source.id}
             self.forget_subnet(row.subnet)
-            is_new = True
+            is_new, self._state.news.subnets[row] = True, self._state.index
         if row.registrar == source.host:
             self.registrars.setdefault(row.subnet, set()).add(source.id)
         return is_new or row.registrar == source.host

@@ -13,7 +13,6 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Displaced, SavedReport, Source
 from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.moves.state import Itinerary, Stay
-from rollcall.replica.facts.proofs import NO_PROOF
 from rollcall.replica.facts.requests import terms
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.state import Provenance
@@ -323,7 +322,7 @@ def _is_all_told(facts: Facts, stays: list[Stay]) -> bool:
     ended may be the arrival for a departure that some host has yet to tell."""
     if sum(not stay.left for stay in stays) != 1:
         return False
-    heard, served = facts.state.evidence.proofs.get("vms", NO_PROOF).round, dict(_order(stays).arrivals)
+    heard, served = facts.state.evidence.proved, dict(_order(stays).arrivals)
     return not any(stay.seen and stay.left > heard and place not in served for place, stay in enumerate(stays))
 
 

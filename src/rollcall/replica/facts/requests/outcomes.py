@@ -12,7 +12,7 @@ from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.requests import released, terms
-from rollcall.replica.facts.requests.state import Created, Job, Phase
+from rollcall.replica.facts.requests.state import Created, Job
 from rollcall.replica.facts.state import State
 
 MAX_CREATED = 100_000
@@ -87,7 +87,7 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
         state.requests.open_terms[id], state.requests.jobs[request.vm] = terms.digest(request), job
         if entry.choice and is_current:
             job.asked -= 1  # No agent hears of this entry before the request has arrived, so it will do as a call.
-            state.requests.choices[request.vm] = entry.choice
+            job.choice = entry.choice
             sessions.call(facts, entry.choice.call)
 
 
@@ -99,19 +99,9 @@ def _vm_exists(state: State, vm: str) -> Problem:
     return Problem(code="vm-exists", message=message, next_step=next_step)
 
 
-def resolve(facts: Facts, entry: entries.Resolve) -> None:
-    job = facts.state.requests.jobs.get(entry.vm)
-    if not job or (job.asked, job.tries, job.phase) != (entry.asked, entry.tries, entry.phase):
-        return
-    if entry.era != facts.state.gaps.era:
-        return
-    if entry.host:
-        succeed(facts, job, entry.host, entry.ip)
-    elif job.phase is Phase.ENDED and (era_of(job.ids[0]) or job.had_leave or job.create_unheard):
-        fail(facts, job, LAPSED)
-    else:  # A chosen id that has begun no create may come again, as if for the first time.
-        _remove(facts, job)
-        _wake(facts, job)
+def dismiss(facts: Facts, job: Job) -> None:
+    _remove(facts, job)
+    _wake(facts, job)
 
 
 def succeed(facts: Facts, job: Job, host: str, ip: str) -> None:
@@ -141,7 +131,7 @@ def give_up(facts: Facts, job: Job) -> None:
 def _remove(facts: Facts, job: Job) -> None:
     facts.reserved.remove(job)
     del facts.state.requests.jobs[job.request.vm]
-    facts.state.requests.choices.pop(job.request.vm, None)
+    facts.state.requests.due.pop(job.request.vm, None)
 
 
 def _wake(facts: Facts, job: Job) -> None:

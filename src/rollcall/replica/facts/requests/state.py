@@ -4,7 +4,7 @@ from enum import Enum
 
 import msgspec
 
-from rollcall.model.protocol.agent import Order
+from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.requests import Provision
 from rollcall.model.views import Problem
 
@@ -24,10 +24,29 @@ ERA_ENDED = "every replica restarted while the request was under way"
 TRANSITIONS: dict[Phase, set[Phase]] = {
     Phase.WAITING: {Phase.ORDERED, Phase.UNCERTAIN, Phase.ENDED},
     Phase.ORDERED: {Phase.WAITING, Phase.UNHEARD, Phase.UNCERTAIN, Phase.ENDED},
-    Phase.UNHEARD: {Phase.ORDERED, Phase.ENDED},
+    Phase.UNHEARD: {Phase.WAITING, Phase.ORDERED, Phase.ENDED},
     Phase.UNCERTAIN: {Phase.ENDED},
     Phase.ENDED: {Phase.ENDED},
 }
+
+
+class Choice(msgspec.Struct, array_like=True):
+    """The host that the replica which took a request suggests for it, and who must answer before it is granted."""
+
+    host: str
+    call: list[str]
+
+
+class Said(msgspec.Struct):
+    """How an order has ended, by its agent's report."""
+
+    source: int
+    outcome: Outcome | None
+    is_of_its_session: bool
+    intent: str  # Its task's.
+    restarted: bool
+    forgotten: bool  # The agent may have lost its record of the order.
+    unfit: bool
 
 
 class Job(msgspec.Struct):
@@ -53,6 +72,8 @@ class Job(msgspec.Struct):
     doubt: str = ""  # Why it is in doubt, for people to read.
     create_unheard: bool = False  # A create was sent, of which its agent had no record. An old disk has none either.
     had_leave: bool = False  # An agent has been let begin its create.
+    choice: Choice | None = None  # Until its first grant.
+    said: Said | None = None  # Of its first order, until the leader has decided what follows.
 
     @property
     def in_doubt(self) -> bool:
@@ -62,14 +83,6 @@ class Job(msgspec.Struct):
         if phase not in TRANSITIONS[self.phase]:
             raise RuntimeError(f"the job for VM {self.request.vm} cannot go from {self.phase} to {phase}")
         self.phase, self.doubt = phase, doubt
-
-
-class Choice(msgspec.Struct, array_like=True):
-    """What the replica that took a request proposes for it. It is checked like the planner's, and tried once."""
-
-    host: str
-    ip: str
-    call: list[str]  # Who must answer first. Each is struck off as it does.
 
 
 class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -84,7 +97,7 @@ class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class Requests(msgspec.Struct):
     jobs: dict[str, Job] = {}  # By VM.
-    choices: dict[str, Choice] = {}  # By VM, for jobs that have had no try yet.
+    due: dict[str, None] = {}  # Jobs whose order has ended, or whose agent asks for leave.
     created: dict[str, Created] = {}  # By VM.
     refused: dict[str, Problem] = {}  # By request id.
     # A digest of each request id's first terms: of those under way, of those that made a VM, and of `refused`.

@@ -83,7 +83,7 @@ def is_forgotten(state: State, request: Provision | Decision) -> bool:
     """It has had its outcome, which is no longer kept."""
     if isinstance(request, Decision):
         id, is_known = request.id, request.id in state.operator.decided_terms
-        if id in state.operator.decided or any(chore.id == id for chore in state.operator.chores):
+        if id in state.operator.decided or state.operator.has_in_hand(id):
             return False
     else:
         id = request.request

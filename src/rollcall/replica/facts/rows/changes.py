@@ -13,7 +13,6 @@ from rollcall.model.travellers import Traveller, travellers
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import SavedReport, Source
 from rollcall.replica.facts.moves import stays
-from rollcall.replica.facts.proofs import NO_PROOF
 from rollcall.replica.facts.rows import cards, removals, second_hand
 from rollcall.replica.facts.rows.state import Ending
 
@@ -100,9 +99,7 @@ def _change_rows(facts: Facts, saved: SavedReport) -> None:
     )
     was_registrar = {subnet: facts.topology.binds(source.id, subnet) for subnet in subnets}
 
-    ending = _Endings(
-        Ending(index, "", origin.after, origin.at, state.evidence.proofs.get("vms", NO_PROOF).round)
-    ).__getitem__
+    ending = _Endings(Ending(index, "", origin.after, origin.at, state.evidence.proved)).__getitem__
     causes = {(table, row): why for why, tables in departures for table, rows in tables.items() for row in rows}
     any_left = removals.end_rows(claims, source, removed, arrivals, causes, ending)
     thinned = [row[0] for tables in (removed, *(left for _, left in departures)) for row in tables.get("ips", ())]

@@ -52,6 +52,7 @@ class Claims(Reported):
         super().__init__(state, notes)
         self._topology = topology
         self.changed = False  # Since `World` last collected all that follows, up to `redescribed`.
+        self.has_another_backup = False
         self.touched: dict[str, set[Key]] = {table: set() for table in JUDGED}
         # Keys of rows that have ended for good. That can clear a trouble, but starts one only after a migration.
         self.calmed: dict[str, set[Key]] = {table: set() for table in ("vms", "ports", "ips")}
@@ -60,6 +61,7 @@ class Claims(Reported):
         self.deregistered: set[str] = set()  # Subnets that have lost their last registrar.
         self.redescribed: set[str] = set()  # Subnets whose rows have changed.
         self.watched_keys, self.watched_parents = Watch(), Watch()
+        self.unswept: dict[str, list[int]] = {}  # For the leader's `history.Sweeper`: rows to look at, the next last.
         self.numbering = 0  # How often the rows have been renumbered.
         self.made_holds = 0  # How often an old row has become a witness.
         self.claimed = bytearray()  # For `Claimants`: new claims, as `Revealer.claims` gives them,
@@ -423,8 +425,8 @@ class Claims(Reported):
         for table, endings in notes.endings.items():
             numbers = compaction.renumber(table, list(endings)).tolist()
             notes.endings[table] = dict(zip(numbers, endings.values(), strict=True))
-        for table, waiting in notes.unswept.items():
-            notes.unswept[table] = compaction.renumber(table, waiting).tolist()
+        for table, waiting in self.unswept.items():
+            self.unswept[table] = compaction.renumber(table, waiting).tolist()
         self.telling = compaction.renumber("ips", self.telling).tolist()
         self.calmed_addresses = [compaction.renumber("ips", rows) for rows in self.calmed_addresses]
         view(subnets)[_REGISTERED::SUBNET_CELLS] = view(self._subnets)[_REGISTERED::SUBNET_CELLS]

@@ -7,12 +7,11 @@ See journal/closing-limits.md.
 
 from collections.abc import Sequence
 
+from msgspec import msgpack
 from xxhash import xxh3_64_intdigest
 
 from rollcall.model.tables import COLUMNS, Key, row_key
-from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.proofs import NO_PROOF
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.reported import JUDGED, Reported
 
@@ -32,6 +31,13 @@ def _seen(claims: Reported, table: str, claim: Claim) -> int:
     return max(claim.source.round, claims.provenance(table, claim).session)
 
 
+def mark(claims: Reported, table: str, claim: Claim) -> int:
+    """Names an ended row in the log, since replicas do not share its number. Only its exact twins have the same."""
+    end = claim.ending and (claim.ending.log_index, claim.ending.why, claim.ending.after)
+    told = claim.source.id, claims.provenance(table, claim).log_index
+    return xxh3_64_intdigest(msgpack.encode((claim.row, claim.role, told, end)))
+
+
 def remember(claims: Reported, table: str, rows: list[Claim]) -> None:
     """These were the last claims on one resource."""
     notes, key = claims.notes, _key(claims, table, rows[0])
@@ -39,16 +45,6 @@ def remember(claims: Reported, table: str, rows: list[Claim]) -> None:
     notes.dropped[name] = max(ended, notes.dropped.get(name, 0))
     notes.dropped_to = max(ended, notes.dropped_to)
     notes.outdated.get(table, {}).pop(key, None)
-
-
-def thin(facts: Facts, most: int) -> None:
-    """Whatever is no longer remembered by name counts as if it were any resource."""
-    notes = facts.claims.notes
-    floor = facts.state.evidence.proofs.get("ips", NO_PROOF).round - 1  # Every host has answered a call since.
-    if len(notes.dropped) > most:
-        floor = max(floor, sorted(notes.dropped.values())[-most - 1])
-    notes.dropped_floor = max(notes.dropped_floor, min(floor, notes.dropped_to))
-    notes.dropped = {name: ended for name, ended in notes.dropped.items() if ended > notes.dropped_floor}
 
 
 def screen(claims: Reported, source: Source, firsts: Sequence[int], has_departures: bool) -> None:

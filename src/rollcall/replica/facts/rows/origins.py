@@ -50,6 +50,11 @@ class Origins:
             self._found = source, len(self), np.asarray(np.frombuffer(self._numbers, np.uint32)[sources == source])
         return self._found[2]
 
+    def last_by(self, index: int) -> int:
+        """The number of the last report up to this index, which must not be older than the last renaming."""
+        place = bisect_left(self._numbers, True, key=lambda number: self[number].log_index > index)
+        return self._numbers[place - 1] if place else 0
+
     @property
     def last(self) -> int:
         return self._numbers[-1] if len(self) else 0

@@ -80,11 +80,13 @@ def rejoin(facts: Facts, sources: Iterable[int]) -> list[str]:
     return list(map(str, due))
 
 
-def rename_some(facts: Facts, items: list[str]) -> list[str]:
+def rename_some(facts: Facts, items: list[str]) -> None:
     """These sources' rows. Other rows of the same things go with them, since their order counts."""
     state, claims = facts.state, facts.claims
     if not (due := sorted(state.backup.unrenamed.intersection(map(int, items)))):
-        return []
+        return
+    state.raise_barrier()
+    state.backup.renamed = state.index
     lots: dict[tuple[int, Ending | None], Tables] = defaultdict(lambda: defaultdict(list))
     vms: dict[str, str] = {}
     for table in ID_COLUMNS:
@@ -106,7 +108,6 @@ def rename_some(facts: Facts, items: list[str]) -> list[str]:
         rowless = (vm for vm in state.moves.itineraries["vms"] if vm not in vms and not claims.find("vms", (vm,)))
         vms |= {vm: facts.joins.vm(vm) for vm in rowless if facts.joins.vm(vm) != vm}
     _rename_vms(facts, vms)
-    return []
 
 
 def marked(claims: Claims, table: str, rows: Numbers) -> Numbers:

@@ -40,7 +40,7 @@ class Notes(msgspec.Struct):
     kept: int = 0  # except for this many that a verdict needs.
     kept_checked: int = 0  # The fewest that there have been since the last review of them began,
     forgot_at: int = 0  # and the index at which it did.
-    unswept: dict[str, list[int]] = {}  # Rows behind the horizon that are still to be looked at, the next last.
+    sweeps_from: int | None = None  # While the leader looks at the rows from this index to the horizon.
     sweeps: int = 0  # How many slices of that there have been.
     forgotten: int = 0  # Rows that compaction would free.
     dropped: dict[int, int] = {}  # When each resource that has lost all its claims was last seen. See `dropped`.
@@ -78,6 +78,10 @@ class Reported:
             Claim(number, typed(row), sources[source], _ROLE_NAMES[role], ending(number))
             for number, row, source, role in self.columns.look_up(table, key, by_parent)
         ]
+
+    def exactly(self, table: str, key: Key) -> list[Claim]:
+        """Like `find`, but only under this one id of a volume."""
+        return self._find(table, key)
 
     @claims_by_table
     def current(self, table: str, key: Key) -> list[Claim]:

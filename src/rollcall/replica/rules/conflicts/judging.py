@@ -45,7 +45,7 @@ class Judging:
         parents = sum(map(len, self._troubles.changed.values()))
         return sum(len(self._due[table]) for table in _ORDER) + parents + len(self._claims.newly_registered)
 
-    def backup_changed(self) -> None:
+    def _backup_changed(self) -> None:
         """The backup says whether a volume on a silent storage node is multi-attach, and some addresses shared."""
         self._due["ips"].update(self._troubles.shared_on_record)
         self._due["volumes"].update((volume,) for volume in self._troubles.shared_volumes)
@@ -53,6 +53,9 @@ class Judging:
     def collect(self) -> None:
         """Take over the keys that have to be judged."""
         claims, troubles = self._claims, self._troubles
+        if claims.has_another_backup:
+            claims.has_another_backup = False
+            self._backup_changed()
         claims.spell_touched()
         self._spaces.refresh()
         self._fresh.clear()

@@ -83,9 +83,7 @@ def unheard_holders(world: World, table: str, backup: Sequence[Row]) -> tuple[st
 
 
 def _remembered(world: World, table: str, subnet: str = "") -> Proof:
-    return max(
-        world.state.evidence.proofs.get(table, NO_PROOF), world.state.evidence.subnet_proofs.get(subnet, NO_PROOF)
-    )
+    return max(world.proofs.of(table), world.proofs.subnets.get(subnet, NO_PROOF))
 
 
 def last_proof(world: World, windows: Windows, table: str, subnet: str = "") -> Proof:

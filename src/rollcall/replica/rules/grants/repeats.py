@@ -18,12 +18,12 @@ from rollcall.replica.rules.world import World
 CODE = "vm-may-exist"
 
 
-def _ports(world: World, job: Job) -> set[str]:
+def ports(world: World, job: Job) -> list[str]:
     """A release may have served a chosen id, unless the store knows who made that VM."""
     state, vm = world.state, job.request.vm
     if era_of(job.ids[0]) or vm in state.requests.created or terms.is_spent_vm_id(state, vm):
-        return {job.port}
-    return {job.port, released.port_for(vm)}
+        return [job.port]
+    return [job.port, released.port_for(vm)]
 
 
 def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
@@ -31,7 +31,7 @@ def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
     if closed := proofs.open_for_business(world):
         return closed._replace(code=CODE)
     vm = job.request.vm
-    parts = [("ports", port) for port in _ports(world, job)] + [("vms", vm)] * (not made.is_anothers(world, job))
+    parts = [("ports", port) for port in ports(world, job)] + [("vms", vm)] * (not made.is_anothers(world, job))
     for table, name in parts:
         verdict = verdicts.judge(world, table, (name,))
         if verdict.state != "absent" and (verdict.row or verdict.reason == "moving"):
@@ -71,7 +71,7 @@ def _is_new_to_a_new_store(world: World, job: Job, granting: bool) -> bool:
     state, claims, subnet = world.state, world.claims, world.topology.subnet(job.request.subnet)
     if state.gaps.may_hide_grants or state.gaps.rolled_back:
         return False
-    if any(claims.find("ports", (port,)) or claims.bindings_to(port, since=0) for port in _ports(world, job)):
+    if any(claims.find("ports", (port,)) or claims.bindings_to(port, since=0) for port in ports(world, job)):
         return False
     if not (granting and subnet):
         return True

@@ -13,7 +13,6 @@ from rollcall.model.tables import Key, Row, row_key
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.moves import stays
 from rollcall.replica.facts.moves.state import Stay
-from rollcall.replica.facts.proofs import NO_PROOF
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.addresses import unseen
@@ -170,7 +169,7 @@ def _to_destinations(world: World, vm: str) -> list[Claim[ExportRow]]:
 def searched_until(world: World) -> int:
     """The last call that the hypervisors have answered. A binding that ended later is still a trace, since its VM may
     have arrived just before, on a host that has yet to say so."""
-    return max(world.state.evidence.proofs.get("vms", NO_PROOF).round, world.cover.kinds("", "hypervisor").round)
+    return max(world.proofs.of("vms").round, world.cover.kinds("", "hypervisor").round)
 
 
 def awaiting_exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:

@@ -4,16 +4,11 @@ No roll call can show that such a VM has let go of anything. If it is reported a
 """
 
 from collections.abc import Sequence
-from weakref import WeakKeyDictionary
 
-import numpy as np
-
-from rollcall.model.tables import COLUMNS, Key, Row
-from rollcall.replica.columns.tables import Columns
+from rollcall.model.tables import Key, Row
+from rollcall.replica.facts.backup.held import held_rows
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.rules.world import World
-
-_held_addresses = WeakKeyDictionary[Columns, list[Row]]()  # A backup's columns never change.
 
 
 def holder(world: World, listed: Sequence[Row]) -> str:
@@ -22,13 +17,5 @@ def holder(world: World, listed: Sequence[Row]) -> str:
     return next((vm for vm in vms if not world.claims.current("vms", (vm,))), "")
 
 
-def held_rows(world: World) -> list[Row]:
-    if (backup := world.backup.columns) not in _held_addresses:
-        texts, places = backup.values("ips", len(COLUMNS["ips"]))
-        marked = np.array(["held_for" in text for text in texts], np.bool_)[places]
-        _held_addresses[backup] = backup.rows("ips", np.flatnonzero(marked))
-    return _held_addresses[backup]
-
-
 def addresses(world: World) -> list[Key]:
-    return [row[:2] for row in held_rows(world) if holder(world, [row])]
+    return [row[:2] for row in held_rows(world.backup.columns) if holder(world, [row])]

@@ -20,11 +20,12 @@ from rollcall.replica import native
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup.joins import Joins
+from rollcall.replica.facts.proofs import Proofs
 from rollcall.replica.facts.rows.origins import Origins
 from rollcall.replica.facts.rows.reported import Notes
 from rollcall.replica.facts.rows.state import Provenance
 from rollcall.replica.facts.state import State
-from rollcall.replica.ledger import frames
+from rollcall.replica.formats import frames
 from rollcall.replica.rules.world import World
 
 MAGIC = b"rollcall ledger 5\n"
@@ -37,6 +38,7 @@ class Header(msgspec.Struct):
     notes: Notes
     troubled: dict[str, list[Key]]
     parts: dict[int, bytes]  # Of a backup that is not yet whole.
+    proofs: Proofs
 
 
 def _from_origins(origins: Origins) -> dict[int, Provenance]:
@@ -61,7 +63,9 @@ def _pieces(columns: Columns) -> Iterator[np.ndarray]:
 def write(world: World, file: BinaryIO) -> None:
     sides = world.claims.columns, world.backup.columns
     counts = _encoder.encode([columns.seen.tolist() for columns in sides])
-    header = _encoder.encode(Header(world.state, world.claims.notes, world.troubles.keys(), world.backup.parts))
+    header = _encoder.encode(
+        Header(world.state, world.claims.notes, world.troubles.keys(), world.backup.parts, world.proofs)
+    )
     pieces = memoryview(counts), memoryview(header), *(piece.data for side in sides for piece in _pieces(side))
     file.write(MAGIC)
     file.writelines(frames.join(map(frames.pack, pieces)))
@@ -110,6 +114,7 @@ def _load(file: BinaryIO) -> World:
     )
     header = _decoder.decode(frames.unpack(packed[1]))
     world = World(header.state, header.notes)
+    world.proofs = header.proofs
     world.backup.restore(*backup.finish(), header.parts)
     world.claims.restore(*claims.finish())
     world.joins = Joins(world.backup.columns, world.state.backup.matches)

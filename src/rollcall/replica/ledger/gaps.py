@@ -1,11 +1,9 @@
 """What a cold start, and an advance of the epoch after one, put in doubt. See `facts.gaps`."""
 
-from rollcall.replica.decide import proving
 from rollcall.replica.facts import eras
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.moves import stays
 from rollcall.replica.facts.state import State
-from rollcall.replica.rules.world import World
 
 
 def _all_have_vouched(state: State) -> bool:
@@ -19,11 +17,13 @@ def start_cold(facts: Facts, nonce: bytes) -> None:
     eras.begin(facts, nonce)
 
 
-def note_advance(world: World) -> None:
+def note_advance(facts: Facts) -> None:
     """In a new generation no agent can object to the last cold start, so any doubt of it becomes final."""
-    gaps = world.state.gaps
+    gaps = facts.state.gaps
     if gaps.rolled_back:
-        proving.forget_proofs(world)
-    if gaps.rolled_back or not _all_have_vouched(world.state):
-        stays.note_loss(world)
+        facts.state.evidence.proved, facts.state.evidence.lost = 0, facts.state.index
+        for source in facts.state.fleet.sources.values():
+            source.windows = []
+    if gaps.rolled_back or not _all_have_vouched(facts.state):
+        stays.note_loss(facts)
     gaps.rolled_back, gaps.cold_before_advance = "", gaps.cold

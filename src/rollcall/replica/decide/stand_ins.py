@@ -9,32 +9,38 @@ from collections.abc import Iterator
 from rollcall.model.places import Place
 from rollcall.model.tables import row_key
 from rollcall.replica.decide.operator import hosts
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.rules.world import World
 
 
-def retire_renamed(world: World, reporter: Source) -> None:
-    """Call after a report."""
-    state = world.state
-    for source in [state.fleet.sources[id] for id in state.map.stand_ins]:
+def retire_renamed(world: World, since: int) -> Ruling | None:
+    """Nothing was to be done at the index `since`."""
+    for source in map(world.state.fleet.sources.__getitem__, world.state.map.stand_ins):
         peers = world.topology.sources.get(source.host, [])
-        if source.retired or peers[0] is source:
-            del state.map.stand_ins[source.id]
-        elif len(peers) == 2 and peers[0].reachable and not source.gateway and _is_renamed(world, source, reporter):
-            hosts.retire_some(world, [source.host])
+        if peers[1:] == [source] and peers[0].reachable and not source.gateway:
+            is_back = max(peers[0].round, _reported_at(peers[0])) > since
+            if _is_renamed(world, source, 0 if is_back else since):
+                hosts.retire_some(world, [source.host], ruling := Ruling())
+                return ruling
+    return None
 
 
-def _is_renamed(world: World, source: Source, reporter: Source) -> bool:
+def _reported_at(source: Source) -> int:
+    return source.last_report.log_index if source.last_report else 0
+
+
+def _is_renamed(world: World, source: Source, since: int) -> bool:
     """A newer host, in its very place, reports all that it had. Anywhere else those may be twins."""
     place, others = Place.parse(source.place), world.state.fleet.sources.values()
     return any(
         other.id > source.id
-        and other.last_report
+        and _reported_at(other) > since
         and world.topology.agent(other.host) is other
         and place.is_same_machine(Place.parse(other.place))
         and all(other.host in holders for holders in _other_holders(world, source))
-        for other in (others if reporter.host == source.host else [reporter])
+        for other in others
     )
 
 

@@ -1,0 +1,13 @@
+"""What a replica does with a committed entry."""
+
+from rollcall.model.protocol import log
+from rollcall.replica.ledger.apply import apply
+from rollcall.replica.rules.cover import proving
+from rollcall.replica.rules.world import World
+
+
+def follow(world: World, entry: log.Entry) -> None:
+    """The facts change first. The rules then bring their own notes up to date, which `apply` never reads."""
+    apply(world, entry)
+    proving.remember(world)
+    world.cover.keep_up()

@@ -1,0 +1,327 @@
+"""What the leader can decide. An effect says what changes and not why, so that recording it takes no rule.
+
+Its meaning is part of the log's format. A release that needs another meaning adds another effect.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from rollcall.model.protocol.agent import Message, Order
+from rollcall.model.rows import HostRow, SubnetRow
+from rollcall.model.signed import Signed
+from rollcall.model.tables import Key
+from rollcall.model.views import Problem
+from rollcall.replica.facts.operator import Chore, Release
+from rollcall.replica.facts.requests.state import Phase
+
+
+class Called(Message, frozen=True):
+    hosts: list[str] | None  # None: everyone.
+
+
+class SessionEnded(Message, frozen=True):
+    """Its agent drops the orders that it has not begun."""
+
+    source: int
+    session: int
+
+
+class Proved(Message, frozen=True):
+    round: int  # Every hypervisor has answered it.
+
+
+class Audited(Message, frozen=True):
+    kind: Literal["decision", "turned-away"]
+    who: str
+    what: str
+    why: str = ""
+
+
+# The course of an operator's decision.
+
+
+class Spoke(Message, frozen=True):
+    subjects: list[str]
+
+
+class ChoreBegan(Message, frozen=True):
+    """It takes the place of its decision, or of that decision's last chore."""
+
+    chore: Chore
+
+
+class Sliced(Message, frozen=True):
+    place: int  # Among the chores.
+    count: int
+    done: list[str]
+
+
+class Concluded(Message, frozen=True):
+    id: str
+    summary: str = ""
+    count: int = 0
+    problem: Problem | None = None
+
+
+# The order, and who takes part in it.
+
+
+class Ordered(Message, frozen=True):
+    """A rebuild, or only an observation if no `Advanced` has come."""
+
+    backup_epoch: int
+    is_first: bool
+    trusted: str | None  # The id of a backup that the operator vouches for.
+
+
+class Advanced(Message, frozen=True):
+    generation: int
+    signed: Signed
+    secret: bytes
+
+
+class Renewed(Message, frozen=True):
+    signed: Signed
+
+
+class SessionsBegan(Message, frozen=True):
+    sources: list[str]
+
+
+class Revoked(Message, frozen=True):
+    serials: list[str]
+    signed: Signed | None
+
+
+class BackupDropped(Message, frozen=True):
+    released: list[Key]  # Its addresses that a release has freed. The same rows in another backup do not undo that.
+    rows: dict[str, int]  # How many the next one has.
+
+
+class BackupNamed(Message, frozen=True):
+    id: str
+    parts: int
+    read_as: str
+
+
+class Matched(Message, frozen=True):
+    words: list[tuple[str, str, str | None]]  # A column, a made-up id, and the backup's. None takes a word back.
+    sources: list[int]  # Whose rows they may rename.
+
+
+class Renamed(Message, frozen=True):
+    sources: list[str]
+
+
+# Hosts.
+
+
+class Attested(Message, frozen=True):
+    hosts: list[str]
+
+
+class Readmitted(Message, frozen=True):
+    hosts: list[str]
+
+
+class Retired(Message, frozen=True):
+    sources: dict[str, list[int]]  # By host. One that has no other is retired with them.
+    uncabled: dict[str, bool]  # For `Map.retired_uncabled`.
+
+
+class RacksRetired(Message, frozen=True):
+    racks: list[str]
+
+
+class Listed(Message, frozen=True):
+    """Rows of a roster."""
+
+    rows: list[HostRow]
+    observed: bool
+
+
+class RosterEnded(Message, frozen=True):
+    confirmed: bool
+    unobserved: list[str]  # Hosts of an earlier roster that was only observed.
+    kept: list[str]  # Hosts that stay expected, even if the list that named them is replaced.
+
+
+# Resources. An index here is that at which the leader judged, so the word covers nothing that it had not seen.
+
+
+class Sealed(Message, frozen=True):
+    subnets: list[str]
+
+
+class SubnetAdded(Message, frozen=True):
+    row: SubnetRow
+
+
+class AddressesReleased(Message, frozen=True):
+    subnet: str
+    ips: list[str]
+    index: int
+
+
+class SubnetsReleased(Message, frozen=True):
+    releases: dict[str, Release]
+    spared: list[Key]  # Addresses that something still holds.
+    unheard: list[str]  # Hosts that have never answered.
+
+
+class AttachmentsReleased(Message, frozen=True):
+    attachments: list[tuple[str, str]]
+    index: int
+
+
+class KindDeclared(Message, frozen=True):
+    volumes: list[str]
+    kind: Literal["single", "multi"]
+
+
+class Abandoned(Message, frozen=True):
+    table: str
+    name: str
+    index: int
+
+
+class MachinesAbandoned(Message, frozen=True):
+    """Those that reported under this name before."""
+
+    host: str
+
+
+# Provisions.
+
+
+class Granted(Message, frozen=True):
+    vm: str
+    host: str
+    ip: str
+    proof: str
+    bound_in: list[str]
+    volume_ids: list[str]
+    orders: list[tuple[str, Order]]
+
+
+class OrderSent(Message, frozen=True):
+    """The job's first order, or its next if that one has ended."""
+
+    vm: str
+    source: int
+
+
+class LeaveGiven(Message, frozen=True):
+    vm: str
+    source: int
+
+
+class CreateUnheard(Message, frozen=True):
+    vm: str
+    is_so: bool
+
+
+class Requeued(Message, frozen=True):
+    vm: str
+    ip_is_taken: bool = False
+
+
+class Doubted(Message, frozen=True):
+    vm: str
+    phase: Phase
+    why: str
+
+
+class Succeeded(Message, frozen=True):
+    vm: str
+    host: str
+    ip: str
+
+
+class Failed(Message, frozen=True):
+    vm: str
+    problem: Problem
+
+
+class Dismissed(Message, frozen=True):
+    """With no outcome. The request may come again, as if for the first time."""
+
+    vm: str
+
+
+class JobAbandoned(Message, frozen=True):
+    vm: str
+
+
+# Plans.
+
+
+class PlanBegan(Message, frozen=True):
+    plan: str
+    approvals: list[Signed]
+    side_by_side: bool
+
+
+class StretchBegan(Message, frozen=True):
+    plan: str
+    waiting: dict[str, list[int]]
+
+
+class StepSent(Message, frozen=True):
+    plan: str
+    place: int
+    source: int
+
+
+class PlanLapsed(Message, frozen=True):
+    plan: str
+    message: str
+
+
+class PlanEnded(Message, frozen=True):
+    plan: str
+    problem: Problem | None
+
+
+# History.
+
+
+class SweepBegan(Message, frozen=True):
+    """Of the rows that ended in this stretch of the log. See `entries.Trimmed`."""
+
+    since: int
+    before: int
+
+
+class SweepEnded(Message, frozen=True):
+    dropped_floor: int
+    reviewed: list[tuple[str, str]]  # Of `Moves.bygone`,
+    open: list[tuple[str, str]]  # and those that stay there.
+    itineraries: list[tuple[str, str]]  # To be forgotten,
+    abandoned: list[tuple[str, str]]  # like the operator's word on these.
+
+
+OfSweeps = SweepBegan | SweepEnded
+OfDecisions = Spoke | ChoreBegan | Sliced | Concluded
+OfTheOrder = Ordered | Advanced | Renewed | SessionsBegan | Revoked
+OfTheBackup = BackupDropped | BackupNamed | Matched | Renamed
+OfHosts = Attested | Readmitted | Retired | RacksRetired | Listed | RosterEnded | MachinesAbandoned
+OfResources = (
+    Sealed | SubnetAdded | AddressesReleased | SubnetsReleased | AttachmentsReleased | KindDeclared | Abandoned
+)
+OfPlans = PlanBegan | StretchBegan | StepSent | PlanLapsed | PlanEnded
+OfJobs = Granted | OrderSent | CreateUnheard | Requeued | Doubted | Succeeded | Failed | Dismissed | JobAbandoned
+OfTheOperator = OfDecisions | OfTheOrder | OfTheBackup | OfHosts | OfResources
+Effect = LeaveGiven | Called | SessionEnded | Proved | Audited | OfSweeps | OfTheOperator | OfPlans | OfJobs
+
+
+class Ruling(msgspec.Struct, omit_defaults=True):
+    """Effects that stand or fall together, with their guard. They fall if, since they were judged:"""
+
+    effects: list[Effect] = []
+    names: list[str] = []  # a row has come or ended that has one of these as its VM, port, address or volume;
+    hosts: dict[str, list[list[int]]] = {}  # one of these hosts has another `news.presence`;
+    addresses: str = ""  # a row has come or ended with this address, or a new subnet overlaps this address or range,
+    networks: list[str] = []  # unless it is plainly on none of these networks. If none is given, any counts;
+    racks: list[str] | None = []  # or a host in one of these racks has told of a doubt. None: in any.

@@ -1,0 +1,75 @@
+"""Taking in a backup, part by part, and dropping the one before it."""
+
+from rollcall.model import requests
+from rollcall.replica.facts import effects, entries
+from rollcall.replica.facts.backup import parts
+from rollcall.replica.facts.backup.held import held_rows
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.operator import Chore
+from rollcall.replica.facts.rows import renaming
+
+
+def record(facts: Facts, effect: effects.OfTheBackup) -> None:
+    backup = facts.state.backup
+    match effect:
+        case effects.BackupDropped(released, rows):
+            for key in released:
+                facts.state.operator.listed_since.setdefault(key, backup.index)
+            facts.backup.clear()
+            for matches in backup.matches.values():  # What was not in that backup may be in this one.
+                for id in [id for id, listed in matches.items() if not listed]:
+                    del matches[id]
+            _rename(facts)
+            facts.backup.foresee(rows)
+            facts.claims.columns.foresee({table: count * 9 // 8 for table, count in rows.items()})  # Some come twice.
+        case effects.BackupNamed():
+            backup.id, backup.parts, backup.read_as = effect.id, effect.parts, effect.read_as
+            backup.index = facts.state.index
+            backup.missing = set(range(backup.parts + bool(backup.read_as))) - facts.backup.parts.keys()
+            if not backup.missing:
+                _finish(facts)
+            facts.backup_changed()
+        case effects.Matched(words, sources):
+            for column, id, listed in words:
+                if listed is None:
+                    backup.matches[column].pop(id, None)
+                else:
+                    backup.matches.setdefault(column, {})[id] = listed
+            renaming.rejoin(facts, sources)
+        case effects.Renamed():
+            renaming.rename_some(facts, effect.sources)
+
+
+def add(facts: Facts, part: entries.BackupPart) -> None:
+    state = facts.state
+    if (is_last := part == parts.last_part(state)) or parts.wanted(state, part.backup, part.number):
+        if requests.is_being_read(state.backup.id):
+            orders = [each.order for each in state.operator.pending.values()] + [c.order for c in state.operator.chores]
+            if any(order and order.read_as == part.backup and part.number >= order.parts for order in orders):
+                state.raise_barrier()  # The leader may have found that order to count every part.
+            state.backup.missing.update(range(state.backup.parts, part.number + 2))
+            state.backup.parts = max(state.backup.parts, part.number + 2)
+        if not is_last:
+            facts.backup.add(part.number, part.block)
+        state.backup.missing.remove(part.number)
+        if not state.backup.missing:
+            _finish(facts)
+            facts.backup_changed()
+    facts.effects.finished.append(entries.part_id(part.backup, part.number))
+
+
+def _finish(facts: Facts) -> None:
+    """What it holds for unseen VMs is news even if an earlier backup listed it, unless that was released by name."""
+    operator = facts.state.operator
+    facts.backup.finish()
+    facts.state.raise_barrier()
+    _rename(facts)
+    for row in held_rows(facts.backup.columns) if operator.listed_since else ():
+        if row[:2] not in operator.released:
+            operator.listed_since.pop(row[:3], None)
+
+
+def _rename(facts: Facts) -> None:
+    sources = (source.id for source in facts.state.fleet.sources.values() if source.last_report)
+    if items := renaming.rejoin(facts, sources):
+        facts.state.operator.chores.append(Chore("rename", items))

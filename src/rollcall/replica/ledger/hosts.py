@@ -1,0 +1,107 @@
+"""Recording the operator's word on hosts."""
+
+from rollcall.model.rows import HostRow
+from rollcall.model.tables import COLUMNS
+from rollcall.replica.columns.hashing import among, hash_text
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet import displaced, sessions
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.rows import second_hand
+from rollcall.replica.facts.rows.state import Ending
+from rollcall.replica.ledger import tasks
+
+
+def record(facts: Facts, effect: effects.OfHosts) -> None:
+    state, topology = facts.state, facts.topology
+    match effect:
+        case effects.Attested(hosts):
+            for host in hosts:
+                state.operator.attested[host], state.map.excused[host] = True, state.index
+                state.operator.once_attested.add(host)
+                topology.touch(host)
+            _write_off(facts)
+        case effects.Readmitted(hosts):
+            for host in hosts:
+                if state.operator.attested.pop(host):  # It has not been heard from.
+                    state.map.excused[host] = state.index
+                topology.touch(host)
+        case effects.Retired():
+            _retire(facts, effect)
+        case effects.RacksRetired(racks):
+            for rack in racks:
+                state.map.retired_uncabled.pop(rack, None)
+            topology.retire_racks(racks, state.index)
+        case effects.Listed(rows, observed):
+            for row in rows:
+                if observed:
+                    state.map.observed_hosts[row.host] = row
+                else:
+                    _enrol(facts, row)
+                topology.locate(row.host)
+        case effects.RosterEnded(confirmed, unobserved, kept):
+            state.operator.roster |= confirmed
+            for host in unobserved:
+                del state.map.observed_hosts[host]
+                if not ((listed := state.map.roster_hosts.get(host)) and listed.rack):
+                    topology.locate(host)
+            for host in kept:
+                topology.witness(host)
+        case effects.MachinesAbandoned(host):
+            displaced.give_up(facts, host)
+
+
+def _enrol(facts: Facts, row: HostRow) -> None:
+    """A host that was retired is waited for again."""
+    state = facts.state
+    if state.map.retired.pop(row.host, None):
+        state.fleet.changed_index = state.index
+    state.map.roster_hosts[row.host] = row
+    state.map.pulled_before_roster[row.host] = facts.topology.pulled_from(row.host)
+
+
+def _write_off(facts: Facts) -> None:
+    """Something may have just moved from these hosts to one that has not said so yet, so all must answer again."""
+    facts.state.operator.written_off = facts.state.fleet.round_wanted = facts.state.index
+
+
+def _retire(facts: Facts, effect: effects.Retired) -> None:
+    state = facts.state
+    vms = _vms_of(facts, list(effect.sources)) if state.moves.itineraries["vms"] else set()
+    state.map.retired_uncabled |= effect.uncabled
+    for host, sources in effect.sources.items():
+        for source in sources:
+            _retire_source(facts, state.fleet.sources[source])
+        if host not in facts.topology.sources:
+            state.map.retired[host] = state.map.excused[host] = state.index
+            state.operator.attested.pop(host, None)
+            displaced.give_up(facts, host)
+        facts.topology.locate(host)
+    state.fleet.removed_index = state.fleet.changed_index = state.index
+    _write_off(facts)
+    stays.note_retirement(facts, vms)
+
+
+def _vms_of(facts: Facts, hosts: list[str]) -> set[str]:
+    """Those that may be lost with them, and perhaps more."""
+    if any(source.retired and source.host in hosts for source in facts.state.fleet.sources.values()):
+        return set(facts.state.moves.itineraries["vms"])  # Rows that ended with an earlier agent of theirs count too.
+    claims, backup, sources = facts.claims, facts.backup.columns, facts.topology.sources
+    own = [source for host in hosts for source in sources.get(host, ())]
+    keys = [key for source in own for key in claims.columns.rows("vms", claims.numbers_of("vms", source), 1)]
+    if unheard := {hash_text(host) for host in hosts if not any(s.last_report for s in sources.get(host, ()))}:
+        keys += backup.rows("vms", among(backup.hashes("vms", COLUMNS["vms"].index("host")), unheard), 1)
+    return {vm for (vm,) in keys}
+
+
+def _retire_source(facts: Facts, source: Source) -> None:
+    state, claims = facts.state, facts.claims
+    with second_hand.following(facts, source):
+        facts.topology.remove_source(source)
+        if connection := sessions.connection_of(state, source):
+            sessions.drop(facts, connection, "it was retired")
+        source.retired = True
+        tasks.abandon(facts, source)
+        proven = state.evidence.proved
+        claims.retire(source, Ending(state.index, "retired", source.round, state.at, proven))

@@ -1,0 +1,61 @@
+"""Recording the order of the rebuild, and who may take part in it."""
+
+from rollcall.model.signed import Signed
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.ledger import gaps
+
+
+def record(facts: Facts, effect: effects.OfTheOrder) -> None:
+    state, epoch = facts.state, facts.state.epoch
+    match effect:
+        case effects.Ordered(backup_epoch, is_first, trusted):
+            if not epoch.ordered:
+                epoch.ordered = True
+                sessions.regrant(facts, state.fleet.sources.values())
+            if is_first:
+                _ask_the_blind(facts)
+            epoch.highest_generation = max(epoch.highest_generation, backup_epoch)
+            state.backup.trusted = state.backup.trusted if trusted is None else trusted
+        case effects.Advanced():
+            _advance(facts, effect)
+        case effects.Renewed(signed):
+            epoch.signed = signed
+            sessions.regrant(facts, [source for source in state.fleet.sources.values() if not source.obeys])
+        case effects.SessionsBegan(sources):
+            sessions.grant_waiting(facts, sources)
+        case effects.Revoked(serials, document):
+            revoke(facts, serials, [document] if document else [])
+
+
+def revoke(facts: Facts, serials: list[str], documents: list[Signed]) -> None:
+    epoch = facts.state.epoch
+    epoch.revoked.update(serials)
+    epoch.revocations += [each for each in documents if each not in epoch.revocations]
+    for gateway in facts.state.fleet.gateways.values():
+        for connection in [c for c in gateway.connections.values() if c.serial in epoch.revoked]:
+            sessions.drop(facts, connection, "its certificate is revoked", barred=True)
+
+
+def _ask_the_blind(facts: Facts) -> None:
+    """Some may see by now. They say hello again, and those that are still blind say that too."""
+    for source, lapse in [(s, s.lapse) for s in facts.state.fleet.sources.values() if s.lapse and s.blind]:
+        lapse.past = False
+        facts.topology.touch(source.host)
+        if connection := sessions.connection_of(facts.state, source):
+            sessions.drop(facts, connection, "it was blind before the order")
+
+
+def _advance(facts: Facts, effect: effects.Advanced) -> None:
+    state, epoch = facts.state, facts.state.epoch
+    gaps.note_advance(facts)
+    epoch.ordered, epoch.signed, epoch.has_settled = True, effect.signed, False
+    epoch.generation, epoch.highest_generation = effect.generation, max(epoch.highest_generation, effect.generation)
+    epoch.secret = epoch.secret or effect.secret  # So that whoever remembers this generation has a receipt.
+    state.operator.sealed, state.evidence.untrusted_registrars, state.evidence.untrusted_reaches = {}, {}, {}
+    for source in state.fleet.sources.values():
+        if source.counted:
+            source.counted = False
+            facts.topology.touch_source(source)
+    sessions.regrant(facts, state.fleet.sources.values())

@@ -1,0 +1,85 @@
+"""Recording a plan's course: the steps that the leader sends, and what their agents say of them."""
+
+from bisect import insort
+from operator import neg
+
+from rollcall.model.machine import UNCERTAIN
+from rollcall.model.protocol.agent import Order, Outcome
+from rollcall.model.views import Problem, Progress
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import Source, Task
+from rollcall.replica.facts.plans import Run
+
+MAX_RUNS = 1000
+
+
+def record(facts: Facts, effect: effects.OfPlans) -> None:
+    plans = facts.state.plans
+    match effect:
+        case effects.PlanBegan(plan, approvals, side_by_side):
+            for old in [name for name in plans.runs if name not in plans.running][:-MAX_RUNS]:
+                del plans.runs[old]
+            progress = Progress(plan=plan, state="running", done=0, steps=len(approvals))
+            plans.runs[plan] = Run(progress, approvals, side_by_side, began=facts.state.index)
+            plans.running.append(plan)
+        case effects.StretchBegan(plan, waiting):
+            plans.runs[plan].waiting, plans.runs[plan].carried_out = waiting, []
+        case effects.StepSent(plan, place, source) if not plans.runs[plan].progress.problem:
+            _send(facts, plans.runs[plan], facts.state.fleet.sources[source], place)
+        case effects.PlanLapsed(plan, message):
+            _lapse(plans.runs[plan], message)
+        case effects.PlanEnded(plan, problem):
+            run = plans.runs[plan]
+            run.progress.problem, run.progress.state = problem, "failed" if problem else "done"
+            run.approvals, run.waiting, run.carried_out, run.unheard = [], {}, [], []
+            plans.running.remove(plan)
+
+
+def _send(facts: Facts, run: Run, source: Source, place: int) -> None:
+    step = run.step(place)
+    run.waiting[step.host].remove(place)
+    if not run.waiting[step.host]:
+        del run.waiting[step.host]
+    order = Order(f"{step.plan}.{step.step}", step.action, step.resource, step.rows, run.approvals[place])
+    source.tasks.append(Task(order, source.session, plan=run.progress.plan))
+    run.under_way[place] = step.host
+    facts.changed(source)
+
+
+def _take_back(facts: Facts, task: Task) -> tuple[Run, int]:
+    run = facts.state.plans.runs[task.plan]
+    place = int(task.order.id.rpartition(".")[2]) - run.step(0).step
+    run.under_way.pop(place, None)  # Version 0.1.0 did not note it.
+    return run, place
+
+
+def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) -> None:
+    run, place = _take_back(facts, task)
+    if not outcome:  # It is sent again: an approval works only once.
+        insort(run.waiting.setdefault(source.host, []), place, key=neg)
+        run.unheard.append(place)
+    elif outcome.done:
+        run.progress.done += 1
+        run.carried_out.append(place)
+        run.unheard = [other for other in run.unheard if other != place]
+    elif outcome.reason.startswith(UNCERTAIN):
+        run.unheard.append(place)
+        run.uncertain.append(run.approvals[place])
+        run.uncertain_since = facts.state.index
+        message = f"Step {place + 1} may yet take effect on {source.host}: {outcome.reason[len(UNCERTAIN) : 300]}."
+        problem = Problem(code="step-uncertain", message=message, next_step="Wait, then draft the plan again.")
+        run.progress.problem = run.progress.problem or problem
+    else:
+        _lapse(run, f"{source.host} refused step {place + 1}: {outcome.reason[:300]}.")
+
+
+def abandon(facts: Facts, task: Task, problem: Problem) -> None:
+    run, place = _take_back(facts, task)
+    run.unheard.append(place)
+    run.progress.problem = run.progress.problem or problem
+
+
+def _lapse(run: Run, message: str) -> None:
+    problem = Problem(code="plan-lapsed", message=message, next_step="Draft the plan again.")
+    run.progress.problem = run.progress.problem or problem

@@ -1,0 +1,35 @@
+"""Recording the operator's word on subnets, addresses, volumes and VMs."""
+
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.facts import Facts
+
+
+def record(facts: Facts, effect: effects.OfResources) -> None:
+    state, operator = facts.state, facts.state.operator
+    match effect:
+        case effects.Sealed(subnets):
+            operator.sealed |= dict.fromkeys(subnets, state.index)
+        case effects.SubnetAdded(row):
+            state.map.added_subnets[row.subnet] = row
+            facts.topology.forget_subnet(row.subnet)
+            facts.claims.redescribed.add(row.subnet)
+        case effects.AddressesReleased(subnet, ips, index):
+            operator.released |= {(subnet, ip): index for ip in ips}
+            operator.spared.get(subnet, set()).difference_update(ips)
+        case effects.SubnetsReleased(releases, spared, unheard):
+            operator.unheard_at_release |= dict.fromkeys(unheard, state.index - 1)
+            operator.spared = {subnet: ips for subnet, ips in operator.spared.items() if subnet not in releases}
+            for subnet, ip in spared:
+                operator.spared.setdefault(subnet, set()).add(ip)
+            operator.releases |= releases
+            passed = {name: release.proof.round for name, release in releases.items()}
+            operator.released = {key: at for key, at in operator.released.items() if at > passed.get(key[0], 0)}
+        case effects.AttachmentsReleased(attachments, index):
+            operator.released_attachments |= dict.fromkeys(attachments, index)
+        case effects.KindDeclared(volumes, kind):
+            operator.volume_kinds |= dict.fromkeys(volumes, kind)
+            facts.claims.touched["volumes"].update(zip(volumes))
+        case effects.Abandoned(table, name, index):
+            abandoned = operator.abandoned if table == "vms" else operator.abandoned_ports
+            abandoned[name], state.fleet.changed_index = max(index, abandoned.get(name, 0)), state.index
+            facts.claims.touch(table, (name,))

@@ -1,0 +1,59 @@
+"""The end of the orders that an agent had in hand.
+
+An order belongs to one session. It ends with its outcome, or with the baseline of a later session, which shows
+whether it took effect and after which it never can.
+"""
+
+from rollcall.model.machine import UNCERTAIN
+from rollcall.model.protocol.agent import Report
+from rollcall.model.views import Problem
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import Source, Task
+from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.facts.requests.state import Said
+from rollcall.replica.ledger import jobs, plans
+
+
+def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> None:
+    """After a report of the source was saved."""
+    told = {outcome.command: outcome for outcome in report.outcomes}
+    for task in list(source.tasks):
+        outcome, is_current = told.get(task.order.id), task.session == source.session
+        if is_current and not outcome:
+            if task.vm and task.order.id == report.intent:
+                task.asks, facts.state.requests.due[task.vm] = True, None
+            continue
+        source.tasks.remove(task)
+        if task.plan:
+            plans.settle(facts, source, task, outcome)
+        else:
+            forgotten = task.session < report.creates_from or (restarted and task.intent == "saved" and not outcome)
+            _note(
+                facts, task, Said(source.id, outcome, is_current, task.intent, restarted, forgotten, bool(source.unfit))
+            )
+
+
+def _note(facts: Facts, task: Task, said: Said) -> None:
+    """A create that is done ends its job. What follows anything else is for the leader to say."""
+    job, order, outcome = facts.state.requests.jobs[task.vm], task.order, said.outcome
+    if order.action == "create" and outcome and outcome.done:
+        outcomes.succeed(facts, job, job.host, job.ip)
+        return
+    if order.action != "create" and outcome and (outcome.done or outcome.reason.startswith(UNCERTAIN)):
+        what = "binding of" if order.action == "bind" else "export of volume"
+        job.left = list(dict.fromkeys([*job.left, f"the {what} {order.resource} on {job.orders[0][0]}"]))
+    job.said, facts.state.requests.due[task.vm] = said, None
+
+
+def abandon(facts: Facts, source: Source) -> None:
+    """The source is retired, so nothing will ever settle its orders."""
+    problem = Problem(code=outcomes.LOST, message=f"{source.host} was retired before it said what it had done.")
+    for task in source.tasks:
+        if task.plan:
+            plans.abandon(facts, task, problem)
+        else:
+            jobs.record(
+                facts, effects.Failed(task.vm, problem) if task.order.action == "create" else effects.Requeued(task.vm)
+            )
+    source.tasks = []
