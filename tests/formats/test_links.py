@@ -4,14 +4,24 @@ import re
 import shutil
 from pathlib import Path
 
+import pytest
+
 import rollcall
 from tests.outsider.cloud import Cloud, until
 
 
-def test_replicas_with_other_rules_keep_their_agents_and_refuse_an_earlier_replica(tmp_path):
+@pytest.mark.parametrize(
+    ("file", "old", "new"),
+    [
+        ("common/net/versions.py", r"REPLICAS = Version\([0-9]+", "REPLICAS = Version(200"),
+        ("replica/rules/verdicts/verdicts.py", '"reserved"', '"absent"'),
+    ],
+    ids=["a new version", "the same version"],
+)
+def test_replicas_with_other_rules_keep_their_agents_and_refuse_an_earlier_replica(tmp_path, file, old, new):
     later = tmp_path / "later"
-    versions = shutil.copytree(Path(rollcall.__file__).parent, later / "rollcall") / "common/net/versions.py"
-    versions.write_text(re.sub(r"REPLICAS = Version\([0-9]+", "REPLICAS = Version(200", versions.read_text()))
+    changed = shutil.copytree(Path(rollcall.__file__).parent, later / "rollcall") / file
+    changed.write_text(re.sub(old, new, changed.read_text()))
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas, source=later)
         cloud.add_agents({"a": ("hypervisor", {})})

@@ -18,5 +18,5 @@ LOCAL = Version(0, "this replica")
 AGENTS = Version(4, "every gateway and agent")
 # Raise it when `model.protocol.gateway` changes, or a message of an agent that it carries.
 GATEWAYS = Version(5, "every replica and gateway")
-# Raise it with any change to the log's messages, to an entry or to a rule. Replicas must give the same answers.
+# Raise it with any change to the log's messages or to an entry. Rules are compared apart: see `log.rulebook`.
 REPLICAS = Version(6, "every replica")

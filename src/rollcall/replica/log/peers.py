@@ -25,6 +25,7 @@ from rollcall.model.protocol.log import MAX_ENTRY_BYTES
 from rollcall.replica.log import revoked
 from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.messages import Envelope, Forward, Lane, lane_of
+from rollcall.replica.log.rulebook import RULES
 from rollcall.replica.log.wire import Ping, Wire
 
 logger = structlog.get_logger()
@@ -40,6 +41,7 @@ _DIAL_SECONDS = (1.0, 2.0, 1.0, 5.0)  # In turn: short to get past a healed part
 _BACKLOG_BYTES = 256 << 20
 _MAX_PING_BYTES = 4096
 _HANGS_UP = "it hangs up at once, and its log says why"
+_ONE_VERSION = "Install one version of Rollcall on every replica"
 _OWN_EXPIRY = "this replica's certificate has expired, by its own clock"
 
 
@@ -237,7 +239,11 @@ class Peers:
             wire.close()
 
     def _on_message(self, wire: Wire, message: Envelope | Ping) -> None:
-        if isinstance(message, Ping):
+        if isinstance(message, Ping) and message.rules != RULES:
+            why = f"replica {wire.peer} has other rules ({message.rules}) than replica {self._config.replica} ({RULES})"
+            self._complain(f"refused a link: {why}. {_ONE_VERSION}")
+            wire.refuse(f"{why}. {_ONE_VERSION}")
+        elif isinstance(message, Ping):
             wire.lane = message.lane
         elif message.sender == wire.peer:
             self._deliver(message)

@@ -18,6 +18,7 @@ from rollcall.common.net.link import HEADER, MALFORMED, In, Link, frame
 from rollcall.common.net.versions import LOCAL, REPLICAS, Version
 from rollcall.model.protocol.log import Committed, Opaque
 from rollcall.replica.log.core.messages import Append, Chunk, Envelope, Forward, Lane, Payload
+from rollcall.replica.log.rulebook import RULES
 
 _SLICE_BYTES = 256 << 10
 _TURN_BYTES = 1 << 20
@@ -33,6 +34,7 @@ class Ping(msgspec.Struct, frozen=True, array_like=True, tag=True):
     lane: Lane
     unix_time: float = 0  # The sender's.
     refusal: str = ""  # Why the sender is closing the connection.
+    rules: str = RULES
 
 
 def _hollow(message: msgspec.Struct, taken: list[Opaque]) -> msgspec.Struct:
