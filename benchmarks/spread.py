@@ -27,9 +27,11 @@ from rollcall.model.protocol.log import (
     Join,
     LogStatus,
     Propose,
+    Released,
     Subscribe,
     ToStore,
 )
+from rollcall.replica.control.inbox import Inbox
 from rollcall.replica.log import admin
 from rollcall.replica.log.wire import Paced
 from tests.log.processes import Cluster, until
@@ -52,17 +54,19 @@ class Replica:
         self.side = Paced(ToStore, 1 << 30, self._receive)  # For small requests, as the API has a link of its own.
         self.status = LogStatus(-1, "rejoining", 0, None, False)
         self.keys, self.terms, self.waiting = set(), set(), {}
-        self.bulk = 0
+        self.bulk, self._inbox = 0, Inbox()
 
     def _receive(self, link, message):
-        if isinstance(message, Committed):
-            for entry in message.entries:
+        if isinstance(message, Committed | Released):
+            self._inbox.put(message)
+            while self._inbox.due:
+                (entry,) = self._inbox.take().entries
                 key = bytes(entry.data[:KEY_BYTES])
                 self.bulk += key.startswith(b"bulk") and key not in self.keys
                 self.keys.add(key)
                 self.terms.add(entry.term)
                 self._answered(key)
-            link.send(Applied(entry.index))
+                link.send(Applied(entry.index))
         elif isinstance(message, IndexIs):
             self._answered(message.id)
         elif link is self.link:

@@ -16,10 +16,12 @@ from rollcall.model.protocol.log import (
     IndexIs,
     LogStatus,
     Propose,
+    Released,
     Restore,
     Subscribe,
     ToStore,
 )
+from rollcall.replica.control.inbox import Inbox
 from rollcall.replica.log import admin
 
 _MAIN = """
@@ -53,9 +55,17 @@ class Store:
         self.checksums = {}  # By key.
         self.restored = b""
         self._waiting = {}
-        self._reads = 0
+        self._reads, self._inbox = 0, Inbox()
 
     def _receive(self, link, message):
+        if isinstance(message, Committed | Restore | Released):
+            self._inbox.put(message)
+        else:
+            self._take(link, message)
+        while self._inbox.due:
+            self._take(link, self._inbox.take())
+
+    def _take(self, link, message):
         if isinstance(message, Committed):
             for entry in message.entries:
                 self.index = entry.index

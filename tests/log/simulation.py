@@ -16,9 +16,11 @@ from rollcall.model.protocol.log import (
     Compact,
     IndexIs,
     Propose,
+    Released,
     Restore,
     Subscribe,
 )
+from rollcall.replica.control.inbox import Inbox
 from rollcall.replica.log.core.messages import Have, Payload, Served, Standing, Want
 from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.core.waiting import OVERRIDE
@@ -59,7 +61,7 @@ class Store:
     def __init__(self, cluster, machine):
         self.cluster, self.machine = cluster, machine
         self.index, self.state = 0, bytes(16)
-        self.reads = {}
+        self.reads, self._inbox = {}, Inbox()
         self.answered = 0
         self.status = None
         self.compact_at = cluster.compact_every
@@ -71,6 +73,14 @@ class Store:
         self.machine.from_store(AskIndex(read))
 
     def receive(self, message):
+        if isinstance(message, Committed | Restore | Released):
+            self._inbox.put(message)
+        else:
+            self._take(message)
+        while self._inbox.due:
+            self._take(self._inbox.take())
+
+    def _take(self, message):
         if isinstance(message, Committed):
             for entry in message.entries:
                 self._apply(entry)

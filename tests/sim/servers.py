@@ -69,7 +69,7 @@ class Store(Process):
         self._snapshot_at = self.random.randint(1, self.sim.snapshot_every)
         self._inbox, self._bulk = Inbox(), deque()
         self.front, self._lane = Front(), next(self.sim.ids)
-        replica.from_store(log.Subscribe(0, early=True))
+        replica.from_store(log.Subscribe(0))
         replica._later(0, replica.node.from_client, self._lane, log.Join())
 
     @property

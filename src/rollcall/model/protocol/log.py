@@ -31,10 +31,9 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Subscribe(Message, frozen=True):
-    """The first message: send everything committed after this index."""
+    """The first message: send everything committed after this index, and say when each is released."""
 
     after: int
-    early: bool = False  # Send entries before they are released, and say when they are.
 
 
 class Join(Message, frozen=True):

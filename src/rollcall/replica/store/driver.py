@@ -110,7 +110,7 @@ class Driver:
             except OSError:
                 self._restoring.guess()
                 await asyncio.sleep(0.02)
-        self._log.send(log.Subscribe(0, early=True))
+        self._log.send(log.Subscribe(0))
         await self._feeds.open(self._config.data)
         self._guarded(self._tick)
 

@@ -13,7 +13,7 @@ class Feed:
     def __init__(self, member: Member, wanted: Subscribe, path_of: Callable[[Snapshot], str]) -> None:
         self._member, self._path_of = member, path_of
         self.sent = self._applied = wanted.after
-        self._early, self._told = wanted.early, 0
+        self._told = 0
         self.restoring: Snapshot | None = None  # Its file must stay.
         self._verifying = False
 
@@ -30,10 +30,10 @@ class Feed:
                 return messages
             self.restoring, self.sent, log.verified = log.snapshot, log.snapshot.index, None
             messages.append(Restore(self.sent, self._path_of(log.snapshot)))
-        if self._early and self._told < member.released:
+        if self._told < member.released:
             self._told = member.released
             messages.append(Released(self._told))
-        last = member.commit if self._early else member.released
+        last = member.commit
         while self.sent < last and not member.installing and self._has_room():
             records = log.batch(self.sent + 1, last)
             if not records:
