@@ -76,11 +76,11 @@ class Store:
         if isinstance(message, Committed | Restore | Released):
             self._inbox.put(message)
         else:
-            self._take(message)
+            self.take(message)
         while self._inbox.due:
-            self._take(self._inbox.take())
+            self.take(self._inbox.take())
 
-    def _take(self, message):
+    def take(self, message):
         if isinstance(message, Committed):
             for entry in message.entries:
                 self._apply(entry)

@@ -20,7 +20,7 @@ class SlowStore:
     def __init__(self, machine, entry_s):
         self.machine, self.entry_s = machine, entry_s
         self.waiting, self.most_waiting = deque(), 0
-        self._apply, machine.store.receive = machine.store.receive, self._receive
+        self._apply, machine.store.take = machine.store.take, self._receive
         self._work()
 
     def _receive(self, message):

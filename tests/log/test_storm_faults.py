@@ -17,7 +17,7 @@ class TimedStore:
 
     def __init__(self, machine):
         self._machine, self._store, self._waiting = machine, machine.store, deque()
-        self._apply, machine.store.receive = machine.store.receive, self._receive
+        self._apply, machine.store.take = machine.store.take, self._receive
 
     def _receive(self, message):
         if not isinstance(message, Committed):
