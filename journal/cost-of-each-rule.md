@@ -18,3 +18,20 @@ With every rule and one rack dark, 392 of 414 subnets are complete, 17 open and 
 
 No rule blocks a scope or adds a queue item on the preset. This measures the state before any event or request, so it cannot show the cost of
 rule 6, rule 7 or a flight. The last column's figures are from the linked entries, on the commits that they name.
+
+## The rules for what is unknown
+
+These were not measured by taking them out. Each costs commands or settings on clouds of a certain shape, however large.
+
+| Rule | Who pays | What |
+| --- | --- | --- |
+| [An unfiltered port leaves no address proven free](unfiltered-ports.md) | Nearly every plain libvirt cloud | One `seal --all` |
+| [LLDP and scripts prove no list whole](bugs/what-nobody-knows.md) | Sites that read their switches | One `roster confirm` |
+| [A volume's kind, and the volumes of a VM on no host](whose-volume.md) | Sites that share or reuse such a volume | One `volume kind`, or one `volume release` |
+| [A disk that cannot be placed](unread-is-a-doubt.md) | Sites with file servers or LVM | One setting, or no volume is given out |
+| [A made-up id that matches only by likeness](made-up-ids.md) | Backups with no UUIDs | One `match --all` |
+| [What a reboot loses is held](bugs/clone-of-a-paused-host.md) | Sites with transient domains | One `abandon` after such reboots |
+| [An unread header proves no volume raw](bugs/remote-volume-taken-as-raw.md) | Sites with qcow2 volumes, private secrets or no `qemu-io` | One setting |
+| [An image that no agent could list is not absent](bugs/local-volume-reads-absent.md) | Sites with local volumes | They read `unknown`, and block no scope |
+| [A folder with no domain may be a VM](bugs/nova-died-before-the-agent.md) | OpenStack on shared storage, with nova dead | That VM reads `unknown` until the folder is moved |
+| [DHCP outranks a second-hand address](bugs/metadata-address-reads-live.md) | OpenStack with renumbered ports | The former address stays `reserved` while its host reports it |

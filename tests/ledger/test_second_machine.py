@@ -131,6 +131,7 @@ def test_one_command_covers_all_rebooted_hosts():
     for host, held in (("hv1", WEB), ("hv2", other)):
         succeed(desk, host, REBOOTED, removed=held)
     assert offered(desk) == ["rollcall abandon hv1 hv2"]
+    assert "hv1, hv2: it came back without some VMs" in str(queue.queue(desk.world))
 
 
 @pytest.mark.parametrize(("first", "then"), [(FIRST, SECOND), ("kernel/7/", "later/7/")])

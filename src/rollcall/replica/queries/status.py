@@ -101,7 +101,7 @@ def hosts_in_slices(world: World) -> Iterator[list[HostView]]:
     """As they stand now, however late the slices are taken. Most come from a copy of the roll's columns."""
     state, roll = world.state, world.cover.roll()
     special, fenced = (
-        {*state.operator.attested, *world.reserved.hosts, *world.cover.disputed()},
+        {*state.operator.attested, *world.reserved.hosts, *world.cover.disputed(), *state.map.displaced},
         _can_be_fenced(world),
     )
     special.update(state.fleet.sources[source].host for source in room.sizeless(world))
@@ -130,7 +130,8 @@ def in_order(views: list[HostView]) -> list[HostView]:
 
 def hosts_are_quick(world: World) -> bool:
     """Whether `hosts` is short enough for one step."""
-    return world.cover.roll().plain.count(None) + len(world.cover.disputed()) <= MOST_DESCRIBED
+    special = len(world.cover.disputed()) + len(world.state.map.displaced)
+    return world.cover.roll().plain.count(None) + special <= MOST_DESCRIBED
 
 
 def count_states(states: Iterable[str]) -> dict[str, int]:
