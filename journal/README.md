@@ -95,6 +95,8 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [repairing-openstack](repairing-openstack.md) | How is the database given back to OpenStack? **Partly replaced** by [harmless-repair](harmless-repair.md) |
 | [harmless-repair](harmless-repair.md) | How can the repair do no harm even when Rollcall is wrong? |
 | [safe-by-default](safe-by-default.md) | Which values of an old dump may the repair keep? |
+| [repairing-from-ovn](repairing-from-ovn.md) | How is neutron repaired from the northbound database? |
+| [verifying-the-repair](verifying-the-repair.md) | How is a repair checked before it acts? |
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
 | [lab-on-current-releases](lab-on-current-releases.md) | How does the lab run today's OpenStack, with OVN and cells? |

@@ -15,12 +15,12 @@ refused nothing unless the dump had an Open vSwitch agent.
 - An agent's row names its daemons that are not held. The repair is refused (`neutron-not-held`) while one of neutron's is, or while a controller is unseen.
 - The repair is refused (`ovn-not-compared`) with the list of what no agent reads in OVN, until the operator says that neutron stays stopped.
 
-**Cost.** Every repair under OVN needs that word, and a comparison by hand before neutron starts. Controllers need agents.
+**Cost.** Controllers need agents. Every repair under OVN needed that word and a comparison by hand, until it could [read the northbound database](../repairing-from-ovn.md).
 
 **Rejected.** Asking OVN who is connected: a held process keeps its connection, and ovn-northd has one too. Knowing Apache's worker by its open log files: its parent has them
 all, so a hold would stop keystone too. An embedded mod_wsgi that runs as the web server's user, with no `display-name`, is therefore
 [found by Apache's configuration](neutron-inside-apache.md), and not held.
 
 **Tests.** tests/openstack/test_ovn.py, tests/ledger/test_controllers.py and tests/machines/test_neutron_api.py. The first has the tester's dump and export, to which
-`report_format` and a controller were added by hand. The tester asked that each change be written or named by its id. Until OVN's routers and ports are read, the tests ask
-that its kind be named in the refusal. tests/real/cloud/test_any_release.py holds a real neutron under OVN, in uwsgi and with its workers.
+`report_format` and a controller were added by hand. The tester asked that each change be written or named by its id. tests/openstack/test_northbound.py
+asks that of a new sample. tests/real/cloud/test_any_release.py holds a real neutron under OVN, in uwsgi and with its workers.

@@ -31,6 +31,12 @@ def test_an_address_keeps_each_of_its_macs():
     assert set(port["allowed_ranges"].split()) == {f"10.1.0.9,{VRRP}", f"{A.ip},{VRRP}"}
 
 
+def test_the_entry_that_2026_2_adds_for_vrrp_is_no_further_pair():
+    own = f"{A.mac} {A.ip}"
+    port = port_with(mac=[VRRP, own], port_security=[f"VRRPv3 {A.mac} {VRRP} 10.1.0.9", f"{VRRP} 10.1.0.9", own])
+    assert port["unclaimed"] == f"10.1.0.9,{VRRP},flows" and "allowed_ranges" not in port
+
+
 def test_a_pairs_mac_is_not_taken_for_the_ports():
     assert _binding(_BLANK["Port_Binding"] | {"mac": [VRRP, f"{A.mac} {A.ip}"]}, NETWORK, False).mac == A.mac
 

@@ -1,8 +1,8 @@
-"""Security rules in the forms that neutron writes for iptables and for OVN. tests/real reads real ones."""
+"""Security rules in the forms that neutron writes for iptables. tests/real reads real ones."""
 
 import pytest
 
-from rollcall.agent.machines.network import acls, hybrid
+from rollcall.agent.machines.network import hybrid
 
 PORT = "a1167426-1"
 SETS = "create NIPv4web hash:net family inet\nadd NIPv4web 10.0.0.2\nadd NIPv4web 10.0.0.1\ncreate NIPv4none hash:net\n"
@@ -46,19 +46,3 @@ def test_a_missing_chain_is_not_taken_for_an_empty_one():
 def test_a_port_without_port_security_says_so():
     rule = f"-A neutron-openvswi-FORWARD -m physdev --physdev-out tap{PORT}9 --physdev-is-bridged -j ACCEPT\n"
     assert hybrid.rules_by_port([rule, ""], "", {PORT: set()}) == {PORT: "off"}
-
-
-@pytest.mark.parametrize(
-    ("match", "rule"),
-    [
-        ("inport == @pg_g && ip6", ",egress,6,,,,"),
-        ("outport == @pg_g && ip4 && ip4.src == $pg_a_b_ip4 && tcp && tcp.dst == 22", ",ingress,4,6,22,22,@a-b"),
-        ("inport == @pg_g && ip6 && ip6.dst == ::/0 && udp && udp.dst >= 5 && udp.dst <= 9", ",egress,6,17,5,9,::/0"),
-        ("outport == @pg_g && ip4 && icmp4 && icmp4.type == 3 && icmp4.code == 0", ",ingress,4,1,3,0,"),
-        ("outport == @pg_g && ip4 && ip.proto == 112", ",ingress,4,112,,,"),
-        ("outport == @pg_g && ip4 && tcp && tcp.src == 1", ""),
-    ],
-)
-def test_an_acl_is_read_whole_or_only_named(match, rule):
-    records = [{"match": match, "external_ids": {acls.RULE_ID: "r"}}, {"match": "ip", "external_ids": {}}]
-    assert acls.words("g", records) == ["g", f"g,r{rule}"]

@@ -4,12 +4,11 @@ import re
 
 import pytest
 
-from rollcall.agent.machines.network import acls
 from rollcall.agent.machines.network.firewall import listed, remote_group
-from tests.openstack.samples import Export, dump_text, locked, section
-from tests.openstack.test_differences import ipv4, unshow
+from tests.openstack.samples import Export, locked, section
+from tests.openstack.test_differences import ipv4
 from tests.openstack.test_kept_from_the_dump import DEFAULT, add_rule, held, lost, rules_written, tcp_rule, with_rows
-from tests.openstack.test_understood import OTHER, groups_of, port_of, statements
+from tests.openstack.test_understood import groups_of, port_of, statements
 
 LOW = [f"10.0.0.{n}" for n in range(1, 40)]  # Of ports that no host has.
 RULES = "INTO `neutron`.`securitygrouprules`"
@@ -203,54 +202,8 @@ def test_a_stopped_vm_is_locked_if_nothing_confirms_the_rules_it_would_get(compl
     assert ("no running port confirms" in line) != has_running_member
 
 
-def under_ovn(export, *reports):
-    """Each report maps the ids of the default group's rules to their ACLs' matches."""
-    export.change("ports", {"owner": ""}, firewall="", security_groups=DEFAULT)
-    rows = []
-    for matches in reports:
-        records = [{"match": match, "external_ids": {acls.RULE_ID: rule}} for rule, match in matches.items()]
-        rows.append({"host": "net1", "acls": " ".join(acls.words(DEFAULT, records))})
-    unshow(export, acls=rows)
-
-
-def dumped_rules():
-    return dict.fromkeys(re.findall(rf"\('\w+','([\w-]+)','{DEFAULT}',\S+gress'", dump_text()), "")
-
-
-def admitting(group):
-    return f"outport == @pg && ip4 && ip4.src == ${acls.port_group(group)}_ip4 && tcp && tcp.dst == 22"
-
-
-def test_under_ovn_unchanged_rules_are_left_alone(complete, repair):
-    under_ovn(complete, dumped_rules())
-    script, report = repair(complete)
-    assert len(dumped_rules()) == 4 and "securitygrouprules" not in script and "firewall rules" not in report
-
-
-def test_under_ovn_a_group_gets_the_rules_that_it_has(complete, repair):
-    gone, *kept = dumped_rules()
-    under_ovn(complete, dict.fromkeys(kept, "") | {"new": admitting(DEFAULT)})
-    script, report = repair(complete)
-    (rule,) = statements(script, RULES)
-    assert "('new', " in rule and f"'{DEFAULT}', '{DEFAULT}', 'ingress', 'IPv4', '6', '22', '22'" in rule
-    assert [gone in line for line in statements(script, "FROM `neutron`.`securitygrouprules`")] == [True]
-    assert complete.vm("steady") not in locked(report)
-
-
-@pytest.mark.parametrize("match", [admitting(OTHER), "outport == @pg && ip4 && tcp.src == 1"])
-def test_under_ovn_a_rule_that_cannot_be_written_locks_its_vms(complete, repair, match):
-    complete.isolate("@unrestored")
-    under_ovn(complete, dumped_rules() | {"new": match})
-    script, report = repair(complete)
-    assert not statements(script, RULES) and {complete.vm("steady"), complete.vm("pioneer")} <= locked(report)
-
-
-@pytest.mark.parametrize("is_silent", [True, False])
-def test_under_ovn_no_rule_goes_on_a_report_that_is_old_or_disputed(complete, repair, is_silent):
-    under_ovn(complete, {}, {} if is_silent else dumped_rules())
-    if is_silent:
-        complete.change("hosts", {"host": "net1"}, state="unknown")
-        complete.isolate("net1")
+def test_a_group_that_a_host_only_names_is_not_taken_for_read(complete, repair):
+    complete.change("ports", {"owner": ""}, firewall="", security_groups=DEFAULT)
     complete.isolate("@unrestored")
     script, report = repair(complete)
     assert "securitygrouprules" not in script and "firewall rules of the dump" in held(report)

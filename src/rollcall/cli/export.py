@@ -23,6 +23,17 @@ class Format(StrEnum):
     OPENSTACK = "openstack"
 
 
+NorthboundOption = Annotated[
+    Path | None,
+    typer.Option(
+        metavar="FILE",
+        exists=True,
+        dir_okay=False,
+        help="openstack: what `ovsdb-client backup` gives of OVN's database.",
+    ),
+]
+
+
 def export(
     form: Annotated[Format, typer.Option("--format", help="csv is exact, and can be the next backup.")] = Format.CSV,
     out: Annotated[
@@ -34,6 +45,7 @@ def export(
         list[Path] | None,
         typer.Option("--dump", metavar="FILE", exists=True, help="openstack: a dump to repair. Repeat for each."),
     ] = None,
+    northbound: NorthboundOption = None,
     delete: Annotated[
         Path | None,
         typer.Option(
@@ -61,7 +73,8 @@ def export(
     from rollcall.export.threads import read_ahead
 
     _check(form, out, url, dumps or [])
-    for option, value in (("--delete", delete), ("--isolated", isolated), ("--lock-all", lock_all)):
+    repairs = {"--delete": delete, "--isolated": isolated, "--lock-all": lock_all, "--northbound": northbound}
+    for option, value in repairs.items():
         if value and not dumps:
             raise BadInput(f"{option} goes with --format openstack")
     chunks = read_ahead(connect(config).export())
@@ -71,7 +84,7 @@ def export(
         manifest = unpack(chunks, out)
     else:
         if dumps and out:
-            repair = _repair(archive, dumps, out, delete, isolated or [], lock_all)
+            repair = _repair(archive, dumps, out, delete, isolated or [], lock_all, northbound)
         else:
             _convert(archive, form, out, url, schema)
         manifest = archive.manifest
@@ -84,7 +97,7 @@ def export(
     if dumps and out:
         for heading, count in repair.items():
             say(f"  {heading}: {count:,}")
-        say(f"Read {out / 'report.txt'}, then apply {out / 'repair.sql'}.")
+        say(f"Read {out / 'report.txt'}, then run `rollcall verify` on {out}.")
 
 
 def _check(form: Format, out: Path | None, url: str, dumps: list[Path]) -> None:
@@ -97,13 +110,19 @@ def _check(form: Format, out: Path | None, url: str, dumps: list[Path]) -> None:
 
 
 def _repair(
-    source: "Archive", dumps: list[Path], out: Path, delete: Path | None, isolated: list[str], lock_all: bool
+    source: "Archive",
+    dumps: list[Path],
+    out: Path,
+    delete: Path | None,
+    isolated: list[str],
+    lock_all: bool,
+    northbound: Path | None,
 ) -> dict[str, int]:
     from rollcall.backup.openstack import write_repair
 
     with tempfile.TemporaryDirectory(prefix="rollcall-export-") as scratch:
         source.extract(Path(scratch))
-        return write_repair(Path(scratch), dumps, out, delete, isolated, lock_all=lock_all)
+        return write_repair(Path(scratch), dumps, out, delete, isolated, lock_all=lock_all, northbound=northbound)
 
 
 def _convert(source: "Archive", form: Format, out: Path | None, url: str, schema: str) -> None:

@@ -34,6 +34,7 @@ COMMANDS = {
         "call": "rebuild.call",
         "provision": "provision.provision",
         "export": "export.export",
+        "verify": "verify.verify",
         "report": "report.report",
     },
     "Look": {
@@ -74,7 +75,7 @@ COMMANDS = {
     },
     "Rehearse": {"drill": "drill.drill", "fleet": "drill.fleet"},
 }
-_WITH_SCRATCH_FILES = ("backup", "doctor", "export", "rebuild", "report", "snapshot")
+_WITH_SCRATCH_FILES = ("backup", "doctor", "export", "rebuild", "report", "snapshot", "verify")
 _PLACES = {name: (section, place) for section, commands in COMMANDS.items() for name, place in commands.items()}
 
 

@@ -19,6 +19,7 @@ class Operator:
         self.folder = lab_folder() / "logs" / "rollcall"  # Exports and plans are worth keeping with the logs.
         self.folder.mkdir()
         self.site = lab_folder() / "site"
+        self._unverified = {}  # The dump of each repair that cannot be applied as it is.
         clients = {node.address: name for name, node in cloud.hypervisors.items()}
         self.machines = {
             **{node: ("hypervisor", [{"type": "libvirt"}]) for node in cloud.hypervisors.values()},
@@ -101,18 +102,35 @@ class Operator:
     def export(self, name, dump, *options):
         """The repair's folder. The tables beside it are for whoever looks into a failure."""
         self.run("export", "--format", "csv", "--out", self.folder / f"{name}-tables")
-        self.run("export", "--format", "openstack", "--dump", dump, *options, "--out", self.folder / name)
-        return self.folder / name
+        return self._write_repair(self.folder / name, dump, *options)
+
+    def _write_repair(self, out, dump, *options):
+        northbound = () if any("@ovn" in str(option) for option in options) else self.northbound()
+        self.run("export", "--format", "openstack", "--dump", dump, *northbound, *options, "--out", out)
+        self._unverified[out] = dump if northbound else None
+        return out
+
+    def northbound(self):
+        """The option that gives a fresh copy of it, under OVN."""
+        if self.cloud.driver.name != "ovn":
+            return ()
+        copy = self.folder / "northbound.db"
+        copy.write_text(self.cloud.network.run("ovsdb-client", "backup", "unix:/run/ovn/ovnnb_db.sock"))
+        return "--northbound", copy
+
+    def verify(self, repair, dump, *options):
+        return self.ask("verify", repair, "--dump", dump, *self.northbound(), *options)
 
     def export_approved(self, name, dump, *options):
         """The same, after the operator has approved all that seems gone."""
         gone = self.export(f"{name}-unapproved", dump, *options) / "gone.txt"
-        approved = (*options, "--delete", gone)
-        self.run("export", "--format", "openstack", "--dump", dump, *approved, "--out", self.folder / name)
-        return self.folder / name
+        return self._write_repair(self.folder / name, dump, *options, "--delete", gone)
 
     def apply(self, repair):
-        self.cloud.database.execute((repair / "repair.sql").read_text())
+        if dump := self._unverified.get(repair):
+            self.verify(repair, dump)
+        scripts = (repair / "verified.sql", repair / "repair.sql")
+        self.cloud.database.execute(next(filter(Path.exists, scripts)).read_text())
 
     def dump_again(self):
         return self.cloud.database.dump(self.folder / "in-use.sql", *self.cloud.lost_databases)

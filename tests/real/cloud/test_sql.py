@@ -9,7 +9,7 @@ from rollcall.backup.openstack import convert, write_repair
 from rollcall.model.errors import BadInput
 from tests.openstack.samples import DUMP, Export, dump_text, read_table, repair_approved
 from tests.openstack.test_dhcp_switched_off import V4_ID
-from tests.openstack.test_groups import DEFAULT, admitting, dumped_rules, under_ovn
+from tests.openstack.test_groups import DEFAULT
 from tests.openstack.test_kept_from_the_dump import BLUE
 from tests.real.lab.database import Database
 from tests.real.lab.nodes import CommandFailed, Node
@@ -463,15 +463,6 @@ def test_an_encrypted_read_only_volume_is_attached_as_it_was(db, complete, repai
     assert (info["data"]["encrypted"], info["data"]["access_mode"]) == (True, "ro")
     assert db.rows("attach_mode", f"FROM cinder.volume_attachment WHERE volume_id = '{volume}'") == [["ro"]]
     assert instance(db, vm, "locked") == [0]
-
-
-def test_under_ovn_rules_are_deleted_and_added_once(db, complete, repair):
-    gone, *kept = dumped_rules()
-    under_ovn(complete, dict.fromkeys(kept, "") | {"new": admitting(DEFAULT)})
-    for _ in range(2):
-        repair(complete)
-        rules = dict(db.rows("id, port_range_min", "FROM neutron.securitygrouprules"))
-        assert gone not in rules and rules.keys() >= set(kept) and rules["new"] == 22
 
 
 @pytest.mark.parametrize("has_left", [False, True])

@@ -21,7 +21,6 @@ def unshown(world: World) -> dict[str, Rows]:
         "ips": _other_words(world),
         "exports": _exports_to_no_vm(world),
         "pairs": _pairs(world),
-        "acls": _acls(world),
         "leases": _leases(world),
         "unseen_leases": _unseen_leases(world),
         "routers": _on_routers(world),
@@ -117,13 +116,6 @@ def _pairs(world: World) -> Rows:
     ports = _current(world, "ips", "pairs")
     found = {(each["port"], " ".join(gathered(each, "pairs"))) for each in ports if "pairs" in each}
     return [{"port": port, "pairs": pairs} for port, pairs in sorted(found)]
-
-
-def _acls(world: World) -> Rows:
-    """Security groups' rules, as OVN has them."""
-    rows = (each for each in _current(world, "ips", "acls") if "acls" in each)
-    found = {(each["host"], " ".join(gathered(each, "acls"))) for each in rows}
-    return [{"host": host, "acls": acls} for host, acls in sorted(found)]
 
 
 def _exports_to_no_vm(world: World) -> Rows:

@@ -24,6 +24,7 @@ from rollcall.agent.machines.settings import Database
 from rollcall.common.config import split_address
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import Blind
+from rollcall.model.northbound import Record, plain_row
 
 _GIVE_UP_AFTER_S = 30  # Until then a slow request is waited for, since to ask again would slow the server further.
 _MAX_UNREAD = 100_000
@@ -56,7 +57,7 @@ class Session:
         except OSError as error:
             raise self._end(str(error)) from error
 
-    def select(self, operations: list[ovsdb.Operation], then: Callable[[list[ovsdb.Record]], None]) -> None:
+    def select(self, operations: list[ovsdb.Operation], then: Callable[[list[Record]], None]) -> None:
         self.ask("transact", [self.schema, *operations], lambda results: then(self._rows(results)))
 
     def catch_up(self, deadline: float) -> None:
@@ -94,10 +95,10 @@ class Session:
         self.close()
         return Blind(f"{self._address}: {why}")
 
-    def _rows(self, results: Any) -> list[ovsdb.Record]:
+    def _rows(self, results: Any) -> list[Record]:
         if any(result is None or "error" in result for result in results):
             raise self._end(f"it rejected a query: {str(results)[:300]}")
-        return [ovsdb.plain_row(row) for result in results for row in result["rows"]]
+        return [plain_row(row) for result in results for row in result["rows"]]
 
     def _send(self, message: dict[str, Any]) -> None:
         with self._lock:

@@ -5,7 +5,7 @@ import time
 from collections.abc import Hashable, Iterator
 from typing import Any
 
-from rollcall.agent.machines.network import acls, pairs
+from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.addresses import (
     Range,
     addresses_in,
@@ -14,15 +14,16 @@ from rollcall.agent.machines.network.addresses import (
     own_addresses_in,
 )
 from rollcall.agent.machines.network.monitor import Session
-from rollcall.agent.machines.network.ovsdb import Record, members, plain_row, select
+from rollcall.agent.machines.network.ovsdb import select
 from rollcall.agent.machines.settings import Database
 from rollcall.agent.machines.source import Fields
 from rollcall.model.machine import Blind
+from rollcall.model.northbound import VOUCHED, Record, digest, mark, members, plain_row
 from rollcall.model.tables import spread
 
 OURS = "rollcall:port"  # In `external_ids`, on the logical ports that we made.
 _PORTS = "Logical_Switch_Port"
-_COLUMNS = {
+_COLUMNS: dict[str, tuple[str, ...]] = {
     "Logical_Switch": ("name", "ports", "external_ids", "other_config"),
     _PORTS: (
         *("name", "addresses", "dynamic_addresses", "port_security", "options", "external_ids"),
@@ -32,13 +33,11 @@ _COLUMNS = {
     "Logical_Router": ("ports", "nat", "static_routes"),
     "Logical_Router_Static_Route": ("nexthop",),
     "Logical_Router_Port": ("name", "mac", "networks"),
-    "Port_Group": ("name", "acls"),
-    "ACL": ("match", "external_ids"),
     "NAT": ("external_ip",),
     "Load_Balancer": ("vips",),
 }
-_GROUPS = "neutron:security_group_ids"
-_PORT_IDS = (OURS, _GROUPS, "neutron:cidrs", "neutron:device_id", "neutron:device_owner", "neutron:project_id")
+_COLUMNS |= {table: tuple({*_COLUMNS.get(table, ()), *maps, "external_ids"}) for table, maps in VOUCHED.items()}
+_PORT_IDS = (OURS, "neutron:cidrs", "neutron:device_id", "neutron:device_owner", "neutron:project_id")
 # The server has one thread, and neutron and ovn-northd wait while it writes a reply. See journal/reading-ovn.md.
 _PORTS_PER_QUERY = 500
 
@@ -53,7 +52,7 @@ class Mirror:
         self._wanted: set[str] = set()  # Ports that a switch lists, and that have not been fetched.
         self._router_ports: dict[str, Record] = {}  # By name.
         self._router_of: dict[str, str] = {}
-        self._port_groups: dict[str, str] = {}  # By name. It keeps those that have been deleted.
+        self._marks = 0
         self.session = Session(server, "OVN_Northbound", timeout_s, self._update)
         # The ports that exist already are fetched in portions. Each later change brings its whole row.
         tables = {
@@ -72,6 +71,11 @@ class Mirror:
             self.session.select(queries, self._fetched)
             self.session.wait(deadline + 1)
 
+    @property
+    def digest(self) -> str:
+        """Empty if neutron has written nothing here."""
+        return digest([self._marks]) if self._marks else ""
+
     def _fetched(self, ports: list[Record]) -> None:
         for port in ports:
             self._keep(_PORTS, port["_uuid"], port)
@@ -83,7 +87,7 @@ class Mirror:
                 if "new" in change:
                     self._keep(table, uuid, plain_row(change["new"]) | {"_uuid": uuid})
                 else:
-                    self.tables[table].pop(uuid, None)
+                    self._marks ^= self.tables[table].pop(uuid, {}).get("_mark", 0)
         if "Logical_Router_Port" in tables:
             self._router_ports = {port["name"]: port for port in self.tables["Logical_Router_Port"].values()}
         if "Logical_Router" in tables:
@@ -91,6 +95,8 @@ class Mirror:
             self._router_of = {port: uuid for uuid, router in routers for port in members(router["ports"])}
 
     def _keep(self, table: str, uuid: str, record: Record) -> None:
+        record["_mark"] = mark(table, record)
+        self._marks ^= record["_mark"] ^ self.tables[table].get(uuid, {}).get("_mark", 0)
         self.tables[table][uuid] = record
         if table == _PORTS:
             ids = record["external_ids"]
@@ -99,9 +105,6 @@ class Mirror:
             self._wanted.update(port for port in members(record["ports"]) if port not in self.tables[_PORTS])
         elif table == "Logical_Router":
             self.changed.update(members(record["ports"]))
-        elif table == "Port_Group":
-            self._port_groups[record["name"]] = uuid
-            self.changed.add(("port group", record["name"]))
         elif table == "Logical_Router_Port":
             self.changed.add(("router port", record["name"]))
 
@@ -136,7 +139,6 @@ class Mirror:
             yield from mentioned_in(self.tables["DHCP_Options"][uuid]["options"].values())
 
     def addresses(self, switch: Record) -> Iterator[tuple[str, Fields]]:
-        told: set[str] = set()  # A group's rules go with one address of each switch.
         for port in self.ports(switch):
             ids = port["external_ids"]
             own = dict(self._own_addresses(port))
@@ -154,21 +156,8 @@ class Mirror:
                 # For the repair. Under an older OVN, the port's hypervisor cannot see these.
                 further = pairs.in_port_security(security) - {(mac, ip) for ip, mac in own.items()}
                 about |= spread("pairs", pairs.listed(further))
-            for ip, mac in own.items():
-                groups = set(ids.get(_GROUPS, "").split()) - told
-                told |= groups
-                yield ip, about | {"mac": mac} | self._rules(groups)
+            yield from ((ip, about | {"mac": mac}) for ip, mac in own.items())
             yield from ((ip, {"role": "floating"}) for ip in self._floating(port) - own.keys())
-
-    def _rules(self, groups: set[str]) -> Fields:
-        """For the repair."""
-        words = []
-        for group in sorted(groups):
-            self.consulted.add(("port group", name := acls.port_group(group)))
-            if (uuid := self._port_groups.get(name, "")) in self.tables["Port_Group"]:
-                (record,) = self._follow("Port_Group", uuid)
-                words += acls.words(group, self._follow("ACL", record["acls"]))
-        return spread("acls", " ".join(words)) if words else {}
 
     def translated(self) -> set[str]:
         """The addresses that OVN answers for with no port. Neutron makes port forwarding a load balancer."""

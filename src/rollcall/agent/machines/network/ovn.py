@@ -9,11 +9,12 @@ from rollcall.agent.machines import settings
 from rollcall.agent.machines.network import witnesses
 from rollcall.agent.machines.network.addresses import add_subnets, add_witnessed
 from rollcall.agent.machines.network.northbound import OURS, Mirror
-from rollcall.agent.machines.network.ovsdb import Operation, Ovsdb, Record, Rejected, members, select
+from rollcall.agent.machines.network.ovsdb import Operation, Ovsdb, Rejected, select
 from rollcall.agent.machines.network.southbound import Southbound, network_id
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.model.ids import as_uuid, mac_for, subnet_id
 from rollcall.model.machine import ActionFailed, Blind
+from rollcall.model.northbound import Record, members
 from rollcall.model.signed import Action
 from rollcall.model.tables import ANY_SUBNET, Tables
 
@@ -55,6 +56,8 @@ class Northbound(Source):
         witnesses.add_links(reading, "chassis", self._southbound.chassis() if self._southbound else ())
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
         reading.say("aliases", witnesses.OVN)
+        if mirror.digest:
+            reading.say("northbound", mirror.digest)
         return reading
 
     def _current(self, deadline: float) -> Mirror:

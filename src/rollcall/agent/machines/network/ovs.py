@@ -11,10 +11,11 @@ from functools import partial
 from rollcall.agent.machines.network import hybrid, pairs
 from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.network.firewall import rules_by_port
-from rollcall.agent.machines.network.ovsdb import Ovsdb, Record, members, select
+from rollcall.agent.machines.network.ovsdb import Ovsdb, select
 from rollcall.agent.machines.programs import run
 from rollcall.agent.machines.settings import Database
 from rollcall.agent.machines.source import Fields
+from rollcall.model.northbound import Record, members
 
 DEAD_VLAN = 4095  # Neutron's agent parks here the ports that it does not know.
 TRUNK_BRIDGE = "tbr-"  # Each trunk has a bridge of its own, joined to br-int by a pair of patch ports for each port.

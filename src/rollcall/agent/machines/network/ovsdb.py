@@ -7,8 +7,8 @@ from typing import Any
 from rollcall.agent.machines.programs import run
 from rollcall.agent.machines.settings import Database
 from rollcall.model.machine import Blind
+from rollcall.model.northbound import Record, plain_row
 
-Record = dict[str, Any]
 Operation = dict[str, Any]
 
 
@@ -42,23 +42,3 @@ class Rejected(Blind):
 def select(table: str, *columns: str, **equal: object) -> Operation:
     where = [[column, "==", value] for column, value in equal.items()]
     return {"op": "select", "table": table, "where": where, "columns": ["_uuid", *columns]}
-
-
-def members(value: Any) -> list[Any]:
-    """A set's members. OVSDB writes a set of one as the bare member."""
-    return value if isinstance(value, list) else [value]
-
-
-def plain_row(row: Record) -> Record:
-    return {column: _plain(value) for column, value in row.items()}
-
-
-def _plain(value: Any) -> Any:
-    match value:
-        case ["set", listed]:
-            return [_plain(member) for member in listed]
-        case ["map", pairs]:
-            return dict(pairs)  # The maps that we read hold only text.
-        case ["uuid", text]:
-            return text
-    return value

@@ -14,8 +14,8 @@ _SPOOF_RULE = re.compile(r"^-A \S+-s(\S{10}) (?:-s (\S+) )?-m mac --mac-source (
 
 
 def in_port_security(entries: Iterable[str]) -> set[Pair]:
-    """Each entry is a MAC and then its addresses."""
-    split = (entry.replace(",", " ").split() for entry in entries)
+    """Each entry is a MAC and then its addresses. neutron writes one for VRRP only beside such an entry."""
+    split = (entry.replace(",", " ").split() for entry in entries if not entry.startswith("VRRPv3"))
     return {(words[0].lower(), source) for words in split for source in sources_in(words[1:])}
 
 

@@ -11,10 +11,11 @@ import structlog
 from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.addresses import own_addresses_in
 from rollcall.agent.machines.network.monitor import Session
-from rollcall.agent.machines.network.ovsdb import Record, members, plain_row, select
+from rollcall.agent.machines.network.ovsdb import select
 from rollcall.agent.machines.settings import Database
 from rollcall.agent.machines.source import Fields
 from rollcall.model.machine import Blind
+from rollcall.model.northbound import Record, members, plain_row
 
 _TIMEOUT_S = 2  # It may have died with the control plane, and must not use up the scan's time.
 # A host's first request makes the server walk every port, and the ports grow with the hosts. So n hosts spread their

@@ -31,8 +31,9 @@ class Addresses:
         self.holders: dict[str, dict[str, str]] = defaultdict(dict)  # subnet -> address -> port
         self.of_port: dict[str, list[tuple[Subnet, str]]] = defaultdict(list)
         for row in database.rows(schema.IpAllocation):
-            self.holders[row.subnet_id][row.ip_address] = intern(row.port_id)
-            self.of_port[row.port_id].append((self.subnets[row.subnet_id], row.ip_address))
+            if row.subnet_id not in networks.deleted:
+                self.holders[row.subnet_id][row.ip_address] = intern(row.port_id)
+                self.of_port[row.port_id].append((self.subnets[row.subnet_id], row.ip_address))
         by_ipam = {subnet.ipam: subnet.id for subnet in self.subnets.values()}
         self._withheld_before = {
             by_ipam[row.ipam_subnet_id]
@@ -126,7 +127,7 @@ class Addresses:
     def withhold(self) -> None:
         singles = self._held_without_a_port()
         for subnet in sorted(self.subnets.values(), key=lambda subnet: subnet.range.num_addresses):
-            if subnet.is_stateless:
+            if subnet.is_stateless or subnet.id in self.networks.deleted:
                 continue
             if not subnet.ipam:
                 self.work.note(Topic.LOST, f"Subnet {subnet.id} has another allocator: nothing is withheld in it.")

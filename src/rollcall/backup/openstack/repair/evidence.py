@@ -75,7 +75,6 @@ class Unshown(msgspec.Struct, frozen=True):
     ips: list[dict[str, str]] = []
     exports: list[dict[str, str]] = []
     pairs: list[dict[str, str]] = []
-    acls: list[dict[str, str]] = []
     leases: list[dict[str, str]] = []
     unseen_leases: list[dict[str, str]] = []
     routers: list[dict[str, str]] = []
@@ -106,7 +105,6 @@ class Evidence:
             ]
         self.opened_by = {export["volume"]: export["client"] for export in unshown.exports}  # For no VM there.
         self.pairs = {each["port"]: each["pairs"] for each in unshown.pairs}  # As OVN's northbound database has them.
-        self.acls = [each["acls"] for each in unshown.acls if self.hosts.get(each["host"], Fact()).live]
         self.leases_by_mac = _group(map(Fact, unshown.leases), "mac")  # Where nova's metadata may be out of date.
         answering = (each for each in unshown.unseen_leases if self.hosts.get(each["host"], Fact()).live)
         self._unseen_leases = _group(map(Fact, answering), "mac")

@@ -18,8 +18,8 @@ UNLISTED = "@unlisted"  # Stands for every host that nobody has listed.
 UNRESTORED = "@unrestored"  # For every host with a port or router that the repair cannot write as it runs.
 
 
-def require_isolation(work: Work, isolated: Collection[str]) -> None:
-    """`isolated` are the hosts whose neutron agents, an operator says, cannot reach the message bus."""
+def unseen_agents(work: Work) -> dict[str, str]:
+    """The hosts on which one of neutron's agents may have wired something unseen, each with the reason."""
     agents = list(work.databases.one("neutron").rows(schema.Agent))
     evidence, unseen = work.evidence, {}
     if Driver.OVS in work.drivers:
@@ -29,7 +29,12 @@ def require_isolation(work: Work, isolated: Collection[str]) -> None:
         if not evidence.hosts_whole:
             unseen[UNLISTED] = "may exist, since the list of hosts is not proven whole; see `rollcall roster confirm`"
     # One of these would remove its newer routers and DHCP servers.
-    unseen |= evidence.unseen(agent.host for agent in agents if agent.agent_type in NETWORK_NODE_AGENTS)
+    return unseen | evidence.unseen(agent.host for agent in agents if agent.agent_type in NETWORK_NODE_AGENTS)
+
+
+def require_isolation(work: Work, isolated: Collection[str]) -> None:
+    """`isolated` are the hosts whose neutron agents, an operator says, cannot reach the message bus."""
+    unseen = unseen_agents(work)
     risks = {host: [why] for host, why in unseen.items()}
     if ports := work.findings.get(Topic.KEEP_STOPPED):
         risks[UNRESTORED] = ports

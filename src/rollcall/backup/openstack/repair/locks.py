@@ -51,7 +51,7 @@ class Locks:
             if row and uuid in self._inexact and row.locked_by == "admin" and uuid not in work.deleted:
                 doubts = {self._inexact[uuid]: Doubt.INEXACT} | doubts
             if doubts:
-                self._lock(cell, uuid, row, doubts)
+                self.lock(cell, uuid, row, doubts)
             else:
                 self._lift(cell, uuid)
         if self._locked_by:
@@ -61,7 +61,7 @@ class Locks:
                 where = "deleted = 0 AND locked_by IS NULL"
                 work.script.add(f"UPDATE {sql.table('instances')} SET locked = 1, locked_by = 'owner' WHERE {where}")
 
-    def _lock(self, cell: Database, uuid: str, row: schema.Instance | None, doubts: dict[str, Doubt]) -> None:
+    def lock(self, cell: Database, uuid: str, row: schema.Instance | None, doubts: dict[str, Doubt]) -> None:
         """A lock stops users. It does not stop nova's own tasks, which leave a VM alone only in ERROR."""
         self.work.change(Topic.LOCKED, f"{uuid} ({'; '.join(doubts)})")
         sql, child = self.work.writer(cell), {"instance_uuid": uuid}

@@ -78,6 +78,11 @@ def insert_resource(sql: Writer, table: str, row: Columns, revision: int) -> Non
     sql.insert(table, {**row, "standard_attr_id": Raw("LAST_INSERT_ID()")})
 
 
+def delete_resource(sql: Writer, table: str, resource: str) -> None:
+    sql.script.add(f"SET @attributes = {sql.select(table, 'standard_attr_id', {'id': resource}).sql}")
+    sql.delete("standardattributes", {"id": Raw("@attributes")})  # The resource and the rest of it follow.
+
+
 class Networks:
     def __init__(self, work: Work, revision: int) -> None:
         self.work, self.revision = work, revision
@@ -90,6 +95,7 @@ class Networks:
             self._users[_place(segment)] = segment.network_id
         self.links = {row.neutron_subnet_id: row.id for row in database.rows(schema.IpamSubnet)}
         self.subnets: dict[str, list[Subnet]] = defaultdict(list)  # By address space.
+        self.deleted: set[str] = set()  # The dump's subnets whose place a newer one has.
         for row in database.rows(schema.Subnet):
             ipam = self.links.get(row.id) or self.links.get(unlinked(row.id), "")
             is_stateless = row.ipv6_address_mode in ("slaac", "dhcpv6-stateless")
@@ -250,6 +256,16 @@ class Networks:
         elif segment.network_type == "flat":
             self.sql.insert("ml2_flat_allocations", physical, unless=physical)
 
+    def _release(self, segment: schema.Segment) -> None:
+        physical, number = _allocation(segment)
+        if self._users.get(_place(segment)) != segment.network_id:  # A newer network has it.
+            return
+        if segment.network_type in SEGMENT_TABLES:
+            table, column = SEGMENT_TABLES[segment.network_type]
+            self.sql.update(table, {**physical, column: number}, {"allocated": 0})
+        elif segment.network_type == "flat":
+            self.sql.delete("ml2_flat_allocations", physical)
+
     def _add_subnets(self, space: Fact, ports: list[Fact]) -> None:
         ids = {cidr: uuid for uuid, _, cidr in (pair.partition("=") for pair in space["neutron_subnets"].split())}
         for cidr in space["cidrs"].split():
@@ -267,7 +283,8 @@ class Networks:
                 gateway = options.gateway if options else self._gateway_of(space, range_)
                 ipam = derived_id("ipam", uuid)
                 subnet = Subnet(uuid, space["network"], range_, gateway, ipam, is_stateless)
-                self._add_subnet(dataclasses.replace(subnet, segment=self._segment_for(subnet, ports)))
+                subnet = dataclasses.replace(subnet, segment=self._segment_for(subnet, ports))
+                self._add_subnet(subnet, "dhcpv6-stateless" * is_stateless, has_dhcp=True)
 
     def _segment_for(self, subnet: Subnet, ports: list[Fact]) -> str:
         """That of a newer subnet. On a routed network, no DHCP agent serves one that has none."""
@@ -368,37 +385,41 @@ class Networks:
     def _change_gateway(self, subnet: Subnet, gateway: str) -> None:
         """A gateway is in no pool, or a VM could be given it."""
         was = f"not {subnet.gateway or 'none'} as in the dump. Its pools and routers may have changed too"
-        self.work.change(Topic.LOST, f"Subnet {subnet.id} ({subnet.range}) has gateway {gateway}, {was}.")
-        self.sql.update("subnets", {"id": subnet.id}, {"gateway_ip": gateway})
+        self.work.change(Topic.LOST, f"Subnet {subnet.id} ({subnet.range}) has gateway {gateway or 'none'}, {was}.")
+        self.sql.update("subnets", {"id": subnet.id}, {"gateway_ip": gateway or None})
         siblings = self.subnets[subnet.space]
         siblings[siblings.index(subnet)] = dataclasses.replace(subnet, gateway=gateway)
-        taken = ipaddress.IPv4Address(gateway)
-        for pool in self._pools.get(subnet.id, ()):
-            first, last = ipaddress.IPv4Address(pool.first_ip), ipaddress.IPv4Address(pool.last_ip)
+        for pool in self._pools.get(subnet.id, ()) if gateway else ():
+            base = int(subnet.range.network_address)
+            first, taken, last = (int(ipaddress.ip_address(ip)) - base for ip in (pool.first_ip, gateway, pool.last_ip))
             if first <= taken <= last:
                 self.sql.delete("ipallocationpools", {"subnet_id": subnet.id, "first_ip": pool.first_ip})
                 self.sql.delete("ipamallocationpools", {"ipam_subnet_id": subnet.ipam, "first_ip": pool.first_ip})
                 for low, high in ((first, taken - 1), (taken + 1, last)):
                     if low <= high:
-                        self._add_pool(subnet, str(low), str(high))
+                        self._add_pool(subnet, str(subnet.range[low]), str(subnet.range[high]))
 
-    def _add_subnet(self, subnet: Subnet) -> None:
+    def _add_subnet(self, subnet: Subnet, ipv6_mode: str, *, has_dhcp: bool) -> None:
         self.subnets[subnet.space].append(subnet)
         self.links[subnet.id] = subnet.ipam
         self.work.change(Topic.ADDED, f"subnet {subnet.id} ({subnet.range})")
         lost = "has lost its name and pools."
         if subnet.range.version == 6:
-            lost += (
-                " Its IPv6 modes are inferred from its addresses." if subnet.is_stateless else " It has no IPv6 mode."
-            )
+            lost += " Its IPv6 modes are inferred from its addresses." if ipv6_mode else " It has no IPv6 mode."
         if not subnet.gateway:
             lost += " It has no gateway: set one if it had."
         self.work.note(Topic.LOST, f"Subnet {subnet.id} ({subnet.range}) {lost}")
         project = self.by_id[subnet.network].row.project_id
-        row = {"id": subnet.id, "name": "", "project_id": project, "network_id": subnet.network, "enable_dhcp": 1}
+        row = {
+            "id": subnet.id,
+            "name": "",
+            "project_id": project,
+            "network_id": subnet.network,
+            "enable_dhcp": has_dhcp,
+        }
         shape = {"ip_version": subnet.range.version, "cidr": str(subnet.range), "gateway_ip": subnet.gateway or None}
         # The mode of advertising acts only on a router, which cannot be added without it.
-        modes = dict.fromkeys(("ipv6_address_mode", "ipv6_ra_mode") if subnet.is_stateless else (), "dhcpv6-stateless")
+        modes = dict.fromkeys(("ipv6_address_mode", "ipv6_ra_mode") if ipv6_mode else (), ipv6_mode)
         segment = {"segment_id": subnet.segment} if subnet.segment else {}
         insert_resource(self.sql, "subnets", {**row, **shape, **modes, **segment}, self.revision)
         self.sql.insert("ipamsubnets", {"id": subnet.ipam, "neutron_subnet_id": subnet.id})

@@ -1,25 +1,70 @@
 """Under OVN, neutron's server writes its records into the northbound database, and every host follows at once.
 
-It does so as it starts, and again at each edit. So it must be held before a repair is written, and stay stopped while
-anything may differ. See journal/bugs/nothing-fences-ovn.md.
+It does so as it starts, and again at each edit. So it must be held before a repair is written, and the repair can be
+applied only once `verify` has compared its result with that database. See journal/bugs/nothing-fences-ovn.md.
 """
 
 import shlex
 from collections.abc import Collection
+from pathlib import Path
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.ovn.copy import HOW_TO_COPY
+from rollcall.backup.openstack.ovn.running import Running
+from rollcall.backup.openstack.repair.evidence import Evidence
 from rollcall.backup.openstack.repair.policy import Driver
 from rollcall.backup.openstack.repair.sql import one_line
 from rollcall.backup.openstack.repair.work import Topic, Work
-from rollcall.model.errors import Refused
+from rollcall.model.errors import BadInput, Refused
 from rollcall.model.machine import NEUTRON_SERVERS, SERVER_ROLE
 
-OVN = "@ovn"  # Stands for every process of neutron's server, for as long as its records may differ from OVN's.
+OVN = "@ovn"  # Stands for every process of neutron's server, in a cloud whose northbound database is lost too.
+IS_VERIFIED = "SET @rollcall_verified = 1;\n"
+_IF_LOST = f"Only if it is lost too, keep neutron's servers stopped, and give --isolated={OVN} in its place."
+
+
+def read_northbound(evidence: Evidence, copy: Path | None) -> Running | None:
+    """The repair deletes what the copy lacks. So an agent must vouch for it, and it must have the ports that run."""
+    if copy is None:
+        return None
+    running = Running(copy)
+    readers = {host: fact for host, fact in evidence.hosts.items() if fact.as_reported("northbound")}
+    if not any(fact.live and fact["northbound"] == running.digest for fact in readers.values()):
+        raise Refused(
+            f"no agent confirms that {copy} is OVN's northbound database as it is now",
+            code="northbound-outdated",
+            evidence=[
+                one_line(f"{host} {'reads another' if fact.live else 'has not reported'}")
+                for host, fact in sorted(readers.items())
+            ],
+            next_step=f"Have an agent with an `ovn` source report. {HOW_TO_COPY} {_IF_LOST}",
+        )
+    guests = (port for port in evidence.ports.values() if port.live and port["vm"] in evidence.vms)
+    ports = {port["port"] for port in guests if evidence.vms[port["vm"]]["manager"] == "nova"}
+    if len(lacking := ports - running.ports.keys()) * 2 > len(ports):
+        raise Refused(
+            f"{copy} lacks {len(lacking):,} of the {len(ports):,} ports that nova's VMs have",
+            code="northbound-incomplete",
+            evidence=list(map(one_line, sorted(lacking)[:20])),
+            next_step=f"Point the `ovn` source at the database that this cloud uses, and copy that. {_IF_LOST}",
+        )
+    return running
+
+
+def require_verification(work: Work) -> None:
+    if work.northbound:
+        guard = work.writer(work.databases.one("neutron")).table("rollcall_verified")
+        work.script.about("Stop here unless `rollcall verify` has compared the result with OVN")
+        work.script.add(f"CREATE TEMPORARY TABLE {guard} (run_rollcall_verify_and_apply_verified_sql INT NOT NULL)")
+        work.script.add(f"INSERT INTO {guard} VALUES (@rollcall_verified)")
+        work.script.add(f"DROP TEMPORARY TABLE {guard}")
 
 
 def require_held_servers(work: Work, isolated: Collection[str]) -> None:
     """An operator's word counts for a host that no agent sees, and never against an agent's."""
     if Driver.OVN not in work.drivers:
+        if work.northbound:
+            raise BadInput("--northbound is for a cloud that uses OVN, and by its dump this one does not")
         return
     hosts = work.evidence.hosts
     # A server that is stopped in good order removes its row, so a later dump may name none.
@@ -49,15 +94,16 @@ def require_held_servers(work: Work, isolated: Collection[str]) -> None:
 
 def require_stopped_servers(work: Work, isolated: Collection[str]) -> None:
     """Comes when every difference is known. Without the Open vSwitch agent, it is the server that would act on them."""
-    if Driver.OVN not in work.drivers or not (differences := work.findings.get(Topic.KEEP_STOPPED)):
+    if work.is_all_in_ovn:  # What the hosts alone left open has been taken from OVN, or `verify` will find it.
+        work.findings.pop(Topic.KEEP_STOPPED, None)
+    if work.northbound or Driver.OVN not in work.drivers or not (differences := work.findings.get(Topic.KEEP_STOPPED)):
         return
     if OVN not in isolated:
         raise Refused(
             "no repair is written, because neutron could change running networks through OVN as soon as it started",
             code="ovn-not-compared",
             evidence=list(map(one_line, differences)),
-            next_step="Copy OVN's northbound database, which neutron would overwrite. Keep neutron's servers from it "
-            f"until you have made neutron's records agree with it, and say so by adding --isolated={OVN}",
+            next_step=f"Give OVN's northbound database with --northbound. {HOW_TO_COPY} {_IF_LOST}",
         )
     work.findings[Topic.OVN] = differences
     if Driver.OVS not in work.drivers:

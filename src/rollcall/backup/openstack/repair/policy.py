@@ -32,6 +32,7 @@ class Shown:
     """The repair compares it with the machines, and corrects it or holds what differs.
 
     Under a driver that is not in `read_under`, no agent reads it, and `unread` counts it as different.
+    A copy of OVN's northbound database shows all that OVN acts on.
     """
 
     what: str
@@ -76,6 +77,7 @@ DHCP = Shown("which subnets have DHCP, and their gateways", (Driver.OVS,))
 ROUTERS = Shown("routers, and their ports and routes", (Driver.OVS,))
 DHCP_OPTIONS = Shown("subnets' DNS servers and routes", (Driver.OVS,))
 FLOATING = Shown("floating IPs and port forwardings", (Driver.OVS,))
+QOS = Shown("QoS policies, and what they apply to", ())
 
 KEEP_VOLUME = Safe(
     schema.BlockDevice,
@@ -258,6 +260,11 @@ _NEUTRON: _Tables = {
         FIXED: "project_id",
     },
     "address_associations": {Shown("address groups", (Driver.OVS,)): "address_group_id address"},
+    "address_groups": {FIXED: "project_id", LABEL: "name"},
+    "portdnses": {
+        LABEL: "dns_name dns_domain current_dns_name current_dns_domain previous_dns_name previous_dns_domain",
+        FIXED: "port_id",
+    },
     "default_security_group": {FIXED: "project_id security_group_id"},
     "routers": {
         ROUTERS: "admin_state_up gw_port_id enable_snat",
@@ -277,8 +284,9 @@ _NEUTRON: _Tables = {
     },
     **_whole(ROUTERS, "routerports router_extra_attributes"),
     **_whole(Shown("ports' own DHCP options", ()), "extradhcpopts"),
-    **_whole(Shown("QoS policies, and what they apply to", ()), "qos_policies"),
-    **_whole(Shown("the VLANs of trunks' subports", ()), "trunks"),
+    **_whole(QOS, "qos_policies qos_bandwidth_limit_rules qos_minimum_bandwidth_rules qos_dscp_marking_rules"),
+    **_whole(QOS, " ".join(f"qos_{holder}_policy_bindings" for holder in ("port", "network", "fip", "router_gw"))),
+    **_whole(Shown("the VLANs of trunks' subports", ()), "trunks subports"),
     **_whole(Shown("routers' conntrack helpers and NDP proxies", ()), "conntrack_helpers ndp_proxies"),
     **_whole(Shown("local IPs", ()), "local_ips"),
     **_whole(FOR_LATER, "externalnetworks securitygroupdefaultrules"),

@@ -15,9 +15,8 @@ from rollcall.backup.openstack.repair.assignments import Assignments
 from rollcall.backup.openstack.repair.bindings import UNBOUND, Bindings
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.instances import GONE, NEW
-from rollcall.backup.openstack.repair.networks import Networks, insert_resource
+from rollcall.backup.openstack.repair.networks import Networks, delete_resource, insert_resource
 from rollcall.backup.openstack.repair.security import Security
-from rollcall.backup.openstack.repair.sql import Raw
 from rollcall.backup.openstack.repair.work import MARK, Doubt, Server, Topic, Work, derived_id, is_provisioned
 from rollcall.model.ids import UUID
 
@@ -49,6 +48,7 @@ class Ports:
         self.bindings, self.security = Bindings(work, networks), Security(work, networks, addresses, self._leases)
         self.assignments = Assignments(work, addresses)
         self.plugged: dict[str, list[Plugged]] = defaultdict(list)  # By VM.
+        self.added: dict[str, schema.Port] = {}
         self.changed_vms: set[str] = set()
         self.renumbered: set[str] = set()  # Unseen ports.
         self._stand_ins: set[str] = set()
@@ -59,7 +59,7 @@ class Ports:
         for row in list(self.rows.values()):
             if row.device_owner == MARK:
                 self.work.change(Topic.LIFTED, f"stand-in port {row.id}")
-                self._delete(row)
+                self.delete(row)
             elif row.id not in reported:
                 self._unreported(row)
         for port, fact in sorted(reported.items()):
@@ -74,15 +74,19 @@ class Ports:
                 self.assignments.repair(self.rows[port], fact, is_new=False)
             elif fact["owner"] == "dhcp":
                 self._of_dhcp_server(port, fact)
+        self._follow_network(reported)
         for port, fact in reported.items():
             self._guard(port, fact)
+        self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
+        self.security.compare(sorted(self._stand_ins))
+
+    def _follow_network(self, reported: dict[str, Fact]) -> None:
+        """For what the network's own servers tell of ports. DHCP has the addresses of unseen ones."""
         for port, leases in self._leases.items():
             unseen = None if port in reported else self.rows.get(port)
             if unseen and self.assignments.follow_unseen(unseen, leases, self._is_vacant):
                 self.changed_vms.add(unseen.device_id)
                 self.renumbered.add(port)
-        self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
-        self.security.compare(sorted(self._stand_ins))
 
     def is_still_of(self, port: str, vm: str) -> bool:
         return port in self.rows and self.rows[port].device_id == vm and (port, vm) not in self._unplugged
@@ -119,7 +123,7 @@ class Ports:
                 self.work.doubt(vm, Doubt.LEFTOVER, f"port {row.id} seems to have left it")
         elif is_released:
             self.work.change(Topic.DELETED, f"port {row.id}, whose addresses have been released")
-            self._delete(row)
+            self.delete(row)
         else:
             self.work.change(Topic.CORRECTED, f"port {row.id} has left VM {row.device_id}, and keeps its addresses")
             self.sql.update("ports", {"id": row.id}, {"device_id": "", "device_owner": "", "status": "DOWN"})
@@ -130,11 +134,10 @@ class Ports:
         held = {(subnet.space, ip) for subnet, ip in self.addresses.of_port.get(port, ())}
         return bool(held) and held <= self.work.evidence.released
 
-    def _delete(self, row: schema.Port) -> None:
+    def delete(self, row: schema.Port) -> None:
         self.addresses.free_all_of(row.id)
         self.sql.update("floatingips", {"fixed_port_id": row.id}, dict.fromkeys(("fixed_port_id", "fixed_ip_address")))
-        self.work.script.add(f"SET @attributes = {self.sql.select('ports', 'standard_attr_id', {'id': row.id}).sql}")
-        self.sql.delete("standardattributes", {"id": Raw("@attributes")})  # The port and the rest of it follow.
+        delete_resource(self.sql, "ports", row.id)
         self._unplug(row)
         del self.rows[row.id], self._by_mac[row.network_id, row.mac_address.lower()]
 
@@ -158,6 +161,8 @@ class Ports:
             if why := self._add(row, server.project, about):
                 self._leave(port, fact, server, why)
                 return
+            if fact["features"]:
+                self.work.doubt(vm, Doubt.INEXACT, f"not restored on port {port}: {fact['features']}")
             self._secure(port, fact, server)
         else:
             self.work.script.about(f"Corrected: {about}")
@@ -177,16 +182,20 @@ class Ports:
             nova = self.work.writer(server.cell)
             nova.update("virtual_interfaces", key, GONE)
             nova.insert("virtual_interfaces", {**NEW, **key, "uuid": port, "instance_uuid": vm})
-        if self.work.evidence.is_in_use(fact):
-            self._keep_link(row, fact, server)
         binding = self.bindings.bind(row, fact, server.host)
-        if port in self.rows:
-            self.security.keep(port, fact, server)
-        if self.assignments.repair(row, fact, is_new=port not in self.rows) or is_plugged_anew:
+        if self._follow_host(row, fact, server) or is_plugged_anew:
             self.changed_vms.add(vm)
         if port in self.rows and self.work.script.statements > statements:
             self.work.note(Topic.CORRECTED, about)
         self.plugged[vm].append(Plugged(fact, row, binding))
+
+    def _follow_host(self, row: schema.Port, fact: Fact, server: Server) -> bool:
+        """For the port's link, firewall and addresses. Returns whether the addresses have changed."""
+        if self.work.evidence.is_in_use(fact):
+            self._keep_link(row, fact, server)
+        if row.id in self.rows:
+            self.security.keep(row.id, fact, server)
+        return self.assignments.repair(row, fact, is_new=row.id not in self.rows)
 
     def _keep_link(self, row: schema.Port, fact: Fact, server: Server) -> None:
         """neutron's agent wires a port, or cuts it off, by `admin_state_up`."""
@@ -293,20 +302,19 @@ class Ports:
             return f"port {rival.id} has its MAC address"
         if rival:
             self.work.change(Topic.DELETED, f"port {rival.id}, whose MAC address a newer port has")
-            self._delete(rival)
+            self.delete(rival)
         self.work.change(Topic.ADDED, about)
-        self._insert(row, project, "ACTIVE")
+        self.insert(row, project, "ACTIVE")
         return ""
 
-    def _insert(self, row: schema.Port, project: str, status: str) -> None:
+    def insert(self, row: schema.Port, project: str, status: str) -> None:
         usual = {"name": "", "admin_state_up": 1, "status": status, "ip_allocation": "immediate"}
         columns = msgspec.structs.asdict(row) | usual | {"project_id": project}
         insert_resource(self.sql, "ports", columns, self.networks.revision)
+        self.added[row.id] = row
         self._by_mac[row.network_id, row.mac_address] = row.id
 
     def _secure(self, port: str, fact: Fact, server: Server) -> None:
-        if fact["features"]:
-            self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored on port {port}: {fact['features']}")
         if self.security.secure(port, fact, server):
             return
         # Too closed can be seen and mended; too open goes unnoticed. The host keeps its rules while the agent rests.
@@ -331,7 +339,7 @@ class Ports:
                 continue
             if (network, mac) not in self._by_mac:
                 self.work.change(Topic.STAND_INS, f"port {row.id} for {mac}")
-                self._insert(row, "", "DOWN")
+                self.insert(row, "", "DOWN")
                 self.bindings.write(row.id, UNBOUND)
                 self._stand_ins.add(row.id)
             self.addresses.give(row, address.ip, take=True)

@@ -8,24 +8,19 @@ import ipaddress
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from functools import cache, lru_cache, partial
-from itertools import chain, filterfalse, groupby, product
-from operator import itemgetter
+from itertools import chain, filterfalse, product
 from typing import NamedTuple
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.protocols import PROTOCOLS
 from rollcall.backup.openstack.repair.addresses import Addresses
 from rollcall.backup.openstack.repair.evidence import Fact
-from rollcall.backup.openstack.repair.networks import Networks, Range, insert_resource
-from rollcall.backup.openstack.repair.sql import Raw
+from rollcall.backup.openstack.repair.networks import Networks, Range, delete_resource, insert_resource
 from rollcall.backup.openstack.repair.understood import PLAIN_VIFS
 from rollcall.backup.openstack.repair.work import Doubt, Server, Topic, Work, derived_id
 from rollcall.model.members import MARK, unpack
 from rollcall.model.tables import gathered
 
-PROTOCOLS = {"icmp": "1", "tcp": "6", "udp": "17", "ipv6-icmp": "58", "icmpv6": "58", "sctp": "132"}
-PROTOCOLS |= {"igmp": "2", "ipip": "4", "gre": "47", "esp": "50", "ah": "51", "ospf": "89", "vrrp": "112", "0": ""}
-PROTOCOLS |= {"egp": "8", "dccp": "33", "rsvp": "46", "pgm": "113", "udplite": "136", "hopopt": "", "ip": ""}
-PROTOCOLS |= {"ipv6-encap": "41", "ipv6-route": "43", "ipv6-frag": "44", "ipv6-nonxt": "59", "ipv6-opts": "60"}
 _IN_IPTABLES = PROTOCOLS | {"ipip": "94"}  # Neutron hands it the name, which /etc/protocols knows as another protocol.
 # For a member whose allowed pair is a `/0`, the Open vSwitch firewall admits only what comes from that member's MAC.
 # The unspecified address, which no member has, stands for that.
@@ -202,8 +197,8 @@ class Security:
         for copy in sorted(copies.keys() - {rule.group for rules in self._rules.values() for rule in rules}):
             self.work.change(Topic.LIFTED, f"security group {copy}, a copy of {copies[copy]}")
             for rule in sorted(self._rule_ids.pop(copy, ())):
-                self._delete("securitygrouprules", rule)
-            self._delete("securitygroups", copy)
+                delete_resource(self.sql, "securitygrouprules", rule)
+            delete_resource(self.sql, "securitygroups", copy)
             for known in (self._projects, self._rules, self._rules_in_iptables):
                 known.pop(copy, None)
         return list(bindings)
@@ -223,10 +218,6 @@ class Security:
         self._stateless |= {copy} if group in self._stateless else set()
         self._leave(port, {group})
         self._join(port, {copy})
-
-    def _delete(self, table: str, resource: str) -> None:
-        self.work.script.add(f"SET @attributes = {self.sql.select(table, 'standard_attr_id', {'id': resource}).sql}")
-        self.sql.delete("standardattributes", {"id": Raw("@attributes")})  # The resource follows.
 
     def _view(self, fact: Fact, server: Server) -> View:
         is_current = fact.live and self.work.evidence.is_in_use(fact) and server.host not in self._behind
@@ -389,7 +380,10 @@ class Security:
     def compare(self, stand_ins: list[str]) -> None:
         """Comes when every port has its groups and addresses, since a rule that names a group admits those."""
         self._enlist(stand_ins)
-        read = self._follow_ovn()
+        for port, fact, server in self._unread:
+            if self._is_filtered(fact) and (self._groups[port] or not fact["security_groups"]):
+                why = "would get the firewall rules of the dump, which may be older: no agent has read those in force"
+                self._hold(port, fact, server, why)
         self._shown |= {port: self._in_use(port) for port, fact in self.work.evidence.ports.items() if fact.reported}
         self._sure_of.clear()
         self._group_of.cache_clear()
@@ -426,10 +420,11 @@ class Security:
                     self._hold(port, fact, server, f"{why}, and a newer port may be among the rest")
                 else:
                     self.work.note(Topic.LOST, f"{about} {why}. The rest stay as in the dump.")
-        self._check_dormant(read)
+        self._check_dormant()
 
-    def _check_dormant(self, read: set[str]) -> None:
-        """A stopped VM gets its groups' rules as it starts. Only a running member, or OVN, shows that they stand."""
+    def _check_dormant(self) -> None:
+        """A stopped VM gets its groups' rules as it starts. Only a running member shows that they stand."""
+        read: set[str] = set()
         for port, fact, server in self._filtered:
             if self.work.evidence.is_in_use(fact) and (unread := frozenset(self._groups[port] - read)):
                 read |= unread - {group for group, _ in self._wider(self._view(fact, server), unread)}
@@ -458,40 +453,10 @@ class Security:
             else:
                 self._hold(port, fact, server, why)
 
-    def _follow_ovn(self) -> set[str]:
-        """It has each group's rules under their ids. A rule is never edited, so the ids show every change.
-
-        A running port whose rules are still unread is held, since they may differ. Returns the groups that are read.
-        """
-        read = _in_ovn(self.work.evidence.acls)
-        lacking = {group for group in sorted(read.keys() & self._projects) if not self._rewrite(group, read[group])}
-        for port, fact, server in self._unread:
-            if groups := sorted(self._groups[port] & lacking):
-                why = f"lacks a rule of security group {groups[0]} that names a newer group, or cannot be read"
-                self._hold(port, fact, server, why, Doubt.INEXACT)
-            elif self._is_filtered(fact) and not (fact["security_groups"] and self._groups[port] <= read.keys()):
-                why = "would get the firewall rules of the dump, which may be older: no agent has read those in force"
-                self._hold(port, fact, server, why)
-        return set(read)
-
     def _is_filtered(self, fact: Fact) -> bool:
         """Whether a firewall can be in force: the port is on the switch, and is not cut off."""
         is_on_switch = fact["vif"] in (*PLAIN_VIFS, "vhostuser") and bool(fact["mac"])
         return is_on_switch and self.work.evidence.is_in_use(fact) and fact["cut_off"] != "true"
-
-    def _rewrite(self, group: str, rules: dict[str, Rule | None]) -> bool:
-        """Returns whether the group now has all of those rules."""
-        for old in sorted(self._rule_ids[group] - rules.keys()):
-            self.work.change(Topic.CORRECTED, f"security group {group} has its rule {old} no more")
-            self._delete("securitygrouprules", old)
-        is_whole = True
-        for new in sorted(rules.keys() - self._rule_ids[group]):
-            if (rule := rules[new]) and (not rule.group or rule.group in self._projects):
-                self.work.change(Topic.ADDED, f"rule {new} of security group {group}")
-                self._insert_rule(new, group, rule)
-            else:
-                is_whole = False
-        return is_whole
 
     def _may_lack_newer(self, view: View, groups: frozenset[str]) -> bool:
         """Whether a list that is cut short may go on to a newer port, which neutron will not admit."""
@@ -708,16 +673,6 @@ def _shuts_out(view: View, rule: Rule, pair: str) -> bool:
         each for each in _parse(view.firewall) if each.version == rule.version and _admitted(each).may_have(wanted)
     )
     return str(wanted.version) == rule.version and not rule.is_within(passing)
-
-
-def _in_ovn(reports: list[str]) -> dict[str, dict[str, Rule | None]]:
-    """Each group's rules by id, as `machines.network.acls` gives them. One on which reports differ is left out."""
-    versions: dict[str, set[frozenset[tuple[str, Rule | None]]]] = defaultdict(set)
-    for report in reports:
-        for group, entries in groupby((word.split(",") for word in report.split()), itemgetter(0)):
-            rules = ((each[1], Rule._make(each[2:]) if each[2:] else None) for each in entries if each[1:])
-            versions[group].add(frozenset(rules))
-    return {group: dict(each.pop()) for group, each in versions.items() if len(each) == 1}
 
 
 def _parse(firewall: str) -> list[Rule]:

@@ -10,6 +10,9 @@ import msgspec
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.openstack.dump.releases import release_of
+from rollcall.backup.openstack.ovn import records
+from rollcall.backup.openstack.ovn.recorded import Recorded
+from rollcall.backup.openstack.ovn.running import Running
 from rollcall.backup.openstack.repair import ovn, safeguards, sql, unread
 from rollcall.backup.openstack.repair.addresses import Addresses
 from rollcall.backup.openstack.repair.dhcp import compare_dhcp
@@ -21,6 +24,10 @@ from rollcall.backup.openstack.repair.isolation import require_isolation
 from rollcall.backup.openstack.repair.locks import Locks
 from rollcall.backup.openstack.repair.network_cache import repair_caches
 from rollcall.backup.openstack.repair.networks import Networks
+from rollcall.backup.openstack.repair.northbound.groups import Groups
+from rollcall.backup.openstack.repair.northbound.networks import OvnNetworks
+from rollcall.backup.openstack.repair.northbound.ports import OvnPorts
+from rollcall.backup.openstack.repair.northbound.routers import Routers
 from rollcall.backup.openstack.repair.order import order_cards, order_volumes
 from rollcall.backup.openstack.repair.ports import Ports
 from rollcall.backup.openstack.repair.report import report_lines
@@ -34,7 +41,9 @@ from rollcall.common import disk
 from rollcall.model.errors import BadInput
 
 SCRIPT, REPORT, GONE, UNDO = "repair.sql", "report.txt", "gone.txt", "restore-flags.sql"
-_TITLE = "Rollcall's repair of OpenStack"
+VERIFIED = "verified.sql"
+TITLE = "Rollcall's repair of OpenStack"
+TABLES = (*unread.FEATURES, *schema.TABLES, *records.TABLES)  # Of two for one table, the later one's columns are read.
 
 
 def write_repair(
@@ -45,6 +54,7 @@ def write_repair(
     isolated: Collection[str] = (),
     *,
     lock_all: bool = False,
+    northbound: Path | None = None,
 ) -> dict[str, int]:
     """Write the script and its report into the folder `out`, and count the report's entries under each heading.
 
@@ -52,6 +62,7 @@ def write_repair(
     `delete` is an earlier repair's list of what seems gone, as an operator has approved it.
     `isolated` are the hosts whose neutron agents the operator keeps from OpenStack's message bus.
     `lock_all` locks every VM in its owner's name, since the locks that are newer than the dump are lost.
+    `northbound` is a copy of OVN's northbound database.
     """
     evidence = Evidence(export)
     if delete and not evidence.hosts_whole:
@@ -61,11 +72,12 @@ def write_repair(
             next_step="See `rollcall queue`. Once every host is listed, `rollcall roster confirm` says so.",
         )
     gone = Gone(delete)
-    work = Work(evidence, Databases(dumps, [*schema.TABLES, *unread.FEATURES]), gone)
+    work = Work(evidence, Databases(dumps, TABLES), gone, ovn.read_northbound(evidence, northbound))
     release = release_of(work.databases)
     work.findings[Topic.LOST] += work.databases.notes
     safeguards.require_current_agents(evidence)
     ovn.require_held_servers(work, isolated)
+    ovn.require_verification(work)
     safeguards.require_the_dumped_database(work)
     safeguards.advance_row_ids(work)
     hypervisors = Hypervisors(work)  # First, since it completes the list of what nobody sees.
@@ -88,7 +100,7 @@ def write_repair(
     segments.tidy()
 
     position = f"generation {evidence.manifest.get('generation')}, log index {evidence.manifest.get('index')}"
-    title = sql.one_line(f"{_TITLE} {release}, from {position}")
+    title = sql.one_line(f"{TITLE} {release}, from {position}")
     usage = f"With OpenStack's services stopped: mariadb < {SCRIPT}. Never use --force: an error must stop it."
     files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
     if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
@@ -96,7 +108,7 @@ def write_repair(
     # Also if it is empty, or an earlier dump's values would pass for this one's.
     caution = "Puts back the dump's values. Remove those that an owner may have changed since the dump."
     files[UNDO] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *undo.lines, "COMMIT;"]
-    _write(out, files | {SCRIPT: [f"-- {title}", f"-- {usage}", *sql.SESSION, *work.script.lines]})
+    write_files(out, files | {SCRIPT: [f"-- {title}", f"-- {usage}", *sql.SESSION, *work.script.lines]})
     return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
 
 
@@ -107,19 +119,7 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Loc
     servers.repair()
     undo = give_safe_values(work)
 
-    networks = Networks(work, revision)
-    segments.lift()
-    networks.repair()
-    compare_dhcp(work, networks)
-    repair_options(work, networks)
-    enable_agents(work)
-    segments.withhold()
-    addresses = Addresses(work, networks)
-    addresses.lift()
-    ports = Ports(work, networks, addresses)
-    ports.repair()
-    compare_routers(work, addresses)
-    addresses.withhold()
+    ports = repair_neutron(work, segments, revision)
     order_cards(work, ports)
     repair_caches(work, ports)
 
@@ -130,7 +130,45 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Loc
     return undo
 
 
-def _write(out: Path, files: dict[str, Iterable[str]]) -> None:
+def repair_neutron(work: Work, segments: Segments, revision: int) -> Ports:
+    segments.lift()
+    ports = _follow_ovn(work, revision, work.northbound) if work.northbound else _follow_hosts(work, revision)
+    enable_agents(work)
+    segments.withhold()
+    compare_routers(work, ports.addresses)
+    ports.addresses.withhold()
+    return ports
+
+
+def _follow_hosts(work: Work, revision: int) -> Ports:
+    networks = Networks(work, revision)
+    networks.repair()
+    compare_dhcp(work, networks)
+    repair_options(work, networks)
+    addresses = Addresses(work, networks)
+    addresses.lift()
+    ports = Ports(work, networks, addresses)
+    ports.repair()
+    return ports
+
+
+def _follow_ovn(work: Work, revision: int, running: Running) -> Ports:
+    networks = OvnNetworks(work, revision, running, Recorded(work.databases.one("neutron"), release_of(work.databases)))
+    networks.repair()
+    addresses, groups = Addresses(work, networks), Groups(networks)
+    addresses.lift()
+    groups.add()
+    ports = OvnPorts(networks, addresses)
+    ports.repair()
+    Routers(ports).repair()
+    ports.delete_networks()
+    groups.remove()
+    work.script.about("neutron takes a revision without a resource for a deletion that it has yet to make in OVN")
+    work.script.add(f"DELETE FROM {networks.sql.table('ovn_revision_numbers')} WHERE standard_attr_id IS NULL")
+    return ports
+
+
+def write_files(out: Path, files: dict[str, Iterable[str]]) -> None:
     """No file is replaced until all are on disk. The folder may hold the operator's own files too."""
     try:
         out.mkdir(parents=True, exist_ok=True)
@@ -143,6 +181,7 @@ def _write(out: Path, files: dict[str, Iterable[str]]) -> None:
                 disk.sync(file.name)
                 if (out / name).exists():
                     shutil.copymode(out / name, file.name)
+            (out / VERIFIED).unlink(missing_ok=True)  # It belongs to the files that were here.
             for name in files:
                 Path(scratch, name).replace(out / name)
         disk.sync(out)
@@ -153,5 +192,5 @@ def _write(out: Path, files: dict[str, Iterable[str]]) -> None:
 def _check_ours(path: Path) -> None:
     if path.exists():
         with path.open("rb") as file:
-            if (head := file.read(len(_TITLE) + 3)) and _TITLE.encode() not in head:
+            if (head := file.read(len(TITLE) + 3)) and TITLE.encode() not in head:
                 raise BadInput(f"{path} exists and is not from an earlier repair. Nothing was changed.")

@@ -18,7 +18,8 @@ FEATURES: dict[type[schema.Record], str] = {
 def note_unread(work: Work) -> None:
     """An optional feature of which the dump has no row is taken to be out of use, unless a host shows it."""
     neutron = work.databases.one("neutron")
-    unread = [each.what for _, each in _SHOWN if each.read_under and not work.drivers <= set(each.read_under)]
+    drivers = work.drivers - {policy.Driver.OVN} if work.northbound else work.drivers
+    unread = [each.what for _, each in _SHOWN if each.read_under and not drivers <= set(each.read_under)]
     unread += [what for kind, what in FEATURES.items() if any(neutron.rows(kind))]
     for what in dict.fromkeys(unread):
         work.note(Topic.KEEP_STOPPED, f"every host: no agent reads {what}, and neutron would set them as in the dump")

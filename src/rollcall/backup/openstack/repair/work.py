@@ -10,6 +10,7 @@ from functools import cached_property
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.conversion import OVS_AGENT, uses_ovn
 from rollcall.backup.openstack.dump.databases import Database, Databases
+from rollcall.backup.openstack.ovn.running import Running
 from rollcall.backup.openstack.repair.evidence import Evidence, Fact
 from rollcall.backup.openstack.repair.gone import Gone
 from rollcall.backup.openstack.repair.policy import Driver
@@ -26,7 +27,7 @@ class Topic(Enum):
 
     ISOLATED = "Keep these hosts from the message bus, as you have said, until they have reported for a later repair"
     KEEP_STOPPED = "Keep neutron's agent stopped on these hosts until you have mended these ports, or it cuts them off"
-    OVN = "Keep neutron's servers stopped, as you have said, until its records agree with OVN's northbound database"
+    OVN = "Keep neutron's servers stopped, as you have said, until you have mended these, since OVN is unread"
     LOCKED = "VMs locked, because something about them is unknown, seems gone or could not be restored"
     GONE = "Seemingly gone, but kept and held (gone.txt has this list, for `--delete`)"
     DISABLED = "Hosts disabled, because they have not reported or have less room than nova knows"
@@ -71,6 +72,7 @@ class Work:
     evidence: Evidence
     databases: Databases
     gone: Gone
+    northbound: Running | None = None
     script: Script = field(default_factory=Script)
     findings: dict[Topic, list[str]] = field(default_factory=lambda: defaultdict(list))
     servers: dict[str, Server] = field(default_factory=dict)
@@ -85,6 +87,11 @@ class Work:
         neutron = self.databases.one("neutron")
         has_ovs = OVS_AGENT in neutron.column(schema.Agent, "agent_type")
         return {driver for driver, is_used in ((Driver.OVS, has_ovs), (Driver.OVN, uses_ovn(neutron))) if is_used}
+
+    @property
+    def is_all_in_ovn(self) -> bool:
+        """Whether the northbound database shows all of the network, so that `verify` can compare all of it."""
+        return self.northbound is not None and self.drivers == {Driver.OVN}
 
     def doubt(self, vm: str, doubt: Doubt, why: str) -> None:
         self.doubts.setdefault(vm, {})[why] = doubt

@@ -1,0 +1,56 @@
+"""neutron's Open vSwitch, DHCP and L3 agents have no dry run. So the repair's own comparisons judge its result.
+
+A second repair must find no reason to keep an agent stopped, and must leave as it is every table that a machine shows.
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+from rollcall.backup.openstack.repair import policy, sql, unread
+from rollcall.backup.openstack.repair.hosts import Hypervisors
+from rollcall.backup.openstack.repair.isolation import unseen_agents
+from rollcall.backup.openstack.repair.locks import Locks
+from rollcall.backup.openstack.repair.segments import Segments
+from rollcall.backup.openstack.repair.servers import Servers
+from rollcall.backup.openstack.repair.steps import repair_neutron
+from rollcall.backup.openstack.repair.work import Topic, Work
+from rollcall.backup.openstack.verify.scratch import Scratch
+
+# What is withheld changes with the roll calls, and no agent acts on it.
+_ALLOCATORS = ("ipamallocations", *(f"ml2_{kind}_allocations" for kind in ("vlan", "vxlan", "geneve", "gre")))
+_SHOWN = {
+    table
+    for service, table, _, treatment in policy.entries()
+    if service == "neutron" and isinstance(treatment, policy.Shown) and table not in _ALLOCATORS
+}
+
+
+def unlike_the_hosts(work: Work, scratch: Scratch) -> Iterator[str]:
+    """It changes the scratch server, so it comes last."""
+    Servers(work, Hypervisors(work), Locks(work, lock_all=False)).repair()
+    # A lock usually means that the dump may be newer than the host. Here no service has run in between.
+    work.servers = {vm: replace(server, was_locked=False) for vm, server in work.servers.items()}
+    work.script = sql.Script()
+    segments = Segments(work)
+    segments.prepare()
+    repair_neutron(work, segments, revision=0)
+    unread.note_unread(work)
+    yield from (f"{host}: it {why}" for host, why in sorted(unseen_agents(work).items()))
+    yield from work.findings[Topic.KEEP_STOPPED]
+    neutron = work.writer(work.databases.one("neutron"))
+    before = _rows(scratch, neutron)
+    scratch.execute((f"{line}\n" for line in (*sql.SESSION, *work.script.lines)), "a second repair")
+    after = _rows(scratch, neutron)
+    yield from (f"{row}: the hosts have it, and neutron does not" for row in sorted(after - before))
+    yield from (f"{row}: neutron has it, and the hosts do not" for row in sorted(before - after))
+
+
+def _rows(scratch: Scratch, neutron: sql.Writer) -> set[str]:
+    rows = set()
+    for table in _SHOWN:
+        names, *lines = scratch.execute([f"SELECT * FROM {neutron.table(table)};"], table).rstrip("\n").split("\n")
+        for line in lines:
+            values = zip(names.split("\t"), line.split("\t"), strict=True)
+            told = (f"{name}={value}" for name, value in values if name == "id" or name not in policy.BOOKKEEPING)
+            rows.add(" ".join((table, *told)))
+    return rows

@@ -1,0 +1,111 @@
+"""`verify` with a real scratch server, on the samples of both drivers."""
+
+import pytest
+
+from rollcall.backup.openstack import write_repair
+from rollcall.backup.openstack.verify.scratch import scratch_server
+from rollcall.backup.openstack.verify.steps import verify
+from rollcall.model.errors import BadInput, Refused
+from tests.openstack import samples
+from tests.openstack.samples import Export, section
+from tests.openstack.tenants import DUMP, IDS, Tenants
+
+
+def differences(*arguments, **options):
+    with pytest.raises(Refused) as refusal:
+        verify(*arguments, **options)
+    assert refusal.value.code == "differences" and not (arguments[2] / "verified.sql").exists()
+    return refusal.value.evidence
+
+
+def test_what_differs_from_ovn_stays_held_until_it_is_mended_or_accepted(tmp_path):
+    cloud, out, mend, accept = Tenants(tmp_path / "export"), tmp_path / "out", tmp_path / "mend", tmp_path / "accept"
+    cloud.port("steady")["options"] = ["map", [["requested-chassis", "hv9"]]]
+    cloud.in_ovn("Logical_Switch", IDS["blue"])["other_config"] = ["map", [["vlan-passthru", "true"]]]
+    cloud.save()
+    inputs = cloud.folder, [DUMP], out
+    write_repair(*inputs, northbound=cloud.copy)
+    network, port = differences(*inputs, cloud.copy)
+    assert network == f"network {IDS['blue']}: passes_vlans is true in OVN, and false in neutron"
+    assert port == f'port {IDS["steady"]}: host is "hv9" in OVN, and "hv1" in neutron'
+    accept.write_text(port)
+    mend.write_text(f"UPDATE neutron.networks SET vlan_transparent = 1 WHERE id = '{IDS['blue']}' -- No semicolon")
+    assert "cannot be read" in differences(*inputs, mend=mend, accept=accept)[0]
+    verdict = verify(*inputs, cloud.copy, mend, accept)
+    assert (verdict.accepted, verdict.locked) == ([port], [])
+    assert all(text in (out / "verified.sql").read_text() for text in (port, mend.read_text(), verdict.sha256))
+    write_repair(*inputs, northbound=cloud.copy)
+    assert not (out / "verified.sql").exists()
+
+
+def test_nothing_differs_behind_a_silent_host_and_its_later_repair_takes_nothing_more_from_ovn(tmp_path):
+    """A subnet has been made anew too, and a newer floating IP has a deleted one's address."""
+    dump = DUMP
+    with scratch_server() as server:
+        server.restore(dump)
+        query = f"SELECT floating_ip_address FROM neutron.floatingips WHERE id = '{IDS['deleted']}'"
+        freed = server.execute([query], "a query").split()[1]
+        for name in ("silent", "back"):
+            cloud, out = Tenants(tmp_path / name), tmp_path / f"{name}-repair"
+            cloud.reword(IDS["blue4"], "11111111-2222-4333-8444-555555555555")
+            ((door, _),) = cloud.in_ovn("Load_Balancer", f"{IDS['door']}-udp")["vips"][1]
+            cloud.reword(door.removesuffix("53"), f"{freed}:")
+            cloud.save()
+            if name == "silent":
+                cloud.darken("hv2")
+            write_repair(cloud.folder, [dump], out, northbound=cloud.copy)
+            assert not verify(cloud.folder, [dump], out, cloud.copy).locked
+            server.execute([(out / "verified.sql").read_text()], "the repair")
+            dump = server.dump()
+    report = (out / "report.txt").read_text()
+    assert "from ovn" not in report and cloud.vm("newborn") in "".join(section(report, "Added"))
+
+
+def test_a_flaw_in_a_repair_is_found_under_open_vswitch(tmp_path):
+    export, out = Export("complete", tmp_path / "export"), tmp_path / "out"
+    inputs, vms = (export.folder, [samples.DUMP], out), [export.vm(name) for name in ("steady", "mover", "pioneer")]
+    write_repair(*inputs)
+    port = export.one("ports", vm=vms[0])["port"]
+    flaws = f"""
+        UPDATE nova.instance_info_caches SET network_info = '[]' WHERE instance_uuid = '{vms[0]}';
+        UPDATE nova.block_device_mapping SET deleted = id WHERE instance_uuid = '{vms[1]}' AND volume_id IS NOT NULL;
+        UPDATE nova.instances SET vm_state = 'stopped' WHERE uuid = '{vms[2]}';
+        UPDATE neutron.ports SET admin_state_up = 0 WHERE id = '{port}';"""
+    script = out / "repair.sql"
+    script.write_text(script.read_text().replace("\nCOMMIT;", f"{flaws}\nCOMMIT;"))
+    wanted, recorded = differences(*inputs)
+    assert port in wanted and "admin_state_up=1" in wanted and "admin_state_up=0" in recorded
+    with pytest.raises(BadInput, match="written anew"):
+        verify(*inputs, accept=out / "differences.txt")
+    verdict = verify(*inputs, accept=(out / "differences.txt").rename(tmp_path / "accepted"))
+    assert {each.partition(":")[0] for each in verdict.locked} == {
+        f"{vm} ({what}" for vm, what in zip(vms, ("cards", "volumes", "power"), strict=True)
+    }
+    with scratch_server() as server:
+        server.restore(samples.DUMP)
+        query = "SELECT uuid FROM nova.instances WHERE locked_by = 'admin' AND vm_state = 'error';"
+        held = server.execute([(out / "verified.sql").read_text(), query], "the repair").split()[1:]
+    assert set(held) == {*vms, export.vm("doomed")}
+
+
+def test_the_scratch_server_takes_what_mysqldump_adds(tmp_path):
+    (tmp_path / "all.sql").write_text(
+        "SET @@GLOBAL.GTID_PURGED=/*!80000 '+'*/ 'a:1-5,\nb:1-9';\nCHANGE REPLICATION SOURCE TO SOURCE_LOG_POS=4;\n"
+        "USE `mysql`;\nCREATE TABLE user (n INT) TABLESPACE `mysql` NO SUCH CLAUSE;\n"
+        "CREATE DATABASE `nova` /*!40100 COLLATE utf8mb4_0900_ai_ci */ /*!80016 DEFAULT ENCRYPTION='N' */;\n"
+        "USE `nova`;\nCREATE TABLE t (n TEXT);\nINSERT INTO t VALUES ('utf8mb4_0900_ai_ci');\n;\n"
+    )
+    with scratch_server() as server:
+        server.restore(tmp_path / "all.sql")
+        assert server.execute(["SELECT n FROM nova.t"], "a query").split() == ["n", "utf8mb4_0900_ai_ci"]
+
+
+def test_the_scratch_server_runs_no_command_of_a_dumps_and_names_what_fails(tmp_path):
+    dump = tmp_path / "nova.sql"
+    with scratch_server() as server:
+        for command in ("\\!", "system"):
+            dump.write_text(f"CREATE TABLE IF NOT EXISTS t (n INT);\n{command} touch {tmp_path}/ran\n;")
+            with pytest.raises(BadInput, match=r"nova\.sql fails on a scratch server: ERROR"):
+                server.restore(dump)
+        assert server.execute(["SELECT COUNT(*) AS n FROM nova.t"], "a query").split() == ["n", "0"]
+    assert not (tmp_path / "ran").exists() and not server.folder.exists()
