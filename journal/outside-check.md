@@ -48,7 +48,7 @@ stopped VM that had moved with no id, which rule 4 does not. And `test_contest` 
 allows for equal terms: it now checks that the VM is what each had asked for.
 
 It draws only lives that reports can tell from a deletion. So it says nothing of the cases in
-[What passes for a deletion](../docs/evidence.md#what-passes-for-a-deletion), of shared volumes, or of VMs newer than the backup.
+[What passes for a deletion](../docs/evidence.md#4-a-host-keeps-reporting-what-left-it), of shared volumes, or of VMs newer than the backup.
 
 ### Review of changed tests
 

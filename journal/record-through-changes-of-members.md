@@ -66,7 +66,7 @@ dead or removed replica, or outlasted a timeout as short as 20 ms. They are unce
 | 81312 | b92a834 | 3, 170, aimed, no advance, agents keep disks | 25,571 | 14,828 | 21 | 101 | **1 answer without a quorum** |
 | All | | | 176,609 | 111,247 | 180 | 671 | |
 
-- **M.** Six deleted VMs that had moved with no id stayed `moving`. Four last moved while stopped or paused, which [needs `abandon`](../docs/evidence.md#flights).
+- **M.** Six deleted VMs that had moved with no id stayed `moving`. Four last moved while stopped or paused, which [needs `abandon`](../docs/evidence.md#4-a-host-keeps-reporting-what-left-it).
   Two had moved several times in quick succession, one of them beside an agent's old disk. They fit known issues, but were not traced further.
 - **L.** One VM's arrival was [lost with an agent's disk](bugs/evidence-lost.md).
 - **H.** `uncertain` for good with `history-lost`, after an advance during a cold start: [a known issue](bugs/power-cut-passes-for-a-restore.md).

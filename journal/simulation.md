@@ -186,7 +186,7 @@ found it. Once moves with no cause were added, seeds found three more faults of 
 A VM that is on no host, and has left neither a cause nor a trace, may read `absent`: that is the fourth rule, and it is true.
 It is owed again once the store has shown it on its new host. The same holds for a flight with no id, if a twin was seen to start
 on another host and to be deleted, and every other departure has an arrival too. Neither holds while the store has an export of the
-VM's single-attach volume to its destination. [evidence.md](../docs/evidence.md#what-passes-for-a-deletion) tells users of both.
+VM's single-attach volume to its destination. [evidence.md](../docs/evidence.md#4-a-host-keeps-reporting-what-left-it) tells users of both.
 One fault is not drawn: a machine never loses the events of a VM whose creation it has yet to report.
 
 Progress is as strict. The simulated operator confirms a roster only if the backup is missing or a hypervisor has no cable,

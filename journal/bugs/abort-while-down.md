@@ -1,5 +1,8 @@
 # A migration that is aborted while its destination's agent is down keeps a deleted VM `moving`
 
+**Ended by [holds](../holds.md).** The restarted agent's doubt runs out, and the deletion was seen.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
+
 **Found by** an independent tester (a model), part: recent fixes.
 
 **How it shows.** A VM migrates once with no id. During a second migration the destination crashes, and comes back without its `migrating-in` copy. The VM

@@ -1,6 +1,9 @@
 # The address of a VM that a lost history made is given out while the VM is between hosts
 
-**Found by** reading the code, and shown on real processes by a developer (a model). It is open.
+**Ended by [holds](../holds.md).** The VM's last host still holds its address, or is unsure for `gap_s` after its agent's restart.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
+
+**Found by** reading the code, and shown on real processes by a developer (a model).
 
 **How it shows.** Copy the store, and make a VM in a subnet with no registrar. The VM leaves its host with a cause and an id, and the store saves that. The host's agent restarts.
 Restore the copy and advance the epoch, while the VM has yet to arrive. Another request that names its address gets `created`. If the agent was not restarted, it tells of

@@ -1,5 +1,8 @@
 # After an aborted migration, a VM that was seen to be deleted reads `unknown`
 
+**Ended by [holds](../holds.md).** The copy's hold runs out, and a deletion that is not surely earlier outranks its traces.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
+
 **Found by** an independent tester (a model), part: clients' records under load and faults.
 
 **How it shows.** A live migration is aborted, and the destination's agent sees its `migrating-in` copy go with no cause, as libvirt's does. The VM runs on, and reads

@@ -1,5 +1,8 @@
 # A copy that came and went before a migration passes for its arrival, and the VM reads `absent`
 
+**Ended by [holds](../holds.md).** A twin cannot end a hold, however late it is told.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
+
 **Found by** an independent tester (a model), part: the ledger's recent fixes.
 
 **How it shows.** There is one VM, and never a twin. Its source gives no cause for a migration.

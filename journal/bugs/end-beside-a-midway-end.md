@@ -1,6 +1,7 @@
 # A VM that ends on both sides of a migration stays `moving`
 
-**Open.** Needless doubt; nothing is given out wrongly.
+**Ended by [holds](../holds.md).** The source's hold runs out, and the VM was seen again on its destination.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
 
 **Found by** a developer (a model), while deleting the flags that kept old log entries' meaning. Two stories in
 `tests/ledger/test_lookalikes.py` passed only because the tests' gateway opened connections without those flags. No real gateway

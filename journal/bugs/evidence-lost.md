@@ -4,6 +4,9 @@
 
 ## With a disk, or with the store's history
 
+[Holds](../holds.md) ended two of its three stories: a lost end, and a lost id. It stays if both the arrival and the end are lost, so that the VM
+was never seen again. Agents no longer keep departures on disk, so a restart before they are saved loses them too, unless the machine has a journal.
+
 **How it shows.** A VM migrates to a host, and is deleted. It reads `moving` until `abandon`, if that host's agent was cut off and lost its disk, or if
 the store was restored from an older copy and the agent had restarted.
 

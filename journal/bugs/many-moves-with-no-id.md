@@ -1,5 +1,8 @@
 # A VM that moved often with no id, and no roll call between, stays `moving` once deleted
 
+**Ended by [holds](../holds.md).** No departure is matched with an arrival.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
+
 **Found by** an independent tester (a model), part: clients' records under load and faults.
 
 **How it shows.** A VM migrates 18 times among eight hosts that are cut off from the store, with causes but no ids. Some departures name their destinations.

@@ -1,5 +1,8 @@
 # Deleted VMs that stayed `moving`
 
+**Ended by [holds](../holds.md).** The hold runs out, and the deletion was seen.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
+
 **Found by** an independent tester (a model), once each in load runs. Both are wrong on the safe side, and `abandon` ends them.
 
 ## After passing through a host that was then retired

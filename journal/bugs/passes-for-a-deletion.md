@@ -1,5 +1,8 @@
 # A live VM read `absent`, or its address `reserved`, because its reports were those of a deletion
 
+**Ended by [holds](../holds.md).** What leaves with no cause is held, a twin cannot end a hold, and `retire` waits for the host's `gap_s`.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
+
 **Found by** the simulator (`mix` 99002210 and 70508728), and listed in the manual as limits. [copies-and-counts.md](../copies-and-counts.md) had kept all
 four on the bold side. The safe side now wins wherever an ordinary deletion still needs no human.
 

@@ -1,5 +1,8 @@
 # A script that retold old departures turned long-deleted VMs `moving`
 
+**Ended by [holds](../holds.md).** A departure that is told again is only held again.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
+
 **Found by** an independent tester (a model), in a load run with seed 8122.
 
 **How it showed.** An `exec` script lists its machine's whole history to a restarted agent, with migration ids. VMs that were deleted so long ago that

@@ -1,5 +1,8 @@
 # A VM that passed through a host while its agent was down stays `moving`, if that agent restarts again
 
+**Ended by [holds](../holds.md).** The deletion was seen, so the visit does not matter.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
+
 **Found by** an independent tester (a model), part: clients' records under load and faults, seed 51004.
 
 **How it shows.** A VM migrates with no id to a host whose agent is down, and on to another. The agent starts, and its script lists both the arrival and the departure.

@@ -1,5 +1,8 @@
 # After a restore, a VM that had left a host with a wiped disk read `absent`
 
+**Ended by [holds](../holds.md).** An agent that has just started is unsure for `gap_s`, whether or not the store was restored.
+Its stories now pass, in `tests/ledger/test_moves.py` or the tests named below. The rest describes the count that holds replaced.
+
 **Found by** reading the code, and shown on real processes by a developer (a model).
 
 **How it shows.** Copy the store. A VM leaves its host by migration, and the store saves that. The agent's state is wiped, and the copy is restored. That host reports,

@@ -2,6 +2,7 @@ import asyncio
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from rollcall.drill import events
 from rollcall.drill.board import Field
@@ -44,9 +45,7 @@ def test_a_machine_obeys_without_judging():
     machine.apply(effect("stop", {"vms": [VM]}))
     (stopped,) = machine.whole()["vms"]
     assert stopped[6] == "stopped"
-    assert machine.apply(effect("delete", {"vms": [stopped]})) == Change(
-        removed={"vms": [stopped]}, why="deleted", serial=2
-    )
+    assert machine.apply(effect("delete", {"vms": [stopped]})) == Change(removed={"vms": [stopped]}, why="deleted")
     assert machine.whole() == {}
 
 
@@ -55,9 +54,9 @@ def test_a_first_scan_has_the_past_and_a_torn_write_harms_no_other(tmp_path):
     files.create({"vms": [VM]})
     with files.journal.open("ab") as journal:
         journal.write(b'\n{"removed":{"vm')
-    files.append(left := Change(removed={"vms": [VM]}, why="migrated", serial=1))
+    files.append(left := Change(removed={"vms": [VM]}, why="migrated"))
     host = SimulatedHost("hv", files, SUBNETS, numbers)
-    assert (scan := host.scan()).whole == {} and scan.changes == [left]
+    assert (scan := host.scan()).whole == {} and [replace(each, age_s=0) for each in scan.changes] == [left]
     assert not host.stale()
     host.act("create", {"vms": [VM]})
     assert host.stale() and host.scan().whole is None

@@ -43,11 +43,6 @@ def exported(s, client="a2", at=0, migration="", moves=True, shared=False):
     s.read(50, MOVER, "unknown", "unconfirmed")
 
 
-def moved_before_the_order(s, listed_on):
-    exported(s, moves=False)
-    s.backup["vms"].append(vm("mover", listed_on))
-
-
 def leaves_a_copy(s, why="", bound="pm"):
     """The copy on b2 has a port of its own, and lacks pm."""
     all_answer(s)
@@ -76,17 +71,33 @@ def tells_late(s, read_at=30.1):
     s.read(read_at, {"vm": "split"}, "unknown", "moving")
 
 
+def held(lay):
+    def with_a_gap(s, gap_s=0, **arguments):
+        lay(s, **arguments)
+        s.timings["gaps_s"] = {"b1": gap_s}
+
+    return with_a_gap
+
+
+HELD = {"gap_s": 60}
 # Each has the arguments with which `unknown` is right, and then those with which it is not.
 CASES = {
-    "an arrival that never ran": (moves_stopped, {}, [{"runs": True}, {"migration": "m1"}]),
-    "a copy that vanished": (has_a_copy, {"ends": ""}, [{"ends": "deleted"}, {"ends": "", "migration": "m1"}]),
-    "a copy on a retired host": (has_a_copy, {"ends": "retired"}, [{"ends": "retired", "migration": "m1"}]),
+    "an arrival that never ran": (held(moves_stopped), HELD, [{}, {"runs": True}, {"migration": "m1"}]),
+    "a copy that vanished": (held(has_a_copy), HELD | {"ends": ""}, [{"ends": "deleted"}, {"ends": ""}]),
+    "a copy on a retired host": (held(has_a_copy), HELD | {"ends": "retired"}, [{"ends": "retired"}]),
     "an export to where it never was": (
-        exported,
-        {},
-        [{"client": "b1"}, {"client": "b2"}, {"at": 30}, {"migration": "m1"}, {"moves": False}, {"shared": True}],
+        held(exported),
+        HELD,
+        [
+            {},
+            {"gap_s": 5},
+            {"client": "b1"},
+            {"at": 30},
+            {"migration": "m1"},
+            HELD | {"moves": False},
+            {"shared": True},
+        ],
     ),
-    "the same after a move before the order": (moved_before_the_order, {"listed_on": "b1"}, [{"listed_on": "b2"}]),
     "a port that a copy lacks": (leaves_a_copy, {}, [{"why": "deleted"}, {"bound": "pc"}]),
     "the same before the order": (is_bare, {"listed_on": "b1"}, [{"listed_on": "a2"}]),
     "a copy's end that is told late": (tells_late, {}, [{"read_at": 27}, {"read_at": 41}]),

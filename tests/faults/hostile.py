@@ -101,21 +101,26 @@ def report(random, source, held, called):
         random.choice([0, called, called]),
         part(new) + [order_rows for task in source.tasks for order_rows in part(lambda task=task: task.order.rows)],
         part(old),
-        [agent.Departure(random.choice(whys), part(old)) for _ in range(random.choice([0, 0, 1, 2]))],
+        [
+            agent.Departure(random.choice(whys), part(old), destination=random.choice(["", *HOSTS]))
+            for _ in range(random.choice([0, 0, 1, 2]))
+        ],
         [agent.Outcome(random.choice(orders), random.random() < 0.7, "why") for _ in range(random.randrange(3))],
         [agent.Rejection(float("nan"), "", random.choice(NUMBERS), "", "", "", random.choice(NUMBERS))],
         obeys=random.random() < 0.95,
         legacy=random.choice([[]] * 9 + [[""]]),
-        passages=[passage(random, whys) for _ in range(random.choice([0, 0, 1, 4]))],
+        holding=holding(random),
     )
 
 
-def passage(random, whys):
-    before, after = random.sample([None, None, "", "running", "stopped", "migrating-in", "migrating-out"], 2)
-    told = random.choice(whys), random.choice(["", "", "m"]), random.choice(["", "", "", *HOSTS]), some(random, HOSTS)
-    return agent.Passage(
-        random.choice(["vms", "ports"]), random.choice(NAMES), before, after, *told, random.randrange(9)
-    )
+def holding(random):
+    def holds(ids):
+        return [
+            agent.Hold(random.choice(["vms", "ports"]), random.choice(NAMES), random.choice(ids), random.randrange(3))
+            for _ in range(random.choice([0, 0, 1, 4]))
+        ]
+
+    return agent.Holding(random.choice([0, 0, 5]), random.random() < 0.05, holds(["", "", "m"]), holds(["m"]))
 
 
 def some(random, choices):

@@ -8,6 +8,7 @@ from rollcall.model.machine import Change, Scan
 from rollcall.model.protocol import agent
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 
+GAP_S = 30
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
 LIVE, MOVING, GONE = ["live"] * 4, ["unknown moving"] * 4, ["absent", "absent", "absent", "reserved"]
 PUT_AWAY = ["absent", "absent", "reserved", "reserved"]  # A VM of the backup that nobody saw deleted keeps its volume.
@@ -18,22 +19,26 @@ def on(host, power="running"):
 
 
 class Racks:
-    """`journal` is what a machine tells a restarted agent: its `numbered` changes, the same `unnumbered`, or `none`."""
+    """`journal` is what a machine tells a restarted agent: its changes, `dated` or `undated`, or `none`."""
 
-    def __init__(self, held, backup=None, hosts="abcd", journal="numbered"):
+    def __init__(self, held, backup=None, hosts="abcd", journal="dated", gap_s=0):
         listed = rows(hosts=[host_row(host) for host in hosts], subnets=[SUBNET])
-        self.desk, self.journal = Desk(merged(listed, backup or {})), journal
+        self.desk, self.journal, self.gap_s = Desk(merged(listed, backup or {})), journal, gap_s
         self.machines, self.history, self.agents, self.told, self.quiet = {}, {}, {}, {}, set()
         for host in hosts:
             own = merged(rows(hosts=[host_row(host) | {"aliases": f"{host}.example"}]), held.get(host, {}))
             self.machines[host], self.history[host] = Machine(host, own, Subnets(own.get("subnets", ()))), []
             self.start(host)
         self.desk.settle()
+        if journal == "none" and gap_s:
+            self.play("wait")
 
     def start(self, host):
         self.agents[host] = Inventory()
-        history = self.history[host] if self.journal != "none" else []
-        self.agents[host].apply(Scan(self.machines[host].whole(), history), 0)
+        now, has_journal = self.desk.now, self.journal != "none"
+        history = [replace(each, age_s=(now - at) * (self.journal == "dated")) for at, each in self.history[host]]
+        whole, recalls_s = self.machines[host].whole(), self.gap_s * has_journal
+        self.agents[host].apply(Scan(whole, history * has_journal, gap_s=self.gap_s, recalls_s=recalls_s), now)
         self.reconnect(host, f"boot-{self.desk.world.state.index}")
 
     def kill(self, host):
@@ -46,31 +51,31 @@ class Racks:
             self.desk.cut(host)
         self.desk.connect(host, boot)
         inventory, held = self.agents[host], self.desk.world.claims.rows_of(self.desk.source(host))
-        self._send(host, inventory.against(held), inventory.oldest)
+        self._send(host, inventory.against(held))
 
     def tell(self, host):
         self.quiet.discard(host)
-        self._send(host, self.agents[host].since(self.told[host]), self.told[host])
+        self._send(host, self.agents[host].since(self.told[host]))
 
-    def _send(self, host, difference, since):
+    def _send(self, host, difference):
         inventory, source = self.agents[host], self.desk.source(host)
         report = agent.Report(source.session, source.sequence + 1, source.digest, inventory.digest)
         news = {"added": difference.added, "removed": difference.removed, "departures": difference.departures}
-        self.desk.say(host, replace(report, **news, version=inventory.version, passages=inventory.passages(since)))
+        self.desk.say(host, replace(report, **news, version=inventory.version, holding=inventory.holds.told))
         self.told[host] = inventory.version
 
     def change(self, host, **fields):
         change = self.machines[host].apply(Change(**fields))
-        change = change if self.journal == "numbered" else replace(change, serial=0)
-        self.history[host].append(change)
+        self.history[host].append((self.desk.now, change))
         if host in self.agents:
-            self.agents[host].apply(Scan(None, [change]), 0)
+            self.agents[host].apply(Scan(None, [change], gap_s=self.gap_s), self.desk.now)
             if host not in self.quiet:
                 self.tell(host)
 
     def play(self, story):
         """Steps such as `+b` (it comes to b), `a>` (leaves by migration), `b!` (deleted), `b?` (no cause),
-        `b=stopped`, `+b=stopped`, `a>b#m1` (with destination and id), `call`, `slow:a`, `tell:a` and `trim`."""
+        `b=stopped`, `+b=stopped`, `a>b#m1` (with destination and id), `call`, `slow:a`, `tell:a` and `trim`.
+        In `lapse` a whole `gap_s` passes, and `wait` is that with a roll call after it."""
         for step in story.split():
             step, _, migration = step.partition("#")
             self._step(step, migration)
@@ -80,6 +85,10 @@ class Racks:
         verb, colon, host = step.partition(":")
         if step == "call":
             self.desk.roll_call(*(host for host in self.desk.connections if host not in self.quiet))
+        elif step == "wait":
+            self.play("lapse call")
+        elif step == "lapse":
+            self._lapse()
         elif step == "trim":
             self.desk.forget(self.desk.world.state.index - 1)
             self.desk.restart()
@@ -95,6 +104,13 @@ class Racks:
             why = {">": "migrated", "!": "deleted", "?": ""}[what]
             self.change(host, removed=on(host) | {"vms": now}, why=why, migration=migration, destination=rest)
         return None
+
+    def _lapse(self):
+        self.desk.now += self.gap_s + 1
+        for host, inventory in self.agents.items():
+            inventory.holds.expire(self.desk.now)
+            if host not in self.quiet:
+                self.tell(host)
 
     def readings(self):
         names = [("vm", "v"), ("port", "v-port"), ("attachment", "v", "vol"), ("ip", "10.0.0.5", "s")]

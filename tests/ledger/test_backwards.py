@@ -15,7 +15,7 @@ from rollcall.replica.queries import diff, explain, lists, readings
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.store import archive
 from tests.ledger.desk import vm
-from tests.ledger.racks import GONE, Racks, on
+from tests.ledger.racks import GAP_S, GONE, Racks, on
 
 NAMES = [("vm", "v", ""), ("port", "v-port", ""), ("attachment", "v", "vol"), ("ip", "10.0.0.5", "s")]
 
@@ -34,8 +34,8 @@ def test_trimming_the_stay_between_two_others_does_not_bring_back_the_earlier():
     assert shown(racks) == ["a"] * 4
 
 
-def retired_and_forgotten(story, first="a"):
-    racks = Racks({first: on(first)}).play(story)
+def retired_and_forgotten(story, first="a", **options):
+    racks = Racks({first: on(first)}, **options).play(story)
     racks.desk.decide(requests.Retire(hosts=["a"]))
     return racks.play("call call trim")
 
@@ -44,9 +44,8 @@ def retired_and_forgotten(story, first="a"):
 def test_a_retired_host_that_repeats_its_journal_shows_no_old_row(migration):
     racks = retired_and_forgotten(f"a>{migration} +b{migration} call b! call kill:a")
     assert not racks.desk.world.claims.find("vms", ("v",))
-    racks.desk.world.state.moves.itineraries["vms"].clear()  # As when more have ended since than the ledger keeps.
     assert racks.play("start:a call").readings() == GONE
-    assert not racks.desk.world.claims.find("vms", ("v",))
+    assert not readings.read(racks.desk.world, requests.Ref(kind="vm", id="v")).host
 
 
 def test_a_departure_that_a_retired_host_tells_late_still_finds_its_arrival():
@@ -55,7 +54,7 @@ def test_a_departure_that_a_retired_host_tells_late_still_finds_its_arrival():
 
 
 def test_a_departure_that_a_retired_host_had_not_told_is_new():
-    racks = retired_and_forgotten("a> +b call b> +a call kill:a a>")
+    racks = retired_and_forgotten("a> +b call b> +a call kill:a a>", gap_s=GAP_S)
     assert racks.play("start:a call").readings()[0] == "unknown moving"
 
 

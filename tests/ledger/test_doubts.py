@@ -3,11 +3,11 @@
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.queries import plans, queue
+from rollcall.replica.queries import queue
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.verdicts import verdicts
 from tests.ledger.desk import host_row, merged, rows
-from tests.ledger.racks import GONE, LIVE, SUBNET, Racks, on
+from tests.ledger.racks import GAP_S, GONE, LIVE, SUBNET, Racks, on
 from tests.ledger.test_late_witnesses import VOLUME, readings
 from tests.ledger.test_model import everything
 from tests.ledger.test_traces import TRACES, UNKNOWN
@@ -20,9 +20,11 @@ def export(client):
     return rows(exports=[{"volume": "vol", "host": "st", "client": client}])
 
 
-def estate(held=None, backup=None, volume=VOLUME):
+def estate(held=None, backup=None, volume=VOLUME, gap_s=0):
     own = {"sw": rows(subnets=[SUBNET | {"registrar": "sw"}]), "st": volume}
-    return Racks({host: merged(own.get(host, {}), (held or {}).get(host, {})) for host in HOSTS}, backup, hosts=HOSTS)
+    return Racks(
+        {host: merged(own.get(host, {}), (held or {}).get(host, {})) for host in HOSTS}, backup, HOSTS, gap_s=gap_s
+    )
 
 
 def retire(racks, host):
@@ -41,7 +43,9 @@ def it_vanishes_and_a_twin_is_deleted(client, **options):
 
 
 def a_copy_is_deleted_of_one_that_left_before_the_order(client, **options):
-    return estate({"b": on("b"), "st": export(client)}, on("a"), **options).play("b! call")
+    racks = estate({"b": on("b"), "st": export(client)}, on("a"), **options)
+    racks.journal = "none"
+    return racks.play("kill:a start:a b! call")
 
 
 def its_host_is_retired(client, **options):
@@ -65,36 +69,14 @@ PRESUMED = pytest.mark.parametrize(
 
 
 @PRESUMED
-@pytest.mark.parametrize("end", ["it arrives", "abandon", "plan"])
-def test_an_export_to_where_it_never_was_shows_that_it_may_be_on_its_way(lay, end):
-    racks = lay("c").play("trim")
+@pytest.mark.parametrize("client", ["a", "c"])
+@pytest.mark.parametrize("arrives", [True, False])
+def test_it_may_be_on_its_way_for_a_whole_gap_whatever_its_exports_show(lay, client, arrives):
+    racks = lay(client, gap_s=GAP_S).play("trim")
     racks.desk.decide(requests.Release())
-    assert readings(racks) == UNKNOWN and Scopes(racks.desk.world).get("subnet:s").state == "open"
-    assert [item.commands[-1] for item in queue.queue(racks.desk.world)] == ["rollcall abandon v"]
-    if end == "abandon":
-        racks.desk.decide(requests.Abandon(vm="v"))
-    elif end == "plan":
-        (step,) = plans.leftovers(racks.desk.world, requests.Goal(goal="leftovers")).steps
-        racks.change("st", removed=step.rows)
-    assert readings(racks.play("+c call" if end == "it arrives" else "call")) == (LIVE if end == "it arrives" else GONE)
-
-
-@PRESUMED
-def test_an_export_of_a_shared_volume_shows_nothing(lay):
-    assert readings(lay("c", volume=rows(volumes=[{"volume": "vol", "host": "st", "multiattach": "true"}]))) == GONE
-
-
-@PRESUMED
-def test_nor_does_one_to_its_own_host_or_one_made_afterwards(lay):
-    racks = lay("e" if lay is a_host_that_never_answered_is_retired else "a")
-    racks.change("st", added=export("c"))
-    assert readings(racks.play("call")) == GONE
-
-
-def test_an_export_to_a_former_host_counts_if_it_was_made_since():
-    racks = estate({"c": on("c")}).play("c>#m1 +a#m1 call")
-    racks.change("st", added=export("c"))
-    assert readings(racks.play("a> +b b! call")) == UNKNOWN
+    assert {reading.split()[0] for reading in readings(racks)} == {"unknown"}
+    assert Scopes(racks.desk.world).get("subnet:s").state == "open"
+    assert readings(racks.play("+c call" if arrives else "wait")) == (LIVE if arrives else GONE)
 
 
 @pytest.mark.parametrize("witness", TRACES)

@@ -5,7 +5,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.machine import Scan
 from tests.ledger.desk import merged, rows
-from tests.ledger.racks import GONE, LIVE, MOVING, PUT_AWAY, SUBNET, Racks, on
+from tests.ledger.racks import GAP_S, GONE, LIVE, MOVING, PUT_AWAY, SUBNET, Racks, on
 from tests.ledger.test_cables import WHOLE, awaiting, fleet
 from tests.ledger.test_model import everything
 from tests.ledger.test_traces import TRACES, UNKNOWN
@@ -73,8 +73,8 @@ def test_a_host_that_a_list_left_out_stays_lost_when_the_switch_falls_silent():
 
 @pytest.mark.parametrize(("migration", "end"), [("", MOVING), ("m1", GONE)])
 def test_a_departure_that_a_script_lists_in_several_runs_gives_no_wrong_answer(migration, end):
-    racks = Racks({"a": on("a")}, journal="none").play(f"a>#{migration} call")
+    racks = Racks({"a": on("a")}, journal="none", gap_s=GAP_S).play(f"a>#{migration} call")
     for step, expected in (("call", MOVING), (f"+b#{migration} call", LIVE)):
-        racks.play(step).agents["a"].apply(Scan(None, racks.history["a"]), 0)
+        racks.play(step).agents["a"].apply(Scan(None, [racks.history["a"][0][1]], gap_s=GAP_S), racks.desk.now)
         assert racks.play("tell:a call").readings() == expected
     assert racks.play("b! call").readings() == end

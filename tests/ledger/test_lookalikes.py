@@ -2,7 +2,6 @@
 
 import pytest
 
-from rollcall.agent.core.passages import Doorway
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.queries import census
@@ -10,10 +9,6 @@ from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.racks import GONE, LIVE, MOVING, Racks, on
 from tests.ledger.test_parts_in_flight import IP, cloud
 from tests.sim.truth import merged
-
-
-def undecidable(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def test_the_address_of_a_backups_vm_waits_for_its_storage_node():
@@ -66,18 +61,8 @@ def test_a_vm_that_vanishes_while_migrating_out_is_moving(then):
         f"{LEAVES} +a call a? call",
         f"{LEAVES} kill:b +b start:b call b? call",
         f"{LEAVES} +b b=migrating-out call b? +c call c? call",
-        *(
-            pytest.param(
-                story,
-                marks=pytest.mark.xfail(
-                    strict=True, raises=AssertionError, reason="journal/bugs/end-beside-a-midway-end.md"
-                ),
-            )
-            for story in (
-                "a=migrating-out +b=migrating-in b=running slow:a a? call b? call tell:a call",
-                "a=migrating-out +b=migrating-in call a? b! call",
-            )
-        ),
+        "a=migrating-out +b=migrating-in b=running slow:a a? call b? call tell:a call",
+        "a=migrating-out +b=migrating-in call a? b! call",
         "a=migrating-out call a! call",
     ],
 )
@@ -90,21 +75,6 @@ def test_nor_any_to_be_live_or_abandoned():
     racks = Racks({"a": on("a")}).play(LEAVES)
     racks.desk.decide(requests.Abandon(vm="v"))
     assert racks.play("call").readings() == GONE
-
-
-def test_a_log_whose_agents_did_not_say_so_keeps_its_meaning(monkeypatch):
-    monkeypatch.setattr(Doorway, "_marked", lambda _, passage: passage)
-    assert Racks({"a": on("a")}).play(LEAVES).readings() == GONE
-
-
-@undecidable("a VM that leaves with no cause and no trace gives the reports of one that is deleted unseen")
-def test_a_vm_that_moves_with_no_cause_and_no_trace_is_not_absent():
-    assert "absent" not in Racks({"a": on("a")}).play("a? call").readings()
-
-
-@undecidable("with no migration id, a twin that starts and is deleted gives the reports of an arrival and a deletion")
-def test_a_deleted_twin_does_not_end_a_flight():
-    assert Racks({"a": on("a")}).play("a> +b b! call").readings() == MOVING
 
 
 def replaced(generation, paused=True, place=""):

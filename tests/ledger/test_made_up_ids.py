@@ -6,7 +6,7 @@ import pytest
 
 from rollcall.model import blocks, requests
 from rollcall.model.made_up import all_as_reported
-from rollcall.model.protocol.agent import Passage
+from rollcall.model.protocol.agent import Hold, Holding
 from rollcall.model.tables import make_row
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.rows import renaming
@@ -108,14 +108,14 @@ def test_another_backup_gives_other_ids_and_the_agent_is_always_told_its_own():
     assert states(desk, "vm") == {uuid(1): "absent"}
 
 
-def test_a_flight_that_began_before_the_join_stays_open_until_it_arrives():
+def test_a_hold_that_began_before_the_join_lasts_until_its_agent_ends_it():
     desk = cloud({}, a=guest(1, "a"))
-    left = Passage("vms", uuid(1), "running", None, "migrated", version=1)
-    desk.report("a", removed=guest(1, "a"), why="migrated", passages=[left], made_up=True)
+    desk.report("a", removed=guest(1, "a"), holding=Holding(9, holds=[Hold("vms", uuid(1))]), made_up=True)
     load(desk, listed(1, "101", uuid=uuid(1)), name="c")
     desk.roll_call()
     assert [desk.read(*name) for name in (("vm", "101"), ("port", "port-1"))] == ["unknown moving"] * 2
-    desk.report("b", guest(1, "b"), passages=[Passage("vms", uuid(1), None, "running", version=1)], made_up=True)
+    desk.report("b", guest(1, "b"), made_up=True)
+    desk.report("a", holding=Holding(9), made_up=True)
     desk.report("b", removed=guest(1, "b"), why="deleted", made_up=True)
     desk.roll_call()
     assert (states(desk, "vm"), is_complete(desk)) == ({"101": "absent"}, True)
@@ -223,9 +223,9 @@ def test_it_reads_as_if_the_machines_knew_the_backups_ids_whenever_that_comes(se
         own, leaves = guest(n, host, pinned=n % 2), host in where[n]
         where[n] ^= {host}
         for desk, tables, id in ((plain, own, uuid(n)), (told, known(own), f"vm-{n}")):
-            passage = Passage("vms", id, *(["running", None, why] if leaves else [None, "running"]), version=step + 1)
+            holding = Holding(9, holds=[Hold("vms", id, "", step)] * (leaves and why != "deleted"))
             change = {"removed": tables, "why": why} if leaves else {"added": tables}
-            desk.report(host, **change, passages=[passage], made_up=desk is plain)
+            desk.report(host, **change, holding=holding, made_up=desk is plain)
             if step % 3 == 0:
                 desk.roll_call()
         if step == 8:

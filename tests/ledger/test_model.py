@@ -134,11 +134,7 @@ def test_verdicts_match_a_naive_model(seed):
             holders = {claim.source.host for claim in history if not claim.ending}
             listed = {row[1] for row in desk.world.backup.find("vms", (name,))}
             assert key[0] in bound and holders
-            powers = [(claim.source.host, claim.row[6]) for claim in sorted(history, key=lambda claim: claim.number)]
-            stopped_unseen = any(
-                power != "stopped" and (host, "stopped") in powers[at:] for at, (host, power) in enumerate(powers)
-            )  # These reports tell of no passages.
-            assert any(claim.ending and not claim.ending.why for claim in history) or listed - holders or stopped_unseen
+            assert any(claim.ending and not claim.ending.why for claim in history) or listed - holders
             desk.decide(requests.Abandon(vm=name))
     for (table, key), (state, _) in (found := everything(desk.world)[0]).items():
         if (table, state) == ("attachments", "reserved"):

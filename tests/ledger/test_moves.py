@@ -1,23 +1,19 @@
-"""When a flight is over, when only the operator can say, and that no read goes backwards. See `Racks.play`."""
-
-from itertools import pairwise
-from random import Random
-from unittest.mock import patch
+"""What is held and for how long, when only the operator can say, and that no read goes backwards. See `Racks.play`."""
 
 import pytest
-from msgspec.structs import replace
 
 from rollcall.model import requests
-from rollcall.replica.facts.moves import stays
+from rollcall.model.machine import Change
 from rollcall.replica.queries import queue
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.verdicts import verdicts
 from tests.ledger.desk import host_row, merged, rows, vm
-from tests.ledger.racks import GONE, LIVE, MOVING, Racks, on
+from tests.ledger.racks import GAP_S, GONE, LIVE, MOVING, SUBNET, Racks, on
+from tests.sim.reader import Reader
 
 
 def after(story, holders="a", **options):
-    return Racks({host: on(host) for host in holders}, **options).play(story)
+    return Racks({host: on(host) for host in holders}, **{"gap_s": GAP_S} | options).play(story)
 
 
 def retire(racks, host):
@@ -31,92 +27,149 @@ def items(racks):
     return [item for item in queue.queue(racks.desk.world) if item.cause == "moving"]
 
 
-OPEN = {
+MIDWAY = "b=migrating-out b?"
+UNSEEN = {  # It left by migration, and was never seen again.
     "it has not arrived": ("a", "a>"),
+    "it vanished while migrating out": ("b", MIDWAY),
+    "a destination gives up": ("a", "+b=migrating-in a> b?"),
+    "an earlier stay was deleted": ("", "+b b! call +a a>"),
+    "it was born in view and moved twice": ("", "+a a> +b b>"),
+    "it was made again on one host": ("", "+a a! +a a> +b b>"),
+    "it came back and left again": ("a", "slow:a a> +b b> +a a> tell:a"),
+    "it moved on after an end with no cause": ("a", "a? +b call b>"),
+}
+HELD = {  # Only its hold tells each from a VM that is gone.
+    "it left with no cause": ("a", "a?"),
+    "a twin starts and is deleted": ("a", "a> +b b!"),
     "a copy is deleted before": ("ab", "b! a>"),
     "a copy outlasts a roll call": ("ab", "a> call b!"),
     "a copy changes its power": ("ab", "a> b=stopped b=running call trim b!"),
     "a definition that never ran is deleted": ("a", "a> +b=stopped call b!"),
     "so is one of a VM that left stopped": ("a", "a=stopped a> +b=stopped call b!"),
+    "so is the one that it left behind": ("a", "a=migrating-out a=stopped call a!"),
     "a stopped VM moves twice, and a copy runs": ("a", "a=stopped a> +b=stopped b> +d call d!"),
     "a twin that vanished may be what arrived": ("ad", "d? +b a> b!"),
-    "a destination gives up": ("a", "a=migrating-out +b=migrating-in a> b!"),
+    "a destination deletes its copy": ("a", "a=migrating-out +b=migrating-in a> b!"),
     "what came vanishes with no cause": ("a", "a> +b call b?"),
     "an earlier stay is deleted": ("b", "slow:a b! +a a> tell:a"),
-    "an earlier stay was seen to begin": ("", "+b b! call +a a>"),
-    "it was born in view and moved twice": ("", "+a a> +b b>"),
-    "it was made again on one host": ("", "+a a! +a a> +b b>"),
-    "it came back and left again": ("a", "slow:a a> +b b> +a a> tell:a"),
-    "it left twice, once with no agent": ("a", "a> +b call kill:a b! +a a> start:a"),
+    "it left twice, once with no agent": ("a", "a> +b wait kill:a b! +a a> start:a"),
     "its arrival is told twice": ("a", "slow:a a> +b b! +a a> reconnect:b kill:b start:b tell:a"),
     "only its own host saw a stay begin": ("a", "a> +a a!"),
+    "and told of both at once": ("a", "slow:a a> +a a! tell:a"),
     "another migration arrived": ("a", "a>#m1 +b#m0 b!"),
     "something came with no id": ("a", "a>#m1 +b b!"),
     "something came to another host": ("a", "a>c +b b!"),
+    "its own migration began, and never landed": ("a", "+b=migrating-in#m1 a>#m1 b!"),
+    "or left a definition": ("a", "+b=migrating-in#m1 a>#m1 b=stopped b!"),
+    "its former host tells late": ("b", f"b? +a call slow:a a? +b {MIDWAY} call tell:a"),
+    "an aborted copy is removed late": ("b", f"b=migrating-out +a=migrating-in b=running {MIDWAY} call a!"),
+    "a twin that ran is told late": ("b", f"slow:a +a {MIDWAY} call tell:a call a!"),
+    "it came back while no agent ran": ("b", f"slow:a kill:b b? +a a? +b start:b {MIDWAY} call tell:a"),
+    "a long journey is told late": ("b", "slow:a b? " + "+a a? +c c? " * 40 + f"+b {MIDWAY} call tell:a"),
+    "an abort hides a twin": ("ad", "+c=migrating-in d> c? +b a> b!"),
+    "its id is used again": ("a", "a>#m1 +b#m1 b! wait +a call kill:a a>#m1 +a start:a call a!"),
 }
 
 
-@pytest.mark.parametrize("name", OPEN)
-def test_a_flight_stays_open_until_its_own_arrival(name):
-    holders, story = OPEN[name]
+@pytest.mark.parametrize("name", HELD | UNSEEN)
+def test_what_left_is_moving_whatever_else_is_told(name):
+    holders, story = (HELD | UNSEEN)[name]
     racks = after(f"{story} call", holders)
     assert racks.readings() == MOVING
     assert racks.play("trim").readings() == MOVING
     assert racks.play("+c#m1 call").readings() == LIVE
-    assert racks.play("c! call").readings() == GONE
+    assert racks.play("c! wait").readings() == GONE
 
 
-@pytest.mark.parametrize("told", ["a> +b b! call", "slow:a a> +b b! call"])
-@pytest.mark.parametrize("known", ["by its report", "by the backup"])
-def test_what_arrived_may_have_come_from_a_host_that_is_then_retired(known, told):
-    listed = merged(rows(hosts=[host_row("e")]), on("e")) if known == "by the backup" else {}
-    racks = Racks({"a": on("a")} | ({} if listed else {"d": on("d")}), listed).play(f"kill:d {told}")
-    racks.desk.world.judge()
-    racks.desk.decide(requests.Retire(hosts=["d", "e"] if listed else ["d"]))
-    assert racks.play("tell:a call").readings() == MOVING
+@pytest.mark.parametrize("name", HELD)
+def test_it_is_gone_once_a_roll_call_has_followed_the_last_hold(name):
+    holders, story = HELD[name]
+    racks = after(f"{story} call lapse", holders)
+    assert racks.readings() == ["unknown unconfirmed"] * 4
+    assert racks.play("call").readings() == GONE
+    assert racks.play("call trim").readings() == GONE
+
+
+@pytest.mark.parametrize("gap_s", [0, GAP_S])
+@pytest.mark.parametrize("name", UNSEEN)
+def test_but_what_migrated_and_was_never_seen_again_needs_abandon(name, gap_s):
+    holders, story = UNSEEN[name]
+    racks = after(f"{story} wait call trim", holders, gap_s=gap_s)
+    assert racks.readings() == MOVING
     racks.desk.now += 400
-    assert racks.play("call trim").readings() == MOVING
-    assert items(racks)[0].commands[-1] == "rollcall abandon v"
+    assert {item.commands[-1] for item in items(racks.play("call"))} == {"rollcall abandon v"}
     racks.desk.decide(requests.Abandon(vm="v"))
     assert racks.readings() == GONE
 
 
-@pytest.mark.parametrize("before", ["", "a=migrating-out"])
-def test_what_stopped_unseen_may_be_a_definition_that_was_left_behind(before):
-    story = f"+a {before} kill:a a> +a=stopped +b start:a b> +c c> a! call"
-    racks = after(story, holders="", journal="none")
-    assert racks.readings()[0] == "unknown moving"
-    assert racks.play("+d call").readings() == LIVE
-
-
-def test_a_flight_with_no_row_outlasts_history():
-    racks = after("kill:d a! call trim")  # A silent host keeps its past stays waiting to be forgotten.
-    say = racks.desk.say
-    with patch.object(racks.desk, "say", lambda host, report: say(host, replace(report, departures=[]))):
-        racks.play("slow:b +b b>#m1 tell:b")
-    assert racks.play("start:d call trim").desk.read("vm", "v") == "unknown moving"
-    assert racks.play("+c#m1 call c! call trim").readings() == GONE
-
-
-def test_a_vm_that_was_evacuated_from_a_retired_host_is_still_counted():
-    racks = after("")
-    retire(racks, "a")
-    assert racks.play("+b b> +c c! call").readings() == GONE
-
-
-@pytest.mark.parametrize("moves", range(13, 19))
-def test_dropping_finished_flights_does_not_make_a_copy_an_arrival(moves):
-    racks, hosts = after(""), ["ab"[n % 2] for n in range(moves + 1)]
-    for here, there in pairwise(hosts):
-        racks.play(f"{here}> +{there} call")
-    retire(racks.play(f"{hosts[-1]}> +c call"), "c")
+def test_a_stopped_copy_that_was_there_all_along_is_not_its_being_seen():
+    racks = Racks({"a": on("a"), "b": on("b", "stopped")}).play("a> call b! call trim")
     assert racks.readings() == MOVING
+
+
+def test_a_proof_from_before_its_hold_ended_does_not_account_for_an_address():
+    registrar = rows(subnets=[SUBNET | {"registrar": "d"}])
+    binding = rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "v-port", "host": "d"}])
+    racks = Racks({"a": on("a"), "d": registrar | binding}, gap_s=GAP_S).play("a?")
+    racks.change("d", removed=binding)
+    assert racks.play("call call kill:b +b wait").readings()[3] == "unknown unconfirmed"
+
+
+UNWATCHED = [
+    "kill:a a> start:a",
+    "kill:a a> +a=stopped start:a a!",
+    "a? kill:b +b wait b> start:b",
+    "a=migrating-out +c=migrating-in a=running kill:c a> c=running +b b! wait c? start:c",
+]
+
+
+@pytest.mark.parametrize("story", UNWATCHED)
+def test_an_agent_with_no_journal_is_unsure_after_a_start(story):
+    racks = after(f"{story} call trim", journal="none")
+    assert racks.readings() == ["unknown unconfirmed"] * 4
+    assert racks.desk.read("ip", "10.0.0.77", "s") == "unknown unconfirmed"
+    assert Reader(racks.desk.world).status().waits[0].endswith(f"unseen: 1, for at most {GAP_S} s (`gap_s`).")
+    assert racks.play("lapse").readings() == ["unknown unconfirmed"] * 4
+    assert racks.play("call").readings() == GONE
+
+
+def test_so_is_one_whose_journal_names_the_vm_alone():
+    racks = after("kill:b", holders="")
+    racks.history["b"].append((racks.desk.now, Change({"vms": on("b")["vms"]}, why="migrated")))
+    assert racks.play("start:b call").desk.read("ip", "10.0.0.5", "s") == "unknown unconfirmed"
+
+
+def test_an_attachment_waits_for_a_host_that_is_unsure_although_it_is_no_client():
+    node = rows(volumes=[{"volume": "vol", "host": "d"}])
+    racks = Racks({"a": on("a"), "d": node}, journal="none", gap_s=GAP_S).play("kill:a a> start:a call")
+    assert racks.readings()[2] == "unknown unconfirmed"
+    assert racks.play("wait").readings()[2] == "absent"
+
+
+@pytest.mark.parametrize("known", ["by its report", "by the backup"])
+def test_what_a_retired_host_had_is_gone_only_after_its_gap(known):
+    listed = merged(rows(hosts=[host_row("e")]), on("e")) if known == "by the backup" else {}
+    racks = Racks({} if listed else {"d": on("d")}, listed, gap_s=GAP_S).play("" if listed else "kill:d")
+    racks.desk.decide(requests.Retire(hosts=["e" if listed else "d"]))
+    racks.desk.now += GAP_S - 1
+    assert racks.play("call call trim").readings() == ["unknown unconfirmed"] * 4
+    assert racks.play("lapse").readings() == ["unknown unconfirmed"] * 4
+    assert racks.play("call").readings() == GONE
+
+
+def test_attesting_a_host_opens_its_subnets_only_after_its_gap():
+    racks = after("kill:d")
+    racks.desk.decide(requests.Attest(hosts=["d"]))
+    assert racks.play("call").desk.read("scope", "subnet:s") == "blocked"
+    assert "once that time has passed" in racks.desk.provision("new").problem.next_step
+    assert racks.play("wait").desk.read("scope", "subnet:s") == "open"
+    racks.desk.decide(requests.Retire(hosts=["d"]))
+    assert racks.play("call").desk.read("scope", "subnet:s") == "complete"
 
 
 OVER = {
     "cold": "a> +b b!",
-    "cold, and stopped": "a=stopped a> +b=stopped b=running b=stopped b!",
-    "cold, and stopped, by id": "a=stopped a>#m1 +b=stopped#m1 b!",
+    "cold, and never started": "a=stopped a> +b=stopped b!",
     "defined first": "+b=stopped a> b=running b=stopped b!",
     "live": "a=migrating-out +b=migrating-in b=running call a> b!",
     "it arrived before it left": "+b call a> b!",
@@ -126,51 +179,66 @@ OVER = {
     "it moved on with no cause": "a> +b +c b? c!",
     "the agents reconnect": "a> +b b! call trim reconnect:a reconnect:b",
     "the agents restart": "a> +b b> +a a! call trim kill:a start:a kill:b start:b",
-    "it arrived while no agent ran": "kill:b a> +b start:b b!",
-    "by id": "a>#m1 +b=migrating-in#m1 b=running b!",
+    "it arrived while no agent ran": "kill:b a>#m1 +b#m1 start:b b!",
+    "it ended while no agent ran": "a> +b call kill:b b! start:b",
     "by id, and then it vanished": "a>#m1 +b#m1 b?",
     "by id, back to where it was": "a>#m1 +a#m1 a!",
     "by an alias of the destination": "a>b.example +b b!",
+    "a migration is aborted": "a> +b b=migrating-out +c=migrating-in c? b=running b!",
+    "and tried again": "+b=migrating-in b? +b=migrating-in a> b=running b!",
+    "and told late": "slow:b slow:c a>b +b +c=migrating-in c? b! call tell:c tell:b",
+    "or while its destination's agent is down": "a> +b +c=migrating-in kill:c c? start:c b!",
+    "it passes a host whose agent starts twice": "kill:b a> +b b> +c c! start:b kill:b start:b",
+    "it moves often with no id": "slow:a slow:b slow:c " + "a> +b b> +c c> +a " * 20 + "a! tell:c tell:a tell:b",
+    "a departure is retold once it is back": "a>#m1 +b#m1 b! wait call trim +a call kill:a start:a call a!",
 }
 
 
+@pytest.mark.parametrize("journal", ["dated", "undated", "none"])
 @pytest.mark.parametrize("name", OVER)
-def test_a_vm_that_arrived_and_was_deleted_is_absent(name):
-    racks = after(f"{OVER[name]} call")
+def test_a_vm_that_arrived_and_was_deleted_is_absent_with_no_human(name, journal):
+    racks = after(f"{OVER[name]} wait", journal=journal)
     assert racks.readings() == GONE
-    assert racks.play("trim").readings() == GONE
+    assert racks.play("call trim").readings() == GONE
+    assert not racks.desk.state.moves.holds
 
 
-def test_the_store_sees_an_arrival_in_the_rows_of_a_machine_with_no_journal():
-    assert after("kill:b a> +b start:b b! call", journal="none").readings() == GONE
+@pytest.mark.parametrize(
+    "story", ["a>b#m1 slow:b +b#m1 b>c#m2 +c#m2", "a> +c c=migrating-out +b=migrating-in c=running"]
+)
+def test_so_is_one_that_had_been_on_a_host_that_is_retired(story):
+    retire(racks := after(story), "b")
+    assert racks.play("c! wait").readings() == GONE
 
 
-@pytest.mark.parametrize(("story", "expected"), [("a> +b b!", MOVING), ("a>#m1 +b#m1 b!", GONE)])
-def test_a_departure_that_may_be_new_is_new(story, expected):
-    assert after(f"{story} call kill:a start:a call", journal="unnumbered").readings() == expected
+@pytest.mark.parametrize(
+    "story",
+    [
+        "a>#m1 +b#m1 b!",
+        "a=stopped a>#m1 +b=stopped#m1 b!",
+        "+b=migrating-in#m1 b=running a>#m1 b!",
+        "slow:a a>#m1 +b#m1 b>#m2 +c#m2 c! tell:a",
+    ],
+)
+def test_an_arrival_with_its_id_cancels_the_hold(story):
+    assert after(f"{story} call").readings() == GONE
+
+
+def test_abandon_ends_a_hold_but_not_the_next():
+    racks = after("a? call")
+    racks.desk.decide(requests.Abandon(vm="v"))
+    assert racks.play("tell:a").readings() == GONE
+    assert racks.play("slow:a +a a? tell:a call").readings() == MOVING
 
 
 def test_a_destination_is_expected():
-    racks = after("a>elsewhere call")
+    racks = after("a>elsewhere call", gap_s=0)
     assert racks.desk.read("vm", "other") == "unknown unconfirmed"
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_a_long_itinerary_is_bounded_and_still_counted(seed):
-    random, racks, here = Random(seed), after(""), "a"
-    for _ in range(60):
-        there = random.choice([host for host in "abcd" if host != here])
-        racks.play(random.choice([f"{here}> +{there}", f"+{there} {here}>"]) + random.choice([" call", ""]))
-        here = there
-    assert len(racks.desk.world.state.moves.itineraries["vms"]["v"].stays) <= stays.MOST_STAYS
-    assert racks.play(f"{here}{'!>'[seed % 2]} call").readings() == (GONE, MOVING)[seed % 2]
-
-
-@pytest.mark.parametrize(("holders", "story"), [("a", "a> +b call"), ("ab", "a> call"), ("b", "b=migrating-out")])
-def test_a_retirement_ends_no_flight(holders, story):
-    racks = after(story, holders)
-    retire(racks, "b")
-    assert racks.play("trim").readings() == MOVING
+def test_what_was_migrating_out_of_a_retired_host_needs_abandon():
+    retire(racks := after("b=migrating-out", "b"), "b")
+    assert racks.play("wait trim").readings() == MOVING
     (item,) = items(racks)
     assert item.commands == ["rollcall explain vm v", "rollcall abandon v"]
     assert any(line.startswith("The retired b had it.") for line in item.evidence)
@@ -179,21 +247,15 @@ def test_a_retirement_ends_no_flight(holders, story):
     assert racks.play("+c call").readings() == LIVE
 
 
-def test_a_flight_that_stays_open_does_not_keep_a_live_vms_history():
-    racks = after("a=stopped a> +b=stopped b> +a" + " a> +b b> +a call trim" * 10 + " call call trim")
+def test_holds_do_not_keep_a_live_vms_history():
+    racks = after(" a> +b b> +a call trim" * 10 + " call call trim")
     assert racks.readings() == LIVE and racks.desk.world.claims.count("ports") == 1
     assert len(racks.desk.world.claims.find("ports", ("v-port",))) <= 4
     assert racks.play("a! call trim").readings() == MOVING
 
 
-def test_a_vm_that_arrived_by_id_goes_with_its_host():
-    racks = after("a>#m1 +b#m1 call")
-    retire(racks, "b")
-    assert racks.readings() == GONE
-
-
-def test_an_open_flight_never_bars_live_but_bars_what_the_copy_lacks():
-    racks = Racks({"a": on("a"), "b": {"vms": on("b")["vms"]}}).play("a> call trim")
+def test_a_copy_reads_live_and_what_it_lacks_is_moving():
+    racks = Racks({"a": on("a"), "b": {"vms": on("b")["vms"]}}).play("a> b=paused call call trim")
     assert racks.readings() == ["live", *MOVING[1:]]
     racks.desk.now += 400
     racks.play("call")
@@ -203,14 +265,14 @@ def test_an_open_flight_never_bars_live_but_bars_what_the_copy_lacks():
 
 
 def test_what_was_detached_before_does_not_fly():
-    racks = after("a> +b call")
+    racks = after("a> +b wait")
     racks.change("b", removed={"attachments": on("b")["attachments"]}, why="detached")
     assert racks.play("b> call").readings() == [*MOVING[:2], "absent", MOVING[3]]
 
 
 def test_a_port_that_migrates_alone_is_moving_until_it_is_abandoned():
     port = {host: rows(ports=[{"port": "p", "host": host}]) for host in "ab"}
-    racks = Racks(port)
+    racks = Racks(port, gap_s=GAP_S)
     racks.change("a", removed=port["a"], why="migrated")
     assert racks.play("call").desk.read("port", "p") == "live"
     racks.change("b", removed=port["b"], why="deleted")
@@ -268,14 +330,14 @@ def test_trimming_does_not_change_which_host_is_shown(start, shown, end):
 
 
 def test_a_retired_hosts_row_is_not_shown_once_the_later_one_is_old():
-    racks = after("kill:a +b b! call")
+    racks = after("kill:a +b b! call", gap_s=0)
     racks.desk.decide(requests.Retire(hosts=["a"]))
     racks.play("call call trim")
     assert verdicts.judge(racks.desk.world, "vms", ("v",)).row[1] == "b"
 
 
-def test_an_arrival_outlasts_its_rows_while_a_host_is_silent():
-    racks = after("kill:a +a a> +b b! call", holders="")
+def test_a_departure_that_is_told_after_history_has_dropped_its_sequel_needs_no_human():
+    racks = after("kill:a +a a> +b b! call", holders="", gap_s=0)
     racks.desk.decide(requests.Release())
     racks.play("call trim")
     assert not racks.desk.world.claims.find("vms", ("v",))
@@ -283,13 +345,14 @@ def test_an_arrival_outlasts_its_rows_while_a_host_is_silent():
 
 
 def test_a_journal_that_is_told_again_brings_back_nothing_that_history_has_dropped():
-    racks = after("a> +b b! call call trim kill:b start:b kill:a start:a call")
-    assert racks.desk.read("vm", "v") == "absent" and not racks.desk.world.claims.find("vms", ("v",))
+    racks = after("a> +b b! wait call trim kill:b start:b kill:a start:a call")
+    reading = Reader(racks.desk.world).read(("vms", ("v",)))
+    assert (reading.state, reading.host) == ("absent", "")
 
 
 @pytest.mark.parametrize("listed_again", [False, True])
 def test_nor_does_that_of_a_host_that_returns_from_retirement(listed_again):
-    racks = after("a> +b b! call call trim")
+    racks = after("a> +b b! call call trim", gap_s=0)
     retire(racks, "a")
     if listed_again:
         racks.desk.decide(requests.Roster(hosts=[host_row("a")]))
@@ -309,25 +372,6 @@ def test_an_overtaken_row_of_a_silent_host_is_unreachable():
     assert after("kill:a +b b! call").readings() == ["unknown unreachable"] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/moves-that-never-end.md")
-def test_a_vm_that_passed_through_a_retired_host_and_was_deleted_is_absent():
-    racks = after("a>b#m1 slow:b +b#m1 b>c#m2 +c#m2")
-    retire(racks, "b")
-    assert racks.play("c! call").readings() == GONE
-
-
-@pytest.mark.parametrize(
-    "story",
-    [
-        "a> +b b=migrating-out +c=migrating-in c? b=running b!",
-        "+b=migrating-in b? +b=migrating-in a> b=running b!",
-        "slow:b slow:c a>b +b +c=migrating-in c? b! call tell:c tell:b",
-    ],
-)
-def test_an_aborted_migration_does_not_keep_a_deleted_vm_moving(story):
-    assert after(f"{story} call trim").readings() == GONE
-
-
 @pytest.mark.parametrize(
     ("holders", "story"),
     [
@@ -338,5 +382,5 @@ def test_an_aborted_migration_does_not_keep_a_deleted_vm_moving(story):
         ("ad", "d? " + "+c=migrating-in c? " * 40 + "+b a> b!"),
     ],
 )
-def test_nor_does_it_hide_a_twin_or_end_a_flight(holders, story):
+def test_an_aborted_migration_ends_no_hold(holders, story):
     assert after(f"{story} call", holders).readings() == MOVING

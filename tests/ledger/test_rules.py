@@ -70,11 +70,7 @@ def test_a_vm_deleted_after_its_migration_is_absent_in_either_order(order):
         if host == "a":
             desk.report("a", removed=vm("v", "a"), why="migrated")
         else:
-            passages = [
-                agent.Passage("vms", "v", None, "running"),
-                agent.Passage("vms", "v", "running", None, "deleted"),
-            ]
-            desk.report("b", passed=vm("v", "b"), why="deleted", passages=passages)
+            desk.report("b", passed=vm("v", "b"), why="deleted")
     desk.roll_call()
     assert desk.read("vm", "v") == "absent"
 

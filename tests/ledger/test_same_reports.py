@@ -1,6 +1,6 @@
 """Pairs of stories that give the store one and the same log. In one the VM is gone, and in the other it lives.
 
-No rule can answer both rightly. Each pair's wrong or needless answer is expected to fail.
+No rule can answer both rightly. Only `gap_s` tells them apart, and a needless answer after it is expected to fail.
 """
 
 import pytest
@@ -8,7 +8,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from tests.ledger.desk import rows
-from tests.ledger.racks import GONE, MOVING, SUBNET, Racks, on
+from tests.ledger.racks import GAP_S, GONE, MOVING, SUBNET, Racks, on
 from tests.ledger.test_moves import after, items, retire
 from tests.ledger.test_second_machine import WEB, first_machine
 
@@ -25,8 +25,10 @@ def unheard(story):
 def lost_with_a(meanwhile):
     """`a` is retired, and `b` has lost its events. The registrar still binds the VM's address."""
     binding = rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "v-port", "host": "d"}])
-    racks = Racks({"a": on("a"), "d": rows(subnets=[SUBNET | {"registrar": "d"}]) | binding}, journal="none")
-    retire(racks.play(f"slow:a kill:b {meanwhile} start:b call"), "a")
+    racks = Racks(
+        {"a": on("a"), "d": rows(subnets=[SUBNET | {"registrar": "d"}]) | binding}, journal="none", gap_s=GAP_S
+    )
+    retire(racks.play(f"slow:a kill:b {meanwhile} start:b wait"), "a")
     return racks
 
 
@@ -35,25 +37,22 @@ ESCAPE = "a> +b b>"
 
 def test_a_vm_that_escaped_a_retired_host_unseen_gives_the_log_of_one_that_died_there():
     assert lost_with_a(ESCAPE).desk.log == lost_with_a("").desk.log
-    assert lost_with_a("").readings() == GONE
+    assert lost_with_a("").play("wait").readings() == GONE
 
 
-@undecidable("bugs/passes-for-a-deletion")
 def test_a_vm_that_escaped_a_retired_host_unseen_is_not_absent():
     assert "absent" not in lost_with_a(ESCAPE).readings()
 
 
 LOST = {  # First the story in which it is gone.
     "its arrival and end": ("a>#m1 kill:b +b#m1 b! start:b", "a>#m1 kill:b start:b"),
-    "its end": ("a> +b call kill:b b! start:b", "a> +b call kill:b b> start:b"),
-    "its arrival's id": ("a>#m1 kill:b +b#m1 start:b b!", "a>#m1 kill:b +b start:b b!"),
 }
 
 
 @pytest.mark.parametrize("name", LOST)
 def test_a_vm_whose_evidence_was_lost_waits_for_abandon(name):
     """With an agent's disk, or with the store's history before that agent restarted."""
-    gone, living = (unheard(f"{story} call") for story in LOST[name])
+    gone, living = (unheard(f"{story} wait") for story in LOST[name])
     assert gone.desk.log == living.desk.log
     assert gone.readings() == MOVING
     gone.desk.now += 400
@@ -64,17 +63,7 @@ def test_a_vm_whose_evidence_was_lost_waits_for_abandon(name):
 
 @undecidable("bugs/evidence-lost")
 def test_a_deleted_vm_whose_evidence_was_lost_is_absent():
-    assert unheard(f"{LOST['its arrival and end'][0]} call").readings() == GONE
-
-
-def through_b(meanwhile):
-    racks = unheard(f"a>b#m1 slow:b {meanwhile} +c#m2")
-    retire(racks, "b")
-    return racks.play("c! call")
-
-
-def test_a_vm_that_passed_through_a_retired_host_gives_the_log_of_a_twin_that_did():
-    assert through_b("+b#m1 b>c#m2").desk.log == through_b("+b b>c#m2 +b#m1 b>#m3").desk.log
+    assert unheard(f"{LOST['its arrival and end'][0]} wait").readings() == GONE
 
 
 @undecidable("bugs/evidence-lost")

@@ -207,11 +207,7 @@ def test_ever_more_machines_do_not_push_the_first_one_out():
 
 
 def test_a_journal_that_comes_along_with_the_disk_is_no_news():
-    left = {
-        "passed": WEB,
-        "why": "migrated",
-        "passages": [agent.Passage("vms", "web", "running", None, "migrated", serial=1)],
-    }
+    left = {"passed": WEB, "why": "migrated"}
     desk = first_machine("hv1", {})
     report(desk, "hv1", **left)
     desk.decide(requests.Abandon(vm="web"))

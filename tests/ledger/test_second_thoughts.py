@@ -5,9 +5,7 @@ import pytest
 from rollcall.client.plans import PlanFile
 from rollcall.model import requests
 from rollcall.model.protocol import gateway
-from rollcall.model.protocol.agent import Passage
 from rollcall.model.signed import Approval, Generation, sign
-from rollcall.replica.facts.moves import stays
 from rollcall.replica.queries import diff, plans, readings
 from tests.ledger.desk import KEY, Desk, host_row, rows, vm
 from tests.sim.truth import merged
@@ -162,20 +160,6 @@ def test_the_last_side_of_a_conflict_is_not_removed_once_the_kept_one_has_gone(c
     desk.roll_call()
     outcome = desk.world.state.plans.runs[file.id].progress.state, len(desk.source("b").tasks)
     assert outcome == (("failed", 0) if is_lost else ("running", 1))
-
-
-def test_endless_departures_keep_few_stays_and_only_abandon_ends_them():
-    desk = cloud(vm("v", "a"))
-    for version in range(1, 3 * stays.MOST_STAYS):
-        desk.report("a", passages=[Passage("vms", "v", "running", None, "migrated", version=version)])
-        assert len(desk.world.state.moves.itineraries["vms"]["v"].stays) <= stays.MOST_STAYS + 1
-    desk.report("b", vm("v", "b"))
-    desk.report("b", removed=vm("v", "b"), why="deleted")
-    desk.roll_call()
-    assert desk.read("vm", "v") == "unknown moving"
-    desk.decide(requests.Abandon(vm="v"))
-    desk.roll_call()
-    assert desk.read("vm", "v") == "absent"
 
 
 def test_a_read_does_not_go_back_from_a_return_to_the_stay_before_it():

@@ -31,7 +31,7 @@ def with_no_cause(witness):
 
 
 def beside_a_deleted_copy(witness):
-    return estate(witness, {"a": on("a"), "b": on("b")}).play("b! a? call")
+    return estate(witness, {"a": on("a"), "b": on("b")}).play("b! call a? call")
 
 
 @pytest.fixture(params=[before_the_order, with_no_cause, beside_a_deleted_copy])
@@ -127,6 +127,6 @@ def test_a_vm_does_not_lack_an_address_that_is_bound_under_another_subnets_id(bo
         "sw": rows(subnets=[each | {"registrar": "sw"} for each in subnets], ips=[binding]),
         "st": rows(volumes=[{"volume": "vol", "host": "st"}], exports=[{"volume": "vol", "host": "st", "client": "a"}]),
     }
-    racks = Racks(held, hosts=["a", "b", "sw", "st"]).play("call a? +b call +a b? a? +b call")
+    racks = Racks(held | {"b": on("b")}, hosts=["a", "b", "sw", "st"]).play("a? call")
     assert racks.readings()[0] == "live"
     assert ("traces" in items(racks)) == doubted

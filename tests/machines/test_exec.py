@@ -8,7 +8,7 @@ import pytest
 
 from rollcall.agent.machines import programs
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import UNCOUNTED, ActionFailed, Blind
+from rollcall.model.machine import ActionFailed, Blind
 from tests.machines.samples import causes, create_order, one
 
 
@@ -166,7 +166,7 @@ def test_a_blank_kind_is_no_word_that_a_volume_is_single_attach(machine, kind):
     assert volume["unseen"] == ("project" if kind.get("multiattach") is False else "multiattach project")
 
 
-def test_a_departure_that_is_listed_for_ever_ends_as_one_flight_that_no_arrival_closes(machine, tmp_path):
+def test_a_departure_that_is_listed_for_ever_is_not_held_for_ever(machine, tmp_path):
     left = {"vms": [], "changes": [{"remove": {"vms": [{"vm": "b"}]}, "why": "migrated"}]}
     host = machine(shell(f"cat {tmp_path / 'out'}"))
 
@@ -174,6 +174,36 @@ def test_a_departure_that_is_listed_for_ever_ends_as_one_flight_that_no_arrival_
         (tmp_path / "out").write_text(json.dumps(document))
         return [change.migration for change in host.scan().changes]
 
-    assert [told(left) for _ in range(7)] == [[""], [""], [""], [UNCOUNTED], [], [], []]
+    assert [told(left) for _ in range(7)] == [[""], [""], [""], [], [], [], []]
     told(left | {"vms": [{"vm": "b"}]})
     assert told(left) == [""]  # It was here, so this one is new.
+
+
+@pytest.mark.parametrize(
+    ("kind", "setting", "gap_s"),
+    [("hypervisor", {}, 300), ("hypervisor", {"gap_s": 0}, 0), ("switch", {}, 0), ("switch", {"gap_s": 7}, 7)],
+)
+def test_a_script_on_a_hypervisor_has_a_gap_unless_it_is_configured(machine, kind, setting, gap_s):
+    scan = machine(printing({}) | setting, kind=kind).scan()
+    assert (scan.gap_s, scan.recalls_s) == (gap_s, 0)
+
+
+@pytest.mark.parametrize("gap_s", [-1, 10**6, "soon"])
+def test_a_gap_that_is_no_time_is_refused(machine, gap_s):
+    with pytest.raises(BadInput, match="gap_s"):
+        machine(printing({}) | {"gap_s": gap_s})
+
+
+@pytest.mark.parametrize(("journal_s", "recalls_s"), [(299, 0), (300, 300)])
+def test_only_a_journal_that_spans_the_gap_counts(machine, journal_s, recalls_s):
+    left = {"remove": {"vms": [{"vm": "b"}]}, "age_s": 12}
+    scan = machine(printing({"journal_s": journal_s, "changes": [left]})).scan()
+    assert (scan.recalls_s, scan.changes[0].age_s) == (recalls_s, 12)
+
+
+@pytest.mark.parametrize(("document", "is_lost"), [({}, True), ({"journal_s": 300}, False)])
+def test_a_poll_that_comes_long_after_it_was_due_has_lost_events(machine, monkeypatch, document, is_lost):
+    host, clock = machine(printing(document)), time.monotonic
+    assert not host.scan().lost_events
+    monkeypatch.setattr(time, "monotonic", lambda: clock() + 3600)
+    assert host.scan().lost_events == is_lost

@@ -52,7 +52,8 @@ class Cloud:
     `scan_s` is the `timeout_s` of each machine, if not the default. `ready_s` is how long a replica may take to serve.
     """
 
-    def __init__(self, folder, replicas=3, source=None, scan_s=None, ready_s=60):
+    def __init__(self, folder, replicas=3, source=None, scan_s=None, ready_s=60, gap_s=0):
+        self.gap_s = gap_s  # Of each hypervisor that starts from now on. None: the default.
         self._timeout, self._ready_s = f", timeout_s = {scan_s}" if scan_s else "", ready_s
         self.folder, self.site, self.replicas = folder, folder / "rollcall-site", range(replicas)
         self.running, self.hosts, self._contexts, self._claim = {}, [], {}, contextlib.ExitStack()
@@ -132,6 +133,11 @@ class Cloud:
             self.start_agent(host, source)
 
     def start_agent(self, host, source=None):
+        config = self.folder / f"agents/{host}/agent.toml"
+        text = re.sub(r"gap_s = [\d.]+, ", "", config.read_text())
+        if self.gap_s is not None and not source and 'kind = "hypervisor"' in text:
+            text = text.replace('type = "exec", ', f'type = "exec", gap_s = {self.gap_s}, ')
+        config.write_text(text)
         self.spawn(host, "agent", "--config", f"agents/{host}/agent.toml", source=source)
 
     def hosts_are(self, *statuses):

@@ -9,14 +9,15 @@ from tests.outsider.machine import emptied
 from tests.outsider.small_cloud import roll_call, setting_up
 from tests.outsider.test_departures import scanned, start_gateway
 
+LONG_GAP_S = 3600  # For a VM that is in the air until its test ends.
 # It prints the machine, and then drops its list of changes.
 SCRIPT = 'now=$(cat "$0"); case "$now" in *changes*) mv "$0.next" "$0";; esac; printf %s "$now"; echo >> "$0.scans"'
 
 
 @contextlib.contextmanager
-def rebuilt(folder, machines, backup, behind_gateway=()):
+def rebuilt(folder, machines, backup, behind_gateway=(), gap_s=0):
     """The hosts `behind_gateway` reach the store only through the process "gw"."""
-    with Cloud(folder) as cloud:
+    with Cloud(folder, gap_s=gap_s) as cloud:
         with setting_up():
             cloud.start(*cloud.replicas)
             cloud.add_agents(machines)
@@ -50,3 +51,8 @@ def change(cloud, host, tables, *changes):
 def verdict(cloud, kind, id, within=""):
     answer = cloud.get(0, "read", kind=kind, id=id, within=within)[1]
     return answer["reason"] or answer["state"]
+
+
+def is_unknown(cloud, kind, id, within=""):
+    """As what its last host holds is, or what may have left a host whose agent has just started."""
+    return verdict(cloud, kind, id, within) in ("moving", "unconfirmed")

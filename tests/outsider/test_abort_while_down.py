@@ -1,7 +1,5 @@
 """See journal/bugs/abort-while-down.md. With `ROLLCALL_CONTROL=1` the destination's agent runs throughout."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up
@@ -13,7 +11,6 @@ def web(host, power="running"):
     return tables
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bugs/abort-while-down.md")
 def test_a_migration_that_its_destinations_crash_aborted_does_not_keep_a_deleted_vm_moving(tmp_path):
     machines = {host: ("hypervisor", web(host) if host == "a" else {}) for host in "abc"}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:

@@ -1,27 +1,26 @@
 """See journal/bugs/arrival-while-down.md."""
 
+import json
+
 import pytest
 
 from tests.outsider.cloud import until
-from tests.outsider.scripted import change, rebuilt, verdict
+from tests.outsider.scripted import LONG_GAP_S, change, rebuilt, verdict
 from tests.outsider.small_cloud import SUBNET, guest, roll_call, setting_up
 from tests.outsider.test_departures import scanned, start_gateway, stop_gateway
 
 WEB = {host: guest("web", host, "10.1.0.5") for host in "ab"}
 
 
-def restart(cloud, host, tables):
+def restart(cloud, host, tables, *journal):
     cloud.kill(host)
+    (cloud.folder / f"{host}.json.next").write_text(json.dumps(tables))
     with cloud.editing(host) as now:
         now.clear()
-        now.update(tables)
+        now.update(tables | ({"changes": journal} if journal else {}))
     cloud.start_agent(host)
     scanned(cloud, host)
     scanned(cloud, host)  # The killed agent's last scan may have counted.
-
-
-def has_kept(cloud, cause):
-    return any(cause in path.read_bytes() for path in (cloud.folder / "agents/b").rglob("departures"))
 
 
 def reconnect(cloud):
@@ -41,8 +40,7 @@ def test_a_vm_that_came_while_the_agent_was_down_is_absent_once_deleted(tmp_path
             restart(cloud, "b", WEB["b"])
             change(cloud, "b", {}, {"remove": WEB["b"], "why": "deleted"})
             if restarts_again:
-                until(lambda: has_kept(cloud, b"deleted"))
-                restart(cloud, "b", {})
+                restart(cloud, "b", {}, {"remove": WEB["b"], "why": "deleted"})
             reconnect(cloud)
         assert (verdict(cloud, "vm", "web"), verdict(cloud, "scope", "cloud")) == ("absent", "complete")
 
@@ -53,7 +51,6 @@ def test_a_vm_that_left_unsaved_and_came_back_while_the_agent_was_down_is_absent
         with setting_up():
             stop_gateway(cloud)
             change(cloud, "b", {}, {"remove": WEB["b"], "why": "migrated"})
-            until(lambda: has_kept(cloud, b"migrated"))
             change(cloud, "a", WEB["a"])
             change(cloud, "a", {}, {"remove": WEB["a"], "why": "migrated"})
             restart(cloud, "b", WEB["b"])
@@ -65,7 +62,7 @@ def test_a_vm_that_left_unsaved_and_came_back_while_the_agent_was_down_is_absent
 @pytest.mark.parametrize("is_twin", [True, False], ids=["a twin that was there before", "a repeated deletion"])
 def test_what_did_not_come_meanwhile_ends_no_flight(tmp_path, is_twin):
     machines = {"a": ("hypervisor", WEB["a"]), "b": ("hypervisor", WEB["b"] if is_twin else {})}
-    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["b"]) as cloud:
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["b"], gap_s=LONG_GAP_S) as cloud:
         with setting_up():
             stop_gateway(cloud)
             change(cloud, "a", {}, {"remove": WEB["a"], "why": "migrated"})

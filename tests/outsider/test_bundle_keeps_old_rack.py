@@ -44,7 +44,7 @@ def by_the_runbook(folder):
                 )
             path = f"{folder}/{{host}}.json"
             act = json.dumps([sys.executable, "-IS", machine.__file__, path, "0"])
-            source = f'{{ type = "exec", command = ["cat", "{path}"], act = {act} }}'
+            source = f'{{ type = "exec", gap_s = 0, command = ["cat", "{path}"], act = {act} }}'
             template = f"[hypervisor]\nlegacy = []\npoll_s = 600\nvcpus = 64\nram_mb = 65536\nsources = [{source}]\n"
             (folder / "sources.toml").write_text(template)
             cloud.ready()

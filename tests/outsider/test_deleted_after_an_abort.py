@@ -1,7 +1,5 @@
 """See journal/bugs/deleted-after-an-abort.md. In the control, the destination gives a cause for the end of its copy."""
 
-import pytest
-
 from tests.outsider.estate import row
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, guest, roll_call, setting_up
@@ -9,7 +7,6 @@ from tests.outsider.small_cloud import CONTROL, guest, roll_call, setting_up
 SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="a known issue")
 def test_a_vm_that_was_seen_to_be_deleted_after_an_aborted_migration_is_absent_though_its_binding_stays(tmp_path):
     web, copy = (guest("web", host, "10.1.0.5") for host in "ab")
     copy["vms"][0]["power"] = "migrating-in"

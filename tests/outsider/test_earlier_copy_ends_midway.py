@@ -3,7 +3,7 @@
 import pytest
 
 from tests.outsider.cloud import until
-from tests.outsider.scripted import change, rebuilt
+from tests.outsider.scripted import LONG_GAP_S, change, rebuilt
 from tests.outsider.small_cloud import CONTROL, SUBNET, roll_call, setting_up
 from tests.outsider.test_departures import stop_gateway
 from tests.outsider.test_midway_is_lost import fate, heal, web
@@ -11,7 +11,7 @@ from tests.outsider.test_midway_is_lost import fate, heal, web
 
 def cloud_with_web_on_a(folder, behind_gateway):
     machines = {"a": ("hypervisor", web("a")), "b": ("hypervisor", {})}
-    return rebuilt(folder, machines, {"subnets": [SUBNET]}, behind_gateway=[behind_gateway])
+    return rebuilt(folder, machines, {"subnets": [SUBNET]}, behind_gateway=[behind_gateway], gap_s=LONG_GAP_S)
 
 
 def leave_midway(cloud):

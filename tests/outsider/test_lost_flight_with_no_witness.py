@@ -3,10 +3,8 @@
 import json
 import shutil
 
-import pytest
-
 from tests.outsider.cloud import until
-from tests.outsider.scripted import change, rebuilt, verdict
+from tests.outsider.scripted import LONG_GAP_S, change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up
 from tests.outsider.test_restore_loses_a_departure import lose_a_departure
 from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, copy, restart_the_store, restore, settle
@@ -15,7 +13,7 @@ from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, copy, r
 def test_a_vm_that_left_a_host_whose_disk_was_then_wiped_is_not_absent_after_a_restore(tmp_path):
     """Only that host reports before the advance. In the control its agent runs on, and so objects."""
     machines = {"a": ("hypervisor", guest("web", "a", "10.1.0.5")), "b": ("hypervisor", {})}
-    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, gap_s=LONG_GAP_S) as cloud:
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 2)
@@ -24,7 +22,6 @@ def test_a_vm_that_left_a_host_whose_disk_was_then_wiped_is_not_absent_after_a_r
             roll_call(cloud)
             until(lambda: verdict(cloud, "vm", "web") == "moving")
             state = cloud.folder / "agents/a/state"
-            until(lambda: b"web" not in (state / "departures").read_bytes())
             cloud.kill("b")
             if not CONTROL:
                 cloud.kill("a")
@@ -39,14 +36,13 @@ def test_a_vm_that_left_a_host_whose_disk_was_then_wiped_is_not_absent_after_a_r
             cloud.start_agent("b")
             settle(cloud, 2)
             found = verdict(cloud, "vm", "web")
-        assert found == "moving"
+        assert found == ("moving" if CONTROL else "unconfirmed")
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="journal/bugs/address-of-a-lost-flight.md")
 def test_the_address_of_a_vm_that_a_lost_history_made_is_not_given_out_while_it_is_between_hosts(tmp_path):
     """The subnet has no registrar. In the control the agent is not restarted, and so tells of the departure again."""
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {})}
-    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, gap_s=LONG_GAP_S) as cloud:
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 2)

@@ -2,8 +2,6 @@
 
 import random
 
-import pytest
-
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, setting_up
 from tests.outsider.test_departures import start_gateway
@@ -13,7 +11,6 @@ HOSTS = "abcdefgh"
 VMS = 30  # Which of them show it depends on the order in which the hosts report.
 
 
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason="a known issue")
 def test_vms_that_moved_often_while_their_hosts_were_cut_off_are_absent_once_deleted(tmp_path):
     dice, told = random.Random(1), {host: [] for host in HOSTS}
     for vm in range(VMS):

@@ -1,7 +1,7 @@
 """See journal/bugs/midway-is-lost.md. `ROLLCALL_CONTROL=1` omits the triggers."""
 
 from tests.outsider.cloud import until
-from tests.outsider.scripted import change, rebuilt, verdict
+from tests.outsider.scripted import LONG_GAP_S, change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, decide, guest, provision, roll_call, setting_up
 from tests.outsider.test_departures import scanned, start_gateway, stop_gateway
 
@@ -16,7 +16,7 @@ def web(host, power="running"):
 
 def cloud_with_web_on_a(folder):
     machines = {"a": ("hypervisor", web("a")), "b": ("hypervisor", {})}
-    return rebuilt(folder, machines, {"subnets": [SUBNET]}, behind_gateway=["a"])
+    return rebuilt(folder, machines, {"subnets": [SUBNET]}, behind_gateway=["a"], gap_s=LONG_GAP_S)
 
 
 def heal(cloud):
@@ -67,7 +67,7 @@ def test_an_earlier_stay_that_is_told_late_does_not_end_the_flight(tmp_path):
 
 def test_nor_does_an_earlier_stay_that_was_seen_to_begin(tmp_path):
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", web("b"))}
-    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["a"]) as cloud:
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["a"], gap_s=LONG_GAP_S) as cloud:
         with setting_up():
             change(cloud, "b", {})
             change(cloud, "a", web("a"))

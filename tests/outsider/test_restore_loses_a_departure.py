@@ -3,7 +3,7 @@
 import json
 
 from tests.outsider.cloud import until
-from tests.outsider.scripted import change, rebuilt, verdict
+from tests.outsider.scripted import LONG_GAP_S, change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, copy, restart_the_store, restore, settle
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET as BOUND
@@ -16,7 +16,6 @@ def lose_a_departure(cloud, host, vm, hosts):
     roll_call(cloud)
     until(lambda: verdict(cloud, "vm", vm) == "moving")
     if not CONTROL:
-        until(lambda: vm.encode() not in (cloud.folder / f"agents/{host}/state/departures").read_bytes())
         cloud.kill(host)
         cloud.start_agent(host)
     restart_the_store(cloud, restore)
@@ -27,7 +26,7 @@ def lose_a_departure(cloud, host, vm, hosts):
 
 def test_a_repeat_makes_no_second_vm_while_the_first_is_between_hosts_and_its_port_is_bound(tmp_path):
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [BOUND]})}
-    with rebuilt(tmp_path, machines, {"subnets": [BOUND]}) as cloud:
+    with rebuilt(tmp_path, machines, {"subnets": [BOUND]}, gap_s=LONG_GAP_S) as cloud:
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 3)
@@ -40,7 +39,7 @@ def test_a_repeat_makes_no_second_vm_while_the_first_is_between_hosts_and_its_po
 
 def test_a_vm_whose_departure_was_lost_in_a_restore_is_not_absent(tmp_path):
     machines = {"a": ("hypervisor", guest("web", "a", "10.1.0.5")), "b": ("hypervisor", {})}
-    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, gap_s=LONG_GAP_S) as cloud:
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 2)

@@ -74,7 +74,7 @@ def test_a_vm_that_migrated_quickly_and_is_deleted_later_is_absent(tmp_path, old
 @both
 def test_a_copy_that_was_paused_and_deleted_is_no_arrival(tmp_path, old, upgraded):  # noqa: F811
     source = old if upgraded else None
-    with Telling(tmp_path, source=source) as cloud:
+    with Telling(tmp_path, source=source, gap_s=0 if upgraded else None) as cloud:
         cloud.begin({"a": vm_on("a", 5), "b": vm_on("b", 5), "c": {}}, source)
         cloud.leave("a", "migrated", source)  # It is on its way to c.
         cloud.leave("b", "deleted", source, by_way_of="paused")

@@ -7,14 +7,13 @@ import pytest
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import SUBNET, guest, setting_up
-from tests.outsider.test_arrival_while_down import has_kept, reconnect, restart
+from tests.outsider.test_arrival_while_down import reconnect, restart
 from tests.outsider.test_departures import scanned, stop_gateway
 
 WEB = {host: guest("web", host, "10.1.0.5") for host in "abc"}
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/visit-while-down.md")
 
 
-@pytest.mark.parametrize("restarts_again", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("restarts_again", [False, True])
 def test_a_vm_that_passed_through_while_the_agent_was_down_is_absent_once_deleted(tmp_path, restarts_again):
     machines = {"a": ("hypervisor", WEB["a"]), "b": ("hypervisor", {}), "c": ("hypervisor", {})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, behind_gateway=["b"]) as cloud:
@@ -28,7 +27,7 @@ def test_a_vm_that_passed_through_while_the_agent_was_down_is_absent_once_delete
             change(cloud, "c", WEB["c"], {"add": WEB["c"]})
             change(cloud, "c", {}, {"remove": WEB["c"], "why": "deleted"})
             cloud.start_agent("b")
-            until(lambda: has_kept(cloud, b"migrated"))
+            until(lambda: not cloud.tables("b"))
             scanned(cloud, "b")
             if restarts_again:
                 restart(cloud, "b", {})

@@ -3,6 +3,7 @@
 from math import inf
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from rollcall.agent.core import effects
 from rollcall.agent.core.core import AgentCore
@@ -170,12 +171,18 @@ class Agent(Process):
             return self.later(seconds if self.probe == "fails" else 6, self._failed)
         if self.probe == "empty":
             self._needs_whole = True
-            return self.later(seconds, self._scanned, Scan({}))
+            return self.later(seconds, self._scanned, Scan({}, **self._gaps()))
         changes = [change for _, change in box.journal[self._told :]]
-        scan = Scan(box.machine.whole() if self._needs_whole else None, changes, self._lost)
+        if box.is_dated:
+            changes = [replace(change, age_s=self.clock.now - box.changed_at[id(change)]) for change in changes]
+        scan = Scan(box.machine.whole() if self._needs_whole else None, changes, self._lost, **self._gaps())
         self._told, self._needs_whole, self._lost = len(box.journal), False, False
         box.scans.append((self.clock.now, box.claims()))
         self.later(seconds, self._scanned, scan)
+
+    def _gaps(self):
+        gap_s = self.sim.plane.declared_gap_s * (self.box.kind == "hypervisor")
+        return {"gap_s": gap_s, "recalls_s": self.clock.now - self.box.forgot_at}
 
     def _scanned(self, scan):
         self.core.scanned(scan, self.now)

@@ -83,7 +83,7 @@ class Answers:
         rows = {name: reader.rows(name) for name in self.truth.known}
         self._held = _current_by_host(chain(*rows.values()))
         self._check_hosts(reader, hosts, self._held)
-        sim.known.review(reader, status, hosts, rows, self._held, readings)
+        sim.known.review(reader, rows, self._held)
         self._check_explanation(reader, list(rows)[sim.counts["audits"] % len(rows)])
         scopes = reader.scopes(sim.scopes if sim.thorough else [sim.random.choice(sim.scopes)])
         self._said[reader.index] = _verdicts(readings), scopes
@@ -208,7 +208,6 @@ class Answers:
                 raise Violation("freshness", f"{host}'s rows are from before the grant or call at {after}")
             self._versions[host] = (held, after), fresh[0]
             self.owed.scanned_at[host] = scans[fresh[0]][0]
-            self.sim.plane.saved(host, scans[fresh[0]][0])
 
     # The heavy queries.
 

@@ -16,7 +16,6 @@ from tests.log.fakes import FakeFolder
 from tests.sim import estates
 from tests.sim.agents import OLD_MEMORY, Zombie
 from tests.sim.members import Reshuffles
-from tests.sim.owed import Violation
 from tests.sim.profiles import PROFILES
 from tests.sim.restores import Episodes, copy_of_store, roll_back
 from tests.sim.simulation import Simulation
@@ -63,6 +62,10 @@ class Chaos:
         sim.plane.ways += [kind for kind in kinds if kind in ("vanishing", "round-trip", "aborted")] * 2
         if "libvirt" in kinds:
             sim.plane.ways = [way for way in sim.plane.ways if way in ("live", "aborted", "unexplained")]
+        else:  # An agent's clock may run 1% fast.
+            sim.plane.declared_gap_s = 1.02 * (sim.plane.pace_s + sim.plane.gap_s)
+        for box in sim.truth.boxes.values():
+            box.is_dated = Random(f"dates {self.seed} {box.host}").random() < 0.5
         doings = {"copies": ["copy", "uncopy"], "remade": ["remake"], "unbinding": ["unbind"]}
         doings |= {"twins": ["twin"] * 3, "stopped": ["switch"] * 3, "doubled": ["uncopy"] * 3}
         sim.plane.doings += [doing for kind in kinds for doing in doings.get(kind, ())]
@@ -78,11 +81,7 @@ class Chaos:
                 stack.enter_context(patch.object(*limit))
             story = {"restores": Episodes, "stalls": Stalls, "members": Reshuffles}.get(self.profile.story)
             (story(self) if story else self).play()
-            try:
-                self._recover()
-            except Violation as violation:
-                if not self.sim.known.is_beyond_repair(violation):
-                    raise
+            self._recover()
         return self.sim
 
     def play(self):

@@ -2,19 +2,14 @@
 
 from math import inf
 
-from rollcall.replica.facts.moves.stays import MOST_STAYS
-
 
 class Grounds:
     def __init__(self, sim):
         self.sim, self.truth = sim, sim.truth
-        self._trimmed_without = {}  # By VM: the hosts that were silent when history dropped its last row.
-        self._with_rows = set()
         self.history_lost()
 
     def history_lost(self):
         self._absent_after = {}  # By VM: how many stays it had had when it last read absent.
-        self._answered = set()  # Hosts that have reported before any false word about them.
         self._held_since = {}  # By host and row of an attachment: the log position.
         self._here_at = {}  # By VM: the last call that a host answered with it, before it first left.
         self._all_told = {}  # By VM: where in the log every host had told of its last end.
@@ -22,18 +17,11 @@ class Grounds:
 
     # What the store was told, and in which order.
 
-    def note(self, reader, hosts, rows, held):
+    def note(self, reader, rows, held):
         truth, scanned_at = self.truth, self.sim.promises.owed.scanned_at
-        self._answered |= self.sim.promises.owed.heard - self.sim.promises.owed.excused_hosts
         attached = [(host, row) for host, own in held.items() for table, row in own if table == "attachments"]
         self._held_since = {each: self._held_since.get(each, reader.index) for each in attached}
         for vm, own in ((name[1][0], own) for name, own in rows.items() if name[0] == "vms"):
-            if own:
-                self._with_rows.add(vm)
-            elif vm in self._with_rows:
-                self._with_rows.remove(vm)
-                covered = {host for host, view in hosts.items() if view.status == "covered"}
-                self._trimmed_without.setdefault(vm, set()).update(truth.boxes.keys() - covered)
             for host in (claim.source.host for _, claim in own if not claim.ending):
                 if host in self.sim.promises.owed.heard and scanned_at.get(host, inf) < truth.first_left(vm):
                     self._here_at[vm] = reader.answered(host)
@@ -55,33 +43,24 @@ class Grounds:
     # The grounds.
 
     def of(self, vm, moving):
-        plane = self.sim.plane
-        events = [(box, change) for box in self.truth.boxes.values() for each, change in box.journal if each == vm]
-        lost = self.may_be_lost(vm)
-        departures = [change for _, change in events if change.why == "migrated"]
-        if departures or moving:
-            if lost:
-                return "events lost"
-            unheard = self._trimmed_without.get(vm, ())
-            if any(box.host in unheard and change.why == "migrated" for box, change in events):
-                return "history trimmed"
-            if sum("vms" in change.removed and "vms" not in change.added for _, change in events) > MOST_STAYS:
-                return "too many stays"
-        if counted := [change for change in departures if not change.migration]:
-            if vm in plane.causeless:
-                return "a stay ended with no cause"
-            if any(change.removed["vms"][0][6] == "stopped" for change in counted) and self._has_idled(vm):
-                return "its arrival never ran"
-            if self._is_written_off(vm):
-                return "a retired host may have sent it"
-        deleted = any(change.why == "deleted" for _, change in events)
-        if (lost or not deleted or vm in plane.causeless) and (trace := self._trace(vm)):
-            return trace
-        if vm in plane.aborted and self._trace(vm):
-            return "an aborted copy"
-        listed = {row[1] for row in self.sim.backup.get("vms", ()) if row[0] == vm}
-        presumed = counted or self._is_written_off(vm) or listed - {box.host for box, _ in events}
-        return "an export to elsewhere" if presumed and self._is_expected(vm) else ""
+        """Only a lost event, or a last end with no cause, may need a human. Nothing does that was seen deleted last."""
+        boxes, lost = self.truth.boxes.values(), self.may_be_lost(vm)
+        if moving:
+            return "never seen again" if lost and not self._was_seen_deleted(vm) else ""
+        ends = [(box.changed_at[id(c)], c.why) for box in boxes for each, c in box.journal if each == vm and c.removed]
+        is_deleted = bool(ends) and max(ends)[1] == "deleted"
+        return self._trace(vm) if not is_deleted or (lost and not self._was_seen_deleted(vm)) else ""
+
+    def _was_seen_deleted(self, vm):
+        """The store has saved its true last end, from a host that saw it come."""
+        if ("vms", (vm,)) in self.truth.lives or not (ends := self.truth.ends.get(vm)):
+            return False
+        (box, at), committed_at = ends[-1], self.sim.promises.history.committed_at
+        told = [(c, box.changed_at[id(c)]) for each, c in box.journal if each == vm]
+        rows = (claim for _, claim in self.sim.reader().rows(("vms", (vm,))) if claim.source.host == box.host)
+        saved = (claim.ending.log_index for claim in rows if claim.ending and claim.ending.why == "deleted")
+        came = any("vms" in change.added and "vms" not in change.removed for change, _ in told)
+        return came and told[-1][1] == at and any(committed_at.get(index, 0) > at for index in saved)
 
     def may_be_lost(self, vm):
         """One of its events. A clone that takes a silent agent's place makes its VMs seem to leave with no cause."""
@@ -90,26 +69,6 @@ class Grounds:
             box.host in owed.cloned or (box.host in sim.destroyed and at >= owed.scanned_at.get(box.host, -1))
             for box, at in self.truth.ends.get(vm, ())
         )
-
-    def _has_idled(self, vm):
-        return any(visit.seen and not visit.ran for visit in self.truth.visits(vm))
-
-    def _is_written_off(self, vm):
-        """The backup puts it on a host that was retired before it had reported."""
-        sim, owed = self.sim, self.sim.promises.owed
-        hosts = {row[1] for row in sim.backup.get("vms", ()) if row[0] == vm} - self._answered
-        return not hosts.isdisjoint(sim.destroyed | owed.excused_hosts)
-
-    def _is_expected(self, vm):
-        """A volume that it alone can have is exported in vain to a host where it has not been since."""
-        truth = self.truth
-        volumes = {key[0] for table, key in truth.known if table == "attachments" and key[1] == vm} - truth.multiattach
-        for volume, _, client, *_ in truth.boxes["st1"].table("exports"):
-            visits = [at for box, at in truth.ends.get(vm, ()) if box.host == client]
-            unvisited = max(visits, default=-1) <= truth.exported_at[volume, client]
-            if volume in volumes and unvisited and truth.exports_in_vain(volume):
-                return True
-        return False
 
     def _trace(self, vm):
         truth = self.truth

@@ -1,13 +1,12 @@
 """The design's rules, each with a patch that takes it out of the production code."""
 
 from contextlib import ExitStack, contextmanager
-from itertools import count
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from rollcall.agent.core import core as agent_core
-from rollcall.agent.core import fence, inventory, orders, passages, session
+from rollcall.agent.core import fence, holds, orders, session
 from rollcall.gateway.core import lease, outbox, peer
 from rollcall.model.machine import Scan
 from rollcall.model.views import Problem
@@ -18,7 +17,8 @@ from rollcall.replica.decide.plans import last_calls
 from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import eras, operator
 from rollcall.replica.facts.fleet import ranges, sessions
-from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.moves import holds as held
+from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.facts.rows import changes
 from rollcall.replica.ledger import reports
@@ -28,7 +28,7 @@ from rollcall.replica.rules.addresses import spaces
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.cover import absences, cables, cover, proving
 from rollcall.replica.rules.grants import proofs, repeats
-from rollcall.replica.rules.moves import destinations, flights, latecomers, traces
+from rollcall.replica.rules.moves import departures, latecomers, traces, waiting
 from rollcall.replica.rules.verdicts import verdicts
 
 
@@ -128,8 +128,7 @@ RULES = {
     "3-gateway": [(spaces.Spaces, "gateways", lambda *_: frozenset())],
     "3-pools": [(ranges, "pools", lambda row: None)],
     "4-trace": [(traces, "holder", lambda *_: "")],
-    "4-flight": [(flights, "open_flights", lambda *_: [])],
-    "4-round-trip": [(passages.Doorway, "follow", lambda *_: [])],
+    "4-flight": [(departures.Travels, "in_the_air", lambda *_: [])],
     "5-attested": [(cover.Windows, "whole", cover.Windows.covered)],
     "5-unbound": [(absences, "loose_ends", lambda *_: absences.Mention())],
     "6-left-behind": [(latest, "overtaken", lambda *_: [])],
@@ -143,15 +142,6 @@ def _trusting_acknowledgements(self, link, welcome, admit, acknowledged, _, orig
     original(self, link, replace(welcome, heard=None), admit, acknowledged, welcome.digest)
 
 
-def _only_the_unacknowledged(self, version, original=inventory.Inventory.passages):
-    return original(self, self.version if version == self.oldest else version)
-
-
-def _unless_it_came_back(stays, holders, causes=("migrated",), original=flights.open_flights):
-    departures = [stay.host for stay in stays if stay.why == "migrated"]
-    return [] if len(set(departures)) < len(departures) else original(stays, holders, causes)
-
-
 def _on_the_registrars_word(world, key, rows, shown, backup, original=verdicts._unclaimed_address):
     if rows and all(claim.ending for claim in rows):
         return verdicts.Verdict("reserved", "", "its registrar has not bound it to a port", shown, backup)
@@ -159,16 +149,7 @@ def _on_the_registrars_word(world, key, rows, shown, backup, original=verdicts._
 
 
 def _all_that_ended(world, table, key, rows, before):
-    world.state.moves.itineraries.get(table, {}).pop(key[0], None)
     return [claim for claim in rows if claim.ending and claim.ending.log_index < before]
-
-
-def _all_news(boot, passage, numbers=count()):  # noqa: B008
-    return str(next(numbers))
-
-
-def _though_it_never_ran(stay, holders, original=flights._counts):
-    return original(replace(stay, ran=True), holders)
 
 
 def _for_all_but_addresses(world, table, *rest, awaited=traces.awaited):
@@ -190,25 +171,16 @@ def _unless_they_reported(world, original=traces.unheard_witnesses):
 
 # Fixes to faults that random seeds found.
 FIXES = {
-    "each departure needs its own arrival": [(flights, "open_flights", _unless_it_came_back)],
-    "an end with no cause needs an arrival too": [(flights, "rival_flights", lambda stays: [])],
-    "a search for an order is long enough": [(flights, "_MOST_TRIES", 10)],
     "proofs wait for no other kind of host": [(proving, "_has_answers", lambda entry: False)],
-    "an abandonment lasts as long as the stays": [(ledger_history, "_is_remembered", ledger_history._is_known)],
     "an awaited attachment may be anywhere": [(verdicts, "may_be_awaited", lambda *_: False)],
     "a latecomer explains no export": [(latecomers, "exports", lambda *_: [])],
-    "an arrival waits for its departure": [
-        (stays, "_is_all_told", lambda world, found: sum(not stay.left for stay in found) == 1)
-    ],
     "a row shown again may be a return": [(latest._Returns, "hold_back", lambda *_: False)],
     "absence needs a call after a retirement": [
         (operator.Operator, "written_off", property(lambda _: 0, lambda *_: None))
     ],
     "a binding is a trace until the next call": [(traces, "searched_until", lambda world: world.state.index)],
-    "a repeat is no news": [(stays, "_mark", _all_news)],
     "a rolled-back store is told again": [
         (session.Session, "__init__", _trusting_acknowledgements),
-        (inventory.Inventory, "passages", _only_the_unacknowledged),
     ],
     "trimming waits for the witnesses": [
         (ledger_history, "_may_be_traced", lambda *arguments: bool(traces.holder(*arguments, [])))
@@ -221,9 +193,6 @@ FIXES = {
         (changes, "replace", lambda ending, after=None, **rest: replace(ending, **rest))
     ],
     "trimming spares what a verdict needs": [(ledger_history, "_expendable", _all_that_ended)],
-    "what never ran is no arrival": [(flights, "_counts", _though_it_never_ran)],
-    "an export shows the destination": [(destinations, "exports", lambda *_: [])],
-    "a retired host may have sent it": [(stays, "_add_losses", lambda *_: False)],
     "an address waits for its VM's witnesses": [(traces, "awaited", _for_all_but_addresses)],
     "a release spares what is held": [(release, "_spare", lambda *_: [])],
     "a plan calls the roll before it removes": [(last_calls, "awaited", lambda *_, **__: "")],
@@ -240,8 +209,6 @@ def _never(*_):
 
 # The rules for a store that may have been restored.
 RESTORES = {
-    "a loss reopens the flights that it may hide": [(stays, "note_loss", lambda world: None)],
-    "what vanishes across a loss is in flight": [(stays, "_spans_a_loss", _never)],
     "an id acts only in its era": [(outcomes, "is_of_another_era", _never)],
     "an open request never goes on": [(eras, "_end_jobs", lambda state: None)],
     "a chosen id may be a repeat": [(repeats, "may_be_a_repeat", lambda *_, **__: None)],
@@ -250,7 +217,18 @@ RESTORES = {
         _after(eras, "begin", lambda facts, _: setattr(facts.state.gaps, "may_hide_grants", False))
     ],
 }
-ALL = MUTATIONS | RULES | FIXES | RESTORES
+
+
+# The rules for what may be between two hosts.
+HOLDS = {
+    "what leaves is held": [(holds, "_may_live_on", _never)],
+    "an agent that has not watched is unsure": [(holds.Holds, "doubt", lambda *_: None)],
+    "only its own arrival cancels a hold": [(held, "_has_landed", lambda facts, source, hold: bool(hold.migration))],
+    "a write-off waits for what left": [(waiting, "needed", lambda *_: {})],
+    "a roll call follows a hold": [(held, "_let_go", held._touch)],
+    "a roll call follows a doubt or a wait": [(waits, "note_end", lambda state: None)],
+}
+ALL = MUTATIONS | RULES | FIXES | HOLDS | RESTORES
 
 
 @contextmanager

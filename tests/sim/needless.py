@@ -1,6 +1,8 @@
 """Counts answers that are safe, but that the truth shows to be needless. No rule can avoid them all under faults, so
 they are no breach one by one. Their shares have ceilings, or a rule that refuses everything would pass."""
 
+from math import inf
+
 from tests.sim.truth import may_be_given
 
 # Each figure, and what it is a share of.
@@ -11,6 +13,9 @@ FIGURES = {
     "unknown reads": "reads of VMs at rest",
     "unknown reads, with no host silent": "reads of VMs at rest, with no host silent",
     "VMs that had to be abandoned": "VMs that are gone",
+    # No safe store could answer these, since a VM that it cannot know of may be in the air. They are what that costs.
+    "requests not granted within a gap": "requests within a gap",
+    "unknown reads within a gap": "reads of gone VMs within a gap",
 }
 
 
@@ -31,11 +36,20 @@ class Needless:
         sim = self.sim
         return not sim.network.cut and all(agent.life and not agent.probe for agent in sim.survivors())
 
+    def _is_within_a_gap(self, subnet="", since=-inf):
+        """Of that time, or of the loss of events by a hypervisor that the subnet reaches."""
+        truth = self.truth
+        boxes = (box for box in truth.boxes.values() if box.kind == "hypervisor")
+        lost = [box.forgot_at for box in boxes if not subnet or truth.reaches(subnet, box)]
+        return self.sim.clock.now < max([since, *lost]) + self.sim.plane.declared_gap_s
+
     def answered(self, request, answer):
         """For the first time in this history."""
         receipts = self.sim.promises.receipts
         if len(receipts.told[request.request]) == 1 and self._is_plain(request):
-            self._count("plain requests not granted", answer.outcome != "created")
+            waits = not self.truth.registrar(request.subnet) and self._is_within_a_gap(request.subnet)
+            figure = "requests not granted within a gap" if waits else "plain requests not granted"
+            self._count(figure, answer.outcome != "created")
         life = self.truth.lives.get(("vms", (request.vm,)))
         if len(receipts.told[request.request]) > 1 and life and life.holders and receipts.has_a_vm(request):
             self._count("repeats not told of their VM", answer.outcome != "created")
@@ -56,7 +70,9 @@ class Needless:
 
     def read(self, name, reading):
         if name[1][0] not in self.sim.plane.moving and not self.truth.in_conflict(name):
-            self._count("unknown reads", reading.state == "unknown")
+            left_at = self.sim.plane.left_at.get(name[1][0], -inf)
+            waits = name not in self.truth.lives and self._is_within_a_gap(since=left_at)
+            self._count("unknown reads within a gap" if waits else "unknown reads", reading.state == "unknown")
 
     def recovered(self):
         """At the end of a seed."""

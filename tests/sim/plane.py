@@ -1,6 +1,6 @@
 """What happens in the data plane without asking anyone: VMs move, stop, start, are copied, deleted and born."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from math import inf
 
 from rollcall.model.machine import Change
@@ -16,11 +16,6 @@ class Flight:
 
     rows: dict
     source: Box
-    left_at: float
-    in_journal: bool  # Its machine knows that it was a migration.
-    migration: str
-    awaited_by: set  # Its volumes' exports to hosts that had reported, and did not use them when it left.
-    saved: dict = field(default_factory=dict)  # Each history that knew that before the machine forgot, and since when.
 
 
 class Plane:
@@ -28,15 +23,16 @@ class Plane:
         self.sim, self.truth, self.clock, self.random = sim, sim.truth, sim.clock, sim.random
         self.moving = {}  # VM: both machines.
         self.flights = {}  # By VM.
+        self.left_at = {}  # By VM: when it last left a host with no id.
         self.pinned = set()  # The operator has plans for these.
         self.frozen = set()  # Hosts that nothing moves to or from.
         self.forgotten = set()  # VMs of which a machine has lost an event.
         self.causeless = {}  # By VM: each time that a machine could not say why it left, where it came to and when.
-        self.aborted = set()  # VMs that have had a migration aborted.
         self.unbound = set()  # Addresses whose binding was removed while they were in use.
         self.forgetful = []  # Machines that lost events while their agent was down.
         self.pace_s = 0.3
         self.gap_s = 0  # How much longer a cold migration may take.
+        self.declared_gap_s = 0  # What hypervisors say of that.
         self.with_ids = 0.0  # The share of migrations that have an id.
         self.ways, self.doings = [*WAYS], ["move"] * 7 + ["delete", "switch", "bear"]
 
@@ -107,7 +103,6 @@ class Plane:
             truth.change(target, Change(added=arriving, migration=id), vm)
             yield
             if how == "aborted":  # As under libvirt, the copy goes with no cause.
-                self.aborted.add(vm)
                 truth.change(target, Change(removed=arriving), vm)
                 truth.change(source, Change({"vms": leaving["vms"]}, {"vms": here["vms"]}), vm)
                 return self.random.random() < 0.5 and self._unexport(here, target)
@@ -123,20 +118,15 @@ class Plane:
             if how in ("cold", "vanishing"):
                 yield self.gap_s
             self.land(vm, target, id)
+        if not id:
+            self.left_at[vm] = self.clock.now
         return self._unexport(here, source)
 
     def leave(self, vm, source, **cause):
-        held, awaited = source.vm(vm), self._awaiting(source)
-        self.flights[vm] = Flight(held, source, self.clock.now, bool(cause), cause.get("migration", ""), awaited)
+        self.flights[vm] = Flight(source.vm(vm), source)
         if not cause:
             self.causeless.setdefault(vm, []).append(("", inf))
         self.truth.change(source, Change(removed=source.vm(vm), **cause), vm, leaving=True)
-
-    def _awaiting(self, source):
-        reported, boxes = self.sim.promises.owed.scanned_at, self.truth.boxes
-        used = {(row[0], host) for host, box in boxes.items() for row in box.table("attachments")}
-        exports = {(row[0], row[2]) for row in boxes["st1"].table("exports") if row[2] in reported}
-        return exports - used if source.host in reported else set()
 
     def land(self, vm, target, migration=""):
         self._export(self.flights[vm].rows, target)
@@ -239,20 +229,7 @@ class Plane:
         lost = {vm for vm, _ in box.journal[start:]} - self.sim.clients.pending_vms()
         self.forgotten |= lost
         box.journal[start:] = [(vm, change) for vm, change in box.journal[start:] if vm not in lost]
-        self.silence(box, lost)
-
-    def silence(self, box, vms):
-        """The machine can no longer tell of these VMs' flights."""
-        for vm, flight in self.flights.items():
-            if vm in vms and flight.source is box:
-                flight.in_journal = False
-        self.truth.changed()
-
-    def saved(self, host, scanned_at):
-        """The store holds a scan of this host that began at this time."""
-        for flight in self.flights.values():
-            if flight.source.host == host and flight.in_journal and scanned_at > flight.left_at:
-                flight.saved.setdefault(self.sim.promises.history, self.clock.now)
+        box.forgot_at = self.clock.now
 
     def may_be_untold(self, vm):
         """An agent that restarts with a gap in its journal may find the store's digest at a later point, where the

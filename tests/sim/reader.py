@@ -84,6 +84,11 @@ class Reader:
         source = self._world.topology.agent(host)
         return max(source.session, source.round)
 
+    @property
+    def roll_call_due(self):
+        """Everyone is to answer a call after this index."""
+        return max(self._world.state.fleet.round_wanted, self._world.state.fleet.removed_index)
+
     def answered(self, host):
         """The last call that it has answered."""
         source = self._world.topology.agent(host)

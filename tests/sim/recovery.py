@@ -9,13 +9,10 @@ from tests.sim.owed import Violation
 from tests.sim.reader import row_of
 from tests.sim.truth import may_be_given
 
-PATIENCE_S = 2.0  # A doubt that a roll call will end is over by then.
-
 
 class Recovery:
     def __init__(self, sim):
         self.sim, self.truth, self.operator, self.plane = sim, sim.truth, sim.operator, sim.plane
-        self._stuck_since = {}
 
     def run(self):
         sim = self.sim
@@ -40,7 +37,7 @@ class Recovery:
     def _under_way(self, reader):
         sim, status, hosts = self.sim, reader.status(), reader.hosts()
         waiting = [*sim.clients.waiting, *self.operator.waiting, *self.plane.moving]
-        waiting += ["a provision"] * status.provisioning + ["the rebuild"] * (not status.settled)
+        waiting += ["a provision"] * status.provisioning + ["the rebuild"] * (not status.settled) + status.waits
         for agent in sim.survivors():
             view = hosts.get(agent.host)
             if not view or view.status != "covered" or view.attested or _takes_no_commands(view):
@@ -174,19 +171,16 @@ class Recovery:
             self.abandon_the_untraceable(reader)
 
     def abandon_the_untraceable(self, reader):
-        """A doubt with no known cause is left, and so fails the run."""
-        now = self.sim.clock.now
+        """Only once no hold, wait or roll call is left to end a doubt. One with no known cause fails the run."""
+        if (status := reader.status()).waits or status.answered <= reader.roll_call_due:
+            return None
         for name in self.truth.known:
             stuck = name[0] == "vms" and (
                 self._awaits_a_device(reader, name[1][0])
                 if name in self.truth.lives
                 else reader.read(name).state == "unknown"
             )
-            if not stuck:
-                self._stuck_since.pop(name, None)
-            elif now >= self._stuck_since.setdefault(name, now) + PATIENCE_S and self.sim.known.needs_a_human(
-                name, reader.read(name)
-            ):
+            if stuck and self.sim.known.needs_a_human(name, reader.read(name)):
                 self.sim.counts["VMs that had to be abandoned"] += 1
                 return self.operator.decide(requests.Abandon(vm=name[1][0]))
         return None

@@ -137,7 +137,6 @@ class Simulation:
         self.destroyed.add(host)
         self.plane.frozen.add(host)
         self.truth.capacity[host] = 0
-        self.plane.silence(box, self.plane.flights)
         for vm, *_ in box.table("vms"):
             self.plane.delete(vm, box)
         self.counts["hosts destroyed"] += 1
@@ -174,6 +173,7 @@ class Simulation:
             replica.folder.full, replica.disk_seconds = False, 0.003
         for agent in (*self.agents.values(), *self.clones):
             agent.probe = agent.actuator = ""
+            agent.box.is_dated = True
             agent.disk_full, agent.disk_s, agent.scan_s, agent.act_s = False, 0.004, 0.004, 0.02
         for process in (*self.gateways, *self.survivors(), *self.clones):
             process.slow_s = process.jumped_s = 0.0

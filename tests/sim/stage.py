@@ -5,13 +5,16 @@ from tests.sim.estates import backup_of, bare
 from tests.sim.simulation import Simulation
 from tests.sim.truth import merged, placed
 
+GAP_S = 20  # For an incident in which a VM is on no host.
 
-def cloud(live=(), backup=(), dark=(), hypervisors=3, base=None, listed=None, **shape):
+
+def cloud(live=(), backup=(), dark=(), hypervisors=3, base=None, listed=None, gap_s=0, **shape):
     """Running and connected, but not yet ordered to rebuild. A `backup` of None is no backup at all.
 
     `base` holds the hosts, cables, subnets and volumes, and `listed` those of the backup if they differ."""
     base = base or bare(hypervisors)
     sim = Simulation(merged(base, *live), {} if backup is None else backup_of(listed or base, *backup), **shape)
+    sim.plane.declared_gap_s = gap_s
     sim.cut(*dark)
     sim.start().clock.run(1)
     return sim

@@ -11,7 +11,7 @@ from tests.sim.chaos import command
 from tests.sim.estates import guest
 from tests.sim.mutations import without
 from tests.sim.owed import Violation
-from tests.sim.stage import acts, delete, depart, land, rebuilt, shift
+from tests.sim.stage import GAP_S, acts, delete, depart, land, rebuilt, shift
 from tests.sim.truth import placed
 
 INCIDENTS = []
@@ -45,9 +45,9 @@ def assert_unknown_until_it_lands(sim, journey):
     assert sim.read("vm", "v").startswith("live")
 
 
-@incident("what never ran is no arrival", "absence")
+@incident("what leaves is held", "absence")
 def a_stopped_vm_is_in_flight_and_a_definition_with_its_id_comes_and_goes():
-    sim = rebuilt([guest("v", "hv1", "flat", "10.0.0.2", power="stopped")])
+    sim = rebuilt([guest("v", "hv1", "flat", "10.0.0.2", power="stopped")], gap_s=GAP_S)
     journey = set_out(sim, "hv1", "hv2")
     sim.clock.run(2)
     second_vm(sim, "hv3", "stopped")
@@ -55,9 +55,9 @@ def a_stopped_vm_is_in_flight_and_a_definition_with_its_id_comes_and_goes():
     assert_unknown_until_it_lands(sim, journey)
 
 
-@incident("an export shows the destination", "absence")
+@incident("what leaves is held", "absence")
 def a_twin_starts_and_is_deleted_while_the_vm_is_in_flight_with_its_volume():
-    sim = rebuilt([guest("v", "hv1", volume="v1")])
+    sim = rebuilt([guest("v", "hv1", volume="v1")], gap_s=GAP_S)
     journey = set_out(sim, "hv1", "hv2")
     sim.clock.run(2)
     second_vm(sim, "hv3", "running")
@@ -65,17 +65,43 @@ def a_twin_starts_and_is_deleted_while_the_vm_is_in_flight_with_its_volume():
     assert_unknown_until_it_lands(sim, journey)
 
 
-@incident("a retired host may have sent it", "absence")
-def a_copy_leaves_a_host_that_is_destroyed_and_passes_for_the_arrival_of_the_vm_in_flight():
-    sim = rebuilt([guest("v", "hv1"), guest("v", "hv4")], hypervisors=4)
-    sim.agents["hv4"].kill()
+@incident("a write-off waits for what left", "absence")
+def a_vm_leaves_a_host_that_is_destroyed_and_a_copy_moves_and_is_deleted():
+    sim = rebuilt([guest("v", "hv1"), guest("v", "hv4")], hypervisors=4, gap_s=GAP_S)
+    sim.agents["hv1"].kill()
     journey = set_out(sim, "hv1", "hv2")
     sim.clock.run(2)
-    shift(sim, "v", "hv4", "hv3", "migrated")
-    sim.destroy("hv4")
+    shift(sim, "v", "hv4", "hv3", "migrated", "m1")
+    sim.destroy("hv1")
     sim.clock.run(2)
     delete(sim, "v", "hv3")
     assert_unknown_until_it_lands(sim, journey)
+
+
+def it_lands_at_the_last_moment_on_a_host_that_is_slow_to_say_so(leave):
+    sim = rebuilt([guest("v", "hv1")], gap_s=6)
+    leave(sim)
+    sim.clock.run(5.8)
+    sim.agents["hv2"].slow_s = 3.5
+    land(sim, "v", "hv2")
+    sim.clock.run(5)
+    sim.recover()
+
+
+@incident("a roll call follows a hold", "absence")
+def a_hold_ends_before_the_arrival_is_told():
+    it_lands_at_the_last_moment_on_a_host_that_is_slow_to_say_so(lambda sim: depart(sim, "v", "hv1", why=""))
+
+
+@incident("a roll call follows a doubt or a wait", "absence")
+def so_does_a_doubt():
+    def leave_unseen(sim):
+        (agent := sim.agents["hv1"]).kill()
+        depart(sim, "v", "hv1")
+        agent.lose_events()
+        agent.start()
+
+    it_lands_at_the_last_moment_on_a_host_that_is_slow_to_say_so(leave_unseen)
 
 
 @incident("an address waits for its VM's witnesses", "absence")

@@ -6,7 +6,7 @@ from rollcall.model import requests
 from tests.sim.estates import bare, changed, guest, router, uncabled, unlisted
 from tests.sim.mutations import RULES, without
 from tests.sim.owed import Violation
-from tests.sim.stage import acts, cloud, delete, depart, land, rebuilt, refusal, shift
+from tests.sim.stage import GAP_S, acts, cloud, delete, depart, land, rebuilt, refusal, shift
 from tests.sim.truth import merged
 
 INCIDENTS = []
@@ -86,7 +86,7 @@ def a_vm_leaves_with_no_cause_and_its_binding_and_export_stay():
 
 @incident("4-flight", "absence")
 def a_copy_is_deleted_while_the_vm_is_in_flight():
-    sim = rebuilt([guest("v", "hv1", "flat", "10.0.0.2"), guest("v", "hv3", "flat", "10.0.0.2")])
+    sim = rebuilt([guest("v", "hv1", "flat", "10.0.0.2"), guest("v", "hv3", "flat", "10.0.0.2")], gap_s=GAP_S)
     depart(sim, "v", "hv1")
     sim.clock.run(3)
     delete(sim, "v", "hv3")
@@ -97,8 +97,7 @@ def a_copy_is_deleted_while_the_vm_is_in_flight():
     sim.recover()
 
 
-@incident("4-round-trip", "progress")
-def a_vm_leaves_and_returns_between_two_reports_and_is_deleted():
+def test_a_vm_leaves_and_returns_between_two_reports_and_is_deleted():
     sim = rebuilt([guest("v", "hv1")])
     shift(sim, "v", "hv1", "hv2", "migrated")
     shift(sim, "v", "hv2", "hv1", "migrated")

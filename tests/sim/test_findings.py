@@ -43,8 +43,8 @@ def test_an_attachment_is_not_absent_on_answers_older_than_its_volumes_clients()
 
 
 @pytest.mark.parametrize("is_trimmed", [False, True])
-@pytest.mark.parametrize("end", ["it answers", "it is retired", "the export goes"])
-def test_a_silent_former_client_is_waited_for_while_an_export_awaits_a_vm(end, is_trimmed):
+@pytest.mark.parametrize("end", ["it answers", "it is retired"])
+def test_a_silent_former_client_is_waited_for_even_with_no_export_left(end, is_trimmed):
     desk = Desk(listed("a", "st", dark=["dark"]))
     desk.join("a")
     desk.join("st", rows(volumes=[{"volume": "vol", "host": "st"}]), export("dark"))
@@ -56,12 +56,13 @@ def test_a_silent_former_client_is_waited_for_while_an_export_awaits_a_vm(end, i
         desk.forget(desk.world.state.index)
         desk.restart()
     assert desk.read("attachment", "v", "vol") == "unknown unconfirmed"
+    desk.report("st", removed=export("a"))
+    desk.run(2)
+    assert desk.read("attachment", "v", "vol") == "unknown unconfirmed"
     if end == "it answers":
         desk.join("dark")
-    elif end == "it is retired":
-        desk.decide(requests.Retire(hosts=["dark"]))
     else:
-        desk.report("st", removed=export("a"))
+        desk.decide(requests.Retire(hosts=["dark"]))
     desk.run(2)
     assert desk.read("attachment", "v", "vol") == "absent"
 
@@ -211,7 +212,7 @@ def test_a_subnet_is_not_complete_while_an_address_that_left_is_unconfirmed(why)
     desk.report("a", removed=vm("v", "a", ip="10.0.0.5"), why=why)
     desk.roll_call("a")
     desk.report("b", removed=vm("v", "b", ip="10.0.0.5"), why="migrated", round=desk.world.state.fleet.round)
-    assert desk.read("ip", "10.0.0.5", "s") == "unknown moving"
+    assert desk.read("ip", "10.0.0.5", "s") == "unknown unconfirmed"
     assert desk.read("scope", "subnet:s") == "open"
 
 
@@ -312,7 +313,7 @@ def test_retiring_the_hypervisor_that_showed_a_list_of_cables_to_be_wanting_does
     sim.recover()
 
 
-def test_the_queue_names_a_vm_that_vanished_and_was_back_between_two_reports_and_then_lost_its_port():
+def test_a_vm_that_vanished_and_was_back_between_two_reports_and_then_lost_its_port_needs_no_human():
     sim = rebuilt([guest("v", "hv1", "wide", "10.0.0.2")])
     depart(sim, "v", "hv1", why="")
     land(sim, "v", "hv1")
@@ -322,8 +323,8 @@ def test_the_queue_names_a_vm_that_vanished_and_was_back_between_two_reports_and
     sim.clock.run(2)
     sim.decide(requests.RollCall())  # After any decision the search for traces starts afresh.
     sim.clock.run(2)
-    assert (sim.read("vm", "v"), sim.read("port", "v-port")) == ("live hv1", "unknown unconfirmed")
-    assert any("rollcall abandon v" in item.commands for item in sim.reader().queue())
+    assert (sim.read("vm", "v"), sim.read("port", "v-port")) == ("live hv1", "absent")
+    assert not any("rollcall abandon v" in item.commands for item in sim.reader().queue())
     sim.recover()
 
 

@@ -14,11 +14,7 @@ from tests.sim import chaos
 
 # Seeds that have shown it. A change to the product shifts the timing of every seed, so others are tried too.
 SEEDS = {
-    "address-of-a-lost-flight": ("restores", 1),
-    "wiped-host-hides-a-restore": ("restores", 10, 55, 923373753218, 923373753231),
     "evidence-lost": ("restores", 4),
-    "passes-for-a-deletion": ("aborts", 6),
-    "deleted-after-an-abort": ("aborts", 0),
     "change-shows-late": ("stalls", 24),
     "named-host-shows-late": ("stalls", 0),
     "unsaved-change-shows-late": ("stalls", 58, 86, 51),

@@ -5,7 +5,6 @@ Each passes with its fix, and breaks a promise once that is patched out."""
 from itertools import pairwise, product
 
 import pytest
-from msgspec.structs import replace
 
 from rollcall.model import requests
 from rollcall.model.machine import Change
@@ -15,13 +14,15 @@ from tests.sim.mutations import without
 from tests.sim.owed import Violation
 from tests.sim.restores import copy_of_store, roll_back
 from tests.sim.simulation import Simulation
-from tests.sim.stage import cloud, delete, depart, land, rebuilt, restart, shift
+from tests.sim.stage import GAP_S, cloud, delete, depart, land, rebuilt, restart, shift
 from tests.sim.truth import merged, placed, vm_rows
 
 SCRIPTS = []
 
 
 def found(fix, *variants):
+    """`fix` is None for a fault of counting arrivals, which no rule does any longer."""
+
     def register(play):
         for arguments in variants or [()]:
             SCRIPTS.append(pytest.param(play, arguments, fix, id=", ".join((play.__name__, *map(str, arguments)))))
@@ -48,9 +49,9 @@ def assert_gone_unaided(sim):
     assert not sim.counts["abandon"]
 
 
-@found("each departure needs its own arrival", ["nothing"], ["a new generation"], ["a restart"])
+@found("4-flight", ["nothing"], ["a new generation"], ["a restart"])
 def a_vm_that_leaves_one_host_twice_stays_moving(meanwhile):
-    sim = rebuilt([guest("v", "hv1")])
+    sim = rebuilt([guest("v", "hv1")], gap_s=GAP_S)
     go(sim, "hv1", "hv2")
     sim.cut("hv1")
     go(sim, "hv2", "hv1")
@@ -68,7 +69,7 @@ def a_vm_that_leaves_one_host_twice_stays_moving(meanwhile):
     assert_gone_unaided(sim)
 
 
-@found("an arrival waits for its departure")
+@found(None)
 def a_host_tells_late_of_departures_whose_arrivals_were_told_long_ago():
     sim = rebuilt([guest("v", "hv1")])
     sim.cut("hv1")
@@ -120,7 +121,7 @@ def a_binding_is_lost_before_the_new_host_tells_of_the_arrival():
     assert sim.read("vm", "v") == "unknown unconfirmed"
 
 
-@found("a repeat is no news")
+@found(None)
 def a_migration_whose_acknowledgement_was_lost_is_not_counted_twice():
     sim = rebuilt([guest("v", "hv1")])
     go(sim, "hv1", "hv2")
@@ -150,7 +151,7 @@ def a_store_that_is_rolled_back_to_the_same_rows_hears_again_what_came_and_went(
     assert_gone_unaided(sim)
 
 
-@found("a repeat is no news")
+@found(None)
 def a_migration_that_is_repeated_in_the_place_of_a_clone_is_not_counted_twice():
     sim = rebuilt([guest("v", "hv1")])
     go(sim, "hv1", "hv2", "hv3")
@@ -188,9 +189,9 @@ def a_deletion_is_remembered_until_the_host_that_the_vm_left_has_spoken():
     assert_gone_unaided(sim)
 
 
-@found("an end with no cause needs an arrival too")
+@found("what leaves is held")
 def a_vm_is_born_moves_by_id_then_with_no_cause_and_then_departs_between_two_roll_calls():
-    sim = rebuilt()
+    sim = rebuilt(gap_s=GAP_S)
     sim.plane.create(guest("v", "hv1"))
     shift(sim, "v", "hv1", "hv2", "migrated", "m1")
     shift(sim, "v", "hv2", "hv3", "")
@@ -199,7 +200,7 @@ def a_vm_is_born_moves_by_id_then_with_no_cause_and_then_departs_between_two_rol
     assert sim.read("vm", "v") == "unknown moving"
 
 
-@found("a search for an order is long enough")
+@found(None)
 def a_vm_goes_to_and_fro_a_dozen_times_between_two_roll_calls():
     sim = rebuilt([guest("v", "hv1")], hypervisors=5)
     go(sim, *(f"hv{number}" for number in "13132323131525"), pause_s=0)
@@ -218,7 +219,7 @@ def a_vm_is_proven_absent_while_a_storage_node_is_slow_to_answer():
     sim.promises.answers.browse(sim.reader())
 
 
-@found("an abandonment lasts as long as the stays")
+@found(None)
 def an_abandoned_vms_rows_are_trimmed_while_a_host_is_silent():
     sim = rebuilt([guest("v", "hv1", volume="v1"), guest("busy", "hv3")])
     sim.truth.change(box := sim.truth.boxes["hv1"], Change(removed=box.vm("v")), "v")
@@ -226,9 +227,9 @@ def an_abandoned_vms_rows_are_trimmed_while_a_host_is_silent():
     sim.decide(requests.Abandon(vm="v"))
     sim.agents["sw2"].kill()
     trim_history(sim)
-    state = sim.world.state
     assert not sim.reader().describe("vm", "v").claims
-    assert "v" in state.moves.itineraries["vms"] and "v" in state.operator.abandoned
+    sim.recover()
+    assert (sim.read("vm", "v"), sim.counts["abandon"]) == ("absent", 1)
 
 
 @found("an awaited attachment may be anywhere")
@@ -257,7 +258,7 @@ def a_vm_leaves_with_no_cause_and_its_storage_node_has_never_answered():
     sim.recover()
 
 
-@found("a repeat is no news")
+@found(None)
 def an_agent_restarts_after_it_found_a_change_that_no_event_told():
     sim = rebuilt([guest("v", "hv1"), guest("busy", "hv3")])
     go(sim, "hv1", "hv2", "hv3")
@@ -271,7 +272,7 @@ def an_agent_restarts_after_it_found_a_change_that_no_event_told():
     assert_gone_unaided(sim)
 
 
-@found("a repeat is no news")
+@found(None)
 def a_restarted_agent_does_not_revive_a_finished_live_migration():
     sim = rebuilt([guest("v", "hv1")])
     sim.plane.move("v", sim.truth.boxes["hv1"], sim.truth.boxes["hv2"], "live")
@@ -283,7 +284,7 @@ def a_restarted_agent_does_not_revive_a_finished_live_migration():
 
 
 @found(
-    "a repeat is no news",
+    None,
     *product(["a new generation", "a restart", "a restart with an empty first scan"], ["kept", "trimmed"]),
 )
 def a_migration_that_is_told_again_revives_no_deleted_vm(teller, rows):
@@ -395,7 +396,7 @@ def a_restarted_agent_repeats_a_departure_whose_row_was_trimmed():
     sim.agents["hv2"].kill()
     sim.plane.create(guest("untold", "hv2"))  # So the store's digest matches nothing, and the agent tells all.
     journal = sim.truth.boxes["hv2"].journal
-    journal[:] = [(vm, replace(change, serial=0)) for vm, change in journal if vm == "v"]
+    journal[:] = [(vm, change) for vm, change in journal if vm == "v"]
     sim.agents["hv2"].start()
     sim.clock.run(3)
     assert sim.reader().read(("vms", ("v",))).host != "hv2"
@@ -406,7 +407,7 @@ def test_it_is_right_with_the_fix(play, arguments, fix):
     play(*arguments)
 
 
-@pytest.mark.parametrize(("play", "arguments", "fix"), SCRIPTS)
+@pytest.mark.parametrize(("play", "arguments", "fix"), [script for script in SCRIPTS if script.values[-1]])
 def test_it_is_wrong_without_the_fix(play, arguments, fix):
     with without(fix), pytest.raises((Violation, AssertionError)):
         play(*arguments)

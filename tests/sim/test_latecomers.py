@@ -55,11 +55,10 @@ def test_it_stays_unknown_until_it_arrives(when, volume):
     assert sim.read("vm", "v") == "live hv3"
 
 
-def test_it_reads_absent_without_the_rule():
-    with without("a latecomer explains no export"):
-        assert overtaken("before the order").read("vm", "v") == "absent"
-        with pytest.raises(Violation, match=r"'v',.* reads absent"):
-            overtaken("after the order")
+@WHEN
+def test_it_reads_absent_without_the_rule(when):
+    with without("a latecomer explains no export"), pytest.raises(Violation, match=r"'v',.* reads absent"):
+        overtaken(when)
 
 
 @WHEN

@@ -21,8 +21,8 @@ CEILINGS = {
 
 def too_many(seeds):
     counts = sum((chaos.run(seed, "restores").counts for seed in seeds), Counter())
-    assert all(counts[whole] for whole in needless.FIGURES.values())
-    return {figure: share for figure, share in needless.shares(counts).items() if share > CEILINGS[figure]}
+    assert all(counts[needless.FIGURES[figure]] for figure in CEILINGS)
+    return {figure: share for figure, share in needless.shares(counts).items() if share > CEILINGS.get(figure, 1)}
 
 
 def test_few_answers_are_needless():

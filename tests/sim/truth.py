@@ -4,7 +4,6 @@ from dataclasses import dataclass, field
 from functools import cache
 from ipaddress import ip_address, ip_network
 from math import inf
-from typing import NamedTuple
 
 from rollcall.drill.machine import Machine, Subnets
 from rollcall.model.machine import Change
@@ -101,15 +100,6 @@ class Life:
         self.survived_on.update(places, ((box, since) for (box, _), since in self.holders.items()))
 
 
-class Visit(NamedTuple):
-    """A VM's time on one machine."""
-
-    box: "Box"
-    seen: bool  # The machine saw it begin,
-    ran: bool  # and run there.
-    why: str
-
-
 class Box:
     """One physical machine, with the journal that its collector reads. A clone is a second one with the same host."""
 
@@ -117,6 +107,9 @@ class Box:
         self.host, self.kind, self.rack = host, kind, rack
         self.machine = Machine(host, {}, subnets)
         self.journal = []  # (VM, change)
+        self.changed_at = {}  # By the id of each change.
+        self.is_dated = True  # Its collector tells the age of each.
+        self.forgot_at = -inf
         self.scans = []  # (when, claims and exports) of each scan that was whole and successful.
         self.changed = lambda: None
         self._rows = None
@@ -150,7 +143,7 @@ class Box:
 
 class Truth:
     def __init__(self, clock, estate, backup):
-        self.clock, self.changed = clock, lambda: None
+        self.clock = clock
         self.shared_subnets = Subnets(estate.get("subnets", ()))
         # Also those that only the backup lists, or that the operator has added.
         self.subnets = {row[0]: row for tables in (backup, estate) for row in tables.get("subnets", ())}
@@ -173,6 +166,7 @@ class Truth:
         """`leaving`: the removed rows will be `landing` on another host, so their resources live on."""
         seen = box.apply(change)
         box.journal.append((vm, seen))
+        box.changed_at[id(seen)] = self.clock.now
         self._changes += 1
         self.exported_at |= {(row[0], row[2]): self.clock.now for row in seen.added.get("exports", ())}
         for name, row in self._claims(box, seen.added):
@@ -196,22 +190,9 @@ class Truth:
             if not life.holders and not life.flights:
                 del self.lives[name]
         box.changed()
-        self.changed()
 
     def first_left(self, vm):
         return min((at for _, at in self.ends.get(vm, ())), default=inf)
-
-    def visits(self, vm):
-        """Those that have ended, as far as the machines' journals have them."""
-        for box in self.boxes.values():
-            seen = ran = False
-            for change in (change for name, change in box.journal if name == vm):
-                came, left = change.added.get("vms"), change.removed.get("vms")
-                seen, ran = (True, False) if came and not left else (seen, ran)
-                ran |= bool(came) and came[0][6] != "stopped"
-                if left and not came:
-                    yield Visit(box, seen, ran, change.why)
-                    seen = False
 
     def holders(self, table, *key):
         life = self.lives.get((table, key))

@@ -12,15 +12,15 @@ from random import Random
 from typing import TypeVar
 
 import structlog
+from msgspec.structs import replace
 
-from rollcall.agent import place
+from rollcall.agent import old_departures, place
 from rollcall.agent.connection import Connection, Route
 from rollcall.agent.core.core import REST_S, TICK_S, AgentCore
 from rollcall.agent.core.effects import Act, Dial, Effect, HangUp, Judged, Look, Now, Save, Send, StopDialling
 from rollcall.agent.core.fence import rehearse
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.rows import count
-from rollcall.agent.departures import Departures
 from rollcall.agent.memory import GenerationFile, StateFile
 from rollcall.agent.threads import Savers, Threads, attempt
 from rollcall.common.config import AgentConfig, split_address
@@ -97,8 +97,7 @@ class Agent:
         self._polled_at = -inf
         self._state = StateFile(config.state)
         self._generation = GenerationFile(config.credentials)
-        self._departures = Departures(config.state)
-        self._unsaved: tuple[Change, ...] = ()
+        self._inherited: list[Change] = []  # From an agent of 0.4.0, until a store has saved them.
         self._disk = threading.Lock()
         self._killed = asyncio.Event()
 
@@ -106,7 +105,7 @@ class Agent:
         config = self._config
         self._loop = asyncio.get_running_loop()
         memory = self._state.read()
-        self._departures.read()
+        self._inherited = old_departures.read(config.state)
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
         self._core.place = str(place.find(config.credentials))
         self._core.fence.recall(self._generation.read())
@@ -257,9 +256,9 @@ class Agent:
         if self._deferred is not None:
             return
         self._effects += self._core.take_effects()
-        if self._core.inventory.unsaved_departures is not self._unsaved:
-            self._unsaved = self._core.inventory.unsaved_departures
-            self._savers.run(self._loop, self._write_departures, self._departures_written)
+        if self._inherited and self._core.acknowledged >= len(self._inherited):
+            self._inherited = []
+            self._savers.run(self._loop, (self._config.state / old_departures.FILE).unlink, lambda _: None)
         if self._performing:
             return
         self._performing = True
@@ -338,7 +337,8 @@ class Agent:
 
     def _scanned(self, result: Scan | Exception) -> None:
         self._set_deadline()
-        result = result if isinstance(result, Exception) else self._departures.complete(result)
+        if self._inherited and isinstance(result, Scan) and not self._core.inventory.version:
+            result = replace(result, changes=self._inherited + result.changes)
         if isinstance(result, Exception):
             self._scan_failed(result)
         elif self._probes and count(result.whole or {}) >= HEAVY_ROWS:
@@ -383,15 +383,6 @@ class Agent:
                     expect(creating)
                 self._generation.write(memory.signed)
                 self._state.write(memory)
-
-    def _write_departures(self) -> None:
-        with self._disk:
-            if not self._killed.is_set():
-                self._departures.write(self._unsaved)
-
-    def _departures_written(self, error: Exception | None) -> None:
-        if error:
-            log.error("cannot save the unsaved departures", host=self._config.host, error=str(error))
 
     def _saved(self, result: Exception | None) -> None:
         if result is not None:

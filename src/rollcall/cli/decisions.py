@@ -53,6 +53,10 @@ def _decide(client: "Client", what: requests.Act, why: str, json: bool) -> None:
         print_json(decided)
     else:
         say(textwrap.shorten(decided.summary, SUMMARY_CHARACTERS, placeholder=f" ... ({decided.count:,} in all)"))
+    if isinstance(what, requests.Attest | requests.Retire) and not json:
+        with suppress(Unavailable):
+            for wait in client.status().waits:
+                say(wait)
 
 
 def _named(act: type[OnHosts], racks: Racks, hosts: Hosts) -> OnHosts:

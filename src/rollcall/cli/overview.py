@@ -62,6 +62,8 @@ def print_status(status: Status) -> None:
     for label, value in lines.items():
         if value:
             say(f"{label:12}{value}", color=color_of(value))
+    for wait in status.waits:
+        say(wait)
     for notice in status.notices:
         say(f"! {notice}", color="yellow")
 

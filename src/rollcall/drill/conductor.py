@@ -139,6 +139,7 @@ class Conductor:
             task.cancel()
         recoveries = [each.timing() for each in self._recoveries]
         self.record.timings |= {"settled_s": settled.seen, "said_settled_s": settled.said, "recoveries": recoveries}
+        self.record.timings["gaps_s"] = self.estate.gaps_s
 
     async def _play_zero(self) -> None:
         self._keep_old_disks()
@@ -282,6 +283,7 @@ class Conductor:
         except Unavailable as error:
             return _Sight(f"the store: {error.message}")
         lack = lack or ("" if settled.seen else "the rebuild to be seen settled")
+        lack = lack or "every `gap_s` to pass" * bool(status.waits)
         if not self.site:  # Only time shows that the last change has happened on machines out of sight.
             return _Sight(lack, status.changed_index, status.answered, LAG_S)
         reachable = self._reach.at(self.clock.now())

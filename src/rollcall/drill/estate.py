@@ -15,7 +15,7 @@ import pyarrow.csv
 from rollcall.backup import read_rows
 from rollcall.backup.folder import TABLES, Contents, is_dump, table_of
 from rollcall.backup.ids import spaced_ids
-from rollcall.drill import events
+from rollcall.drill import events, gaps
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import CANONICAL, COLUMNS, KEY_WIDTH, Row, Tables, check_text, pack_attributes
 
@@ -49,6 +49,8 @@ class Estate:
         path = folder / "events.jsonl"
         text = path.read_bytes().removeprefix(codecs.BOM_UTF8) if path.exists() else b""
         self.script = events.parse(text.splitlines(), self.hosts, replicas)
+        changes = (event for event in self.script.on_hosts if isinstance(event, events.HostChange))
+        self.gaps_s = gaps.declared(self.hosts, changes)
 
     def live(self, table: str) -> "LiveTable":
         return LiveTable(self.folder / "live" / f"{table}.csv", table)

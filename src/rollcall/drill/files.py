@@ -1,6 +1,7 @@
 """A site is the simulated machines and agents on one real machine. These are its files, and what they hold."""
 
 import os
+import time
 from pathlib import Path
 
 import msgspec
@@ -23,6 +24,7 @@ class Layout(msgspec.Struct, frozen=True):
     machines: list[str]  # Host names. Files are named by place in this list, since a name may be any text.
     subnets: list[Row]
     attributes: dict[str, list[str]]  # The further columns of each table in live/.
+    gaps_s: dict[str, float] = {}  # By host. See `gaps`.
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -58,6 +60,10 @@ class MachineFiles:
 
     def size(self) -> int:
         return os.stat(self.journal).st_size
+
+    def quiet_s(self) -> float:
+        """Every change is at least this old."""
+        return max(time.time() - os.stat(self.journal).st_mtime - 1, 0)
 
     def read_journal(self, offset: int = 0) -> tuple[list[Change], int]:
         """The changes from `offset` on, and the offset after them."""

@@ -38,7 +38,6 @@ class Machine:
         self.host = host
         self._subnets = subnets
         self._rows = {table: dict.fromkeys(rows.get(table, ())) for table in COLUMNS if table != "subnets"}
-        self._serial = 0
         self._addresses_in = Counter(row[0] for row in self._rows["ips"])
 
     def own_rows(self) -> Tables:
@@ -64,8 +63,7 @@ class Machine:
         seen = self._seen(touched)
         removed["subnets"] = [row for row in seen_before if row not in seen]
         added["subnets"] = [row for row in seen if row not in seen_before]
-        self._serial += 1
-        return replace(change, removed=_filled(removed), added=_filled(added), serial=self._serial)
+        return replace(change, removed=_filled(removed), added=_filled(added))
 
     def _seen(self, subnets: Iterable[str]) -> list[Row]:
         return [

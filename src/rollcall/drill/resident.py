@@ -13,6 +13,8 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from rollcall.agent.driver import Agent, Route, Savers
 from rollcall.common.config import AgentConfig
 from rollcall.drill import sizing
@@ -46,7 +48,10 @@ class SimulatedHost:
 
     blocking = False
 
-    def __init__(self, host: str, files: MachineFiles, subnets: Subnets, numbers: "memoryview[float]") -> None:
+    def __init__(
+        self, host: str, files: MachineFiles, subnets: Subnets, numbers: "memoryview[float]", gap_s: float = 0
+    ) -> None:
+        self._gap_s = gap_s
         self.machine = Machine(host, rows := files.read_base(), subnets)
         self._cannot = [action for row in rows.get("hosts", ()) for action in attribute(row, "cannot").split()]
         self._files, self._numbers = files, numbers
@@ -64,11 +69,13 @@ class SimulatedHost:
         changes = []
         if self._has_changed():
             entries, self._offset = self._files.read_journal(self._offset)
-            changes = [self.machine.apply(entry) for entry in entries]
+            age_s = self._files.quiet_s()
+            changes = [replace(self.machine.apply(entry), age_s=age_s) for entry in entries]
         whole = self.machine.whole() if self._needs_whole else None
         self._needs_whole = False
         self._numbers[Field.SCANNED] = self._offset
-        return Scan(whole, [change for change in changes if change.removed or change.added])
+        changes = [change for change in changes if change.removed or change.added]
+        return Scan(whole, changes, gap_s=self._gap_s, recalls_s=math.inf)
 
     def act(self, action: Action, rows: Tables) -> None:
         if self._numbers[Field.BLIND]:
@@ -133,7 +140,8 @@ class Resident:
         host = plan.host(number)
         self._numbers = shared.board[number]
         self._route = FaultyRoute(self._numbers)
-        simulated = SimulatedHost(host, shared.files.machine(machine), shared.subnets, self._numbers)
+        gap_s = plan.layout.gaps_s.get(host, 0)
+        simulated = SimulatedHost(host, shared.files.machine(machine), shared.subnets, self._numbers, gap_s)
         config = AgentConfig(host=host, gateways=plan.gateways, credentials=files.credentials, state=files.state)
         recorder = Recorder(files, self._numbers)
         self.agent = Agent(config, simulated, simulated, observer=recorder, route=self._route, savers=savers)

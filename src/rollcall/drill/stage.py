@@ -44,7 +44,7 @@ def write_machines(estate: Estate, files: SiteFiles, tables: Mapping[str, LiveTa
     list(in_batches(write, len(machines)))
     subnets = estate.live("subnets")
     attributes = {name: table.attributes for name, table in {**tables, "subnets": subnets}.items()}
-    return Layout(machines, subnets.rows(), attributes)
+    return Layout(machines, subnets.rows(), attributes, estate.gaps_s)
 
 
 def write_site(estate: Estate, files: SiteFiles, cluster: Site, old: OldController, per_process: int) -> Plan:

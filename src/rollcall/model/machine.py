@@ -10,9 +10,8 @@ from rollcall.model.tables import Tables
 Why = Literal["", "migrated", "deleted", "detached"]
 
 
-# In place of a migration's id, for departures that are too many to count. No arrival has it, so only `abandon` ends it.
-UNCOUNTED = "(uncounted)"
-
+DEFAULT_GAP_S = 300.0  # Of a hypervisor that says nothing else. See `Scan.gap_s`.
+MAX_GAP_S = 86_400.0
 
 # An agent puts this in its `hosts` row, as `report_format`. It rises when a row's silence on something comes to mean
 # that the machine lacks it. 0.4.0 and earlier give none.
@@ -34,9 +33,7 @@ class Change(msgspec.Struct, frozen=True):
     why: Why = ""
     migration: str = ""  # Its id, on the departure and on the arrival, if the machine knows it.
     destination: str = ""  # On a departure: the name or alias of the host that it went to.
-    # Its place in the machine's own journal, if it keeps one. Without it, what a restarted agent repeats counts again.
-    serial: int = 0
-    found: list[str] = []  # Set by the agent: those of its VMs whose passages are `found`.
+    age_s: float = 0  # It happened at least this long before the scan ended.
 
 
 class Scan(msgspec.Struct, frozen=True):
@@ -50,6 +47,9 @@ class Scan(msgspec.Struct, frozen=True):
     changes: list[Change] = []
     lost_events: bool = False  # Something may have come and gone unseen, so a new baseline is needed.
     legacy: list[str] = []  # Old management daemons that could still act here. The host is fenced only if none.
+    # The longest time from a VM's leaving this host until it is on one whose scans show it, or tell of its visit.
+    gap_s: float = 0
+    recalls_s: float = 0  # After a start or a failed scan, `changes` has every departure of this last while.
 
 
 class Blind(Exception):

@@ -171,6 +171,7 @@ class Status(View, kw_only=True):
     hosts_whole: bool = False  # Every rack is accounted for, by its cables or by a roster.
     returning: bool = False  # It is settled but for a few hosts that were covered, and are coming back from a silence.
     backup_foreign: list[str] = []  # The evidence, if the backup seems to be of another cloud.
+    waits: list[str] = []  # For whatever may be between two hosts. Each ends by itself, within a `gap_s`.
     notices: list[str] = []  # What needs the operator, each with the next step.
 
 

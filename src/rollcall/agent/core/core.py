@@ -59,7 +59,7 @@ class AgentCore:
         self._save_at = now.steady + SAVE_EVERY_S * random.uniform(0.5, 1.0)
         self._save_retry_at, self._save_hung_at = -inf, inf
         self._disk_trouble = ""
-        self._acknowledged = 0  # The version of the inventory that the store it obeys has saved.
+        self.acknowledged = 0  # The version of the inventory that the store it obeys has saved.
 
     def take_effects(self) -> list[Effect]:
         effects = self._effects.copy()
@@ -204,6 +204,7 @@ class AgentCore:
 
     def scan_failed(self, reason: str, now: Now) -> None:
         self._busy, self._hung_at, self._needs_whole = False, inf, True
+        self.inventory.is_watching = False
         self._go_blind(reason or "the scan failed", now)
         self._proceed(now)
 
@@ -217,6 +218,7 @@ class AgentCore:
         """It has only this line, and nothing to do before the next tick."""
         scan_at = self._scan_at if self._scan_at == inf or self._may_scan else inf
         due_at = min(self._hung_at, scan_at, line.dial_at, line.hello_at, line.leave_at, self._audit.due_at)
+        due_at = min(due_at, self.inventory.holds.due_at)
         if self._disk_trouble or self._save_hung_at <= now + REST_S or (line.session and line.session.owes_fitness):
             return False
         if len(self.lines) > 1 or line.doubted or due_at <= now + REST_S or self._tidied_at + TIDY_EVERY_S <= now:
@@ -354,8 +356,8 @@ class AgentCore:
         reporting = [line for line in self.lines.values() if line.session and line.session.sequence]
         for line in reporting:
             if line.session and line.session.obeys:
-                self._acknowledged = line.session.version
-        self.inventory.forget(self._acknowledged, now.steady)
+                self.acknowledged = line.session.version
+        self.inventory.forget(self.acknowledged, now.steady)
         for line in reporting:
             if (session := line.session) and (session.unsaved or session).version < self.inventory.oldest:
                 self._ask_again(line, now)

@@ -8,19 +8,19 @@ from collections import Counter, deque
 from dataclasses import dataclass, field
 from itertools import compress, groupby, islice
 
-from msgspec.structs import replace
-
-from rollcall.agent.core.passages import Doorway, is_migration
+from rollcall.agent.core.holds import Holds
 from rollcall.agent.core.rows import Identity, Rows, count, digest, identity, weigh
 from rollcall.model import blocks
 from rollcall.model.machine import Change, Scan, Why
 from rollcall.model.made_up import any_made_up
-from rollcall.model.protocol.agent import Departure, Passage
+from rollcall.model.protocol.agent import Departure
 from rollcall.model.tables import Row, Tables
 
 MAX_JOURNAL_ROWS = 200_000
 KEEP_ACKNOWLEDGED_S = 60.0  # A store that replaces the one which acknowledged a migration may still need to hear of it.
 PREPARED_ROWS = blocks.BLOCK_ROWS
+_Cause = tuple[Why, str]  # With the destination.
+_NO_CAUSE: _Cause = "", ""
 
 
 @dataclass(slots=True)
@@ -31,7 +31,6 @@ class _Step:
     removed: Tables
     added: Tables
     first_told: int | None = None  # The version of the first difference that had it. 0: it is older than this process.
-    passages: list[Passage] = field(default_factory=list)
 
     @property
     def size(self) -> int:
@@ -56,10 +55,9 @@ class Inventory:
         self.version = 0
         self.legacy: list[str] = []
         self.made_up = False  # Whether any row so far has had an id that is made up.
-        self.unsaved_departures: tuple[Change, ...] = ()  # What came or went, and no store has acknowledged,
-        self._departed_at: deque[int] = deque()  # and the version that each led to.
+        self.holds = Holds()
+        self.is_watching = False  # The last scan showed the machine.
         self._loaded = False
-        self._doorway = Doorway()
         self._steps: deque[_Step] = deque()
         self._journal_rows = 0
         self._prepared: list[tuple[Tables, bytes]] = []
@@ -76,8 +74,13 @@ class Inventory:
 
     def apply(self, scan: Scan, at: float) -> None:
         self.legacy = sorted(scan.legacy)
-        if scan.whole is None and not scan.changes:
-            return
+        self.holds.begin(scan, at, self.is_watching)
+        self.is_watching = self.is_watching if scan.whole is None else any(scan.whole.values())
+        if scan.whole is not None or scan.changes:
+            self._take(scan, at)
+        self.holds.expire(at)
+
+    def _take(self, scan: Scan, at: float) -> None:
         seen = [scan.whole or {}, *(side for change in scan.changes for side in (change.removed, change.added))]
         self.made_up = self.made_up or any(map(any_made_up, seen))
         if not self._loaded:
@@ -86,28 +89,24 @@ class Inventory:
             return
         # An empty scan was no beginning, so this one may bring the machine's history.
         old = scan.whole is not None and not (self.version or self.rows.weight)
-        self._doorway.prepare(scan.whole)
         for change in scan.changes:
-            self._step(change, self._doorway.follow(change, self.version), at, first_told=0 if old else None)
+            self._step(change, at, first_told=0 if old else None)
         if scan.whole is not None:
             gone, new = self.rows.compare(scan.whole)
-            if (passages := self._doorway.find(scan.whole, self.version)) or gone or new:
-                self._step(Change(gone, new), passages, at)
-
-    def passages(self, version: int) -> list[Passage]:
-        return [passage for step in self._since(version) for passage in step.passages]
+            if gone or new:
+                self._step(Change(gone, new), at)
 
     def forget(self, acknowledged: int, now: float) -> None:
-        """Drop the steps that nobody needs, and the oldest ones beyond the journal's bound."""
+        """Drop the holds that are over, the steps that nobody needs, and the oldest ones beyond the journal's bound."""
+        needed = min(acknowledged, self.holds.first_step)
         while self._steps and (
             self._journal_rows > MAX_JOURNAL_ROWS
-            or (self.oldest < acknowledged and self._steps[0].at + KEEP_ACKNOWLEDGED_S < now)
+            or (self.oldest < needed and self._steps[0].at + KEEP_ACKNOWLEDGED_S < now)
         ):
+            if self.oldest >= self.holds.first_step:
+                self.holds.doubt(now)
             self._journal_rows -= self._steps.popleft().size
-        while self._departed_at and self._departed_at[0] <= max(acknowledged, self.oldest):
-            self._departed_at.popleft()
-        if len(self._departed_at) < len(self.unsaved_departures):
-            self.unsaved_departures = self.unsaved_departures[len(self.unsaved_departures) - len(self._departed_at) :]
+        self.holds.expire(now)
         if self._prepared_version < self.oldest:
             self.drop_prepared()
 
@@ -127,11 +126,12 @@ class Inventory:
 
     def resume(self, version: int, heard: int) -> Difference:
         """For a store whose digest is that of this version, and that has heard of every step before `heard`. The
-        journal may lack arrivals, so the digest does not show that the store has heard of a migration away."""
+        journal may lack arrivals, so the digest does not show that the store has heard of a departure."""
         start = max(heard, self.oldest)
-        unheard = (at for at, step in enumerate(self._since(start), start) if step.told.why == "migrated")
+        unheard = (at for at, step in enumerate(self._since(start), start) if step.told.why)
         added, removed = self._net(version)
-        departures = self._departures(min(version, next(unheard, version)), removed)
+        held = max(min(version, self.holds.first_step), start)
+        departures = self._departures(min(version, int(held), next(unheard, version)), removed)
         return Difference(blocks.encode(added), blocks.encode(removed), departures)
 
     def against(self, held: Tables) -> Difference:
@@ -176,27 +176,21 @@ class Inventory:
         self.rows.add(whole)
         moved = [weigh(change.added) - weigh(change.removed) for change in history]
         weight = self.rows.weight - sum(moved)
-        self._doorway.prepare(whole)
         for change, by in zip(history, moved, strict=True):
-            passages = self._doorway.follow(change, self.version)
-            self._note(_Step(at, digest(weight), change, change.removed, change.added, 0, passages))
+            self.holds.follow(change, {}, self.version, at)
+            self._note(_Step(at, digest(weight), change, change.removed, change.added, 0))
             weight += by
-        self._doorway.find(whole, self.version)
 
-    def _step(self, change: Change, passages: list[Passage], at: float, first_told: int | None = None) -> None:
+    def _step(self, change: Change, at: float, first_told: int | None = None) -> None:
         before = self.digest
         removed = self.rows.remove(change.removed)
-        self._note(_Step(at, before, change, removed, self.rows.add(change.added), first_told, passages))
+        self.holds.follow(change, removed, self.version, at)
+        self._note(_Step(at, before, change, removed, self.rows.add(change.added), first_told))
 
     def _note(self, step: _Step) -> None:
         self._steps.append(step)
         self._journal_rows += step.size
         self.version += 1
-        # An arrival with no number could not be told from its repeat, and would end two flights.
-        is_passage = any(each.before in (None, "migrating-in") or each.after is None for each in step.passages)
-        if step.told.why == "migrated" or (step.told.serial and (is_passage or is_migration(step.told))):
-            self.unsaved_departures += (replace(step.told, found=[each.id for each in step.passages if each.found]),)
-            self._departed_at.append(self.version)
 
     def _since(self, version: int) -> list[_Step]:
         return list(islice(reversed(self._steps), self.version - version))[::-1]
@@ -217,25 +211,25 @@ class Inventory:
             return []
         causes, left = self._leavers(version)
         in_base = {(table, row) for table, rows in removed.items() for row in rows}
-        leavers: list[tuple[Why, int, str, Row]] = []
+        leavers: list[tuple[_Cause, int, str, Row]] = []
         for (table, row), (thing, first_told) in left.items():
-            why = causes.get(thing, "")
-            if (why or (table, row) not in in_base) and not self.rows.has_identity(thing):
-                leavers.append((why, first_told, table, row))
+            cause = causes.get(thing, _NO_CAUSE)
+            if (cause[0] or (table, row) not in in_base) and not self.rows.has_identity(thing):
+                leavers.append((cause, first_told, table, row))
         departures = []
-        for (why, first_told), run in groupby(leavers, key=lambda leaver: leaver[:2]):
+        for ((why, destination), first_told), run in groupby(leavers, key=lambda leaver: leaver[:2]):
             tables: Tables = {}
             for _, _, table, row in run:
                 tables.setdefault(table, []).append(row)
-            departures.append(Departure(why, blocks.encode(tables), first_told))
+            departures.append(Departure(why, blocks.encode(tables), first_told, destination))
         return departures
 
-    def _leavers(self, version: int) -> tuple[dict[Identity, Why], dict[tuple[str, Row], tuple[Identity, int]]]:
+    def _leavers(self, version: int) -> tuple[dict[Identity, _Cause], dict[tuple[str, Row], tuple[Identity, int]]]:
         """Why each thing last left; and the rows that left, oldest first, with when that was first told.
 
         A cause belongs to the thing, not the row: a VM that migrates leaves as a row that the store never saw.
         """
-        causes: dict[Identity, Why] = {}
+        causes: dict[Identity, _Cause] = {}
         left: dict[tuple[str, Row], tuple[Identity, int]] = {}
         for step in self._since(version):
             if step.first_told is None:
@@ -246,7 +240,7 @@ class Inventory:
                     thing = identity(table, row)
                     left[table, row] = thing, step.first_told
                     if step.told.why:
-                        causes[thing] = step.told.why
+                        causes[thing] = step.told.why, step.told.destination
             for table, rows in step.told.added.items():
                 for row in rows:
                     causes.pop(identity(table, row), None)

@@ -13,9 +13,9 @@ from rollcall.model.protocol.agent import (
     SLOT_BYTES,
     Answer,
     FromAgent,
+    Holding,
     Offer,
     Outcome,
-    Passage,
     Recall,
     Report,
     Waiting,
@@ -59,6 +59,7 @@ class Session:
         self._recalled = False
         self._awaits_slot = False
         self._legacy: list[str] = []
+        self._holding = Holding()
         self._called_before_scan: int | None = None  # None until a scan begins within this session.
         self._scanned_round: int | None = None
         self._answered = 0
@@ -126,7 +127,7 @@ class Session:
             return None
         if self._scanned_round is None or self.awaits_held:
             return None
-        changed = inventory.legacy != self._legacy or self.owes_fitness
+        changed = inventory.legacy != self._legacy or inventory.holds.told != self._holding or self.owes_fitness
         news = self.outcomes or self.intent or changed or (audit.due_at <= now and self.obeys)
         if self.sequence and self.version == inventory.version and not news:
             return self._answer(self._scanned_round)
@@ -134,9 +135,8 @@ class Session:
         if difference is None:
             self._recalled = True
             return Recall(self.number)
-        passages = inventory.passages(self.version if self.sequence else inventory.oldest)
-        if news or difference or passages or not self.sequence:
-            return self._report(difference, passages, self._scanned_round, inventory, audit)
+        if news or difference or not self.sequence:
+            return self._report(difference, self._scanned_round, inventory, audit)
         self.version = inventory.version
         return self._answer(self._scanned_round)
 
@@ -157,11 +157,10 @@ class Session:
             version = inventory.locate(self._base, 0)  # The store may have been rolled back to the same rows.
         return None if version is None else inventory.resume(version, self._heard)
 
-    def _report(
-        self, difference: Difference, passages: list[Passage], round: int, inventory: Inventory, audit: Audit
-    ) -> Report | Offer:
+    def _report(self, difference: Difference, round: int, inventory: Inventory, audit: Audit) -> Report | Offer:
         self.sequence += 1
         self._answered, self._legacy, self._told_unfit = round, inventory.legacy, self.unfit
+        self._holding = inventory.holds.told
         report = Report(
             self.number,
             self.sequence,
@@ -176,7 +175,7 @@ class Session:
             self.trust is not Trust.UNPROVEN,
             inventory.legacy,
             inventory.version,
-            passages,
+            self._holding,
             self.creates_from,
             self.unfit,
             self.intent,

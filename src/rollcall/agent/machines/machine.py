@@ -17,6 +17,7 @@ from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 # Attributes of the `hosts` row to which every source may add.
 _LISTS = ("held", "aliases", "known_as", "unsure", "unfiltered", "omits")
 _MAX_CHANGES = 100_000
+_PAUSE_S = 10.0  # A poll that comes this late may have missed a VM's whole visit.
 # What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
 _PLANNED = {
     "hypervisor": ("delete", "detach", "stop", "unassign", "unplug"),
@@ -36,10 +37,11 @@ class Machine:
         self._deltas = Deltas()
         self._changes: list[Change] = []  # A source tells each once, and another source may then fail the scan.
         self._lost_events = False
-        self._due_at = 0.0
+        self._due_at = self._acted_at = 0.0
         self._migrating: list[str] = []
         self._readings: dict[Source, Reading] = {}  # Of the last whole scan.
         self._is_first_scan = True
+        self._gaps_s = [described.gap_s(source) for source in described.sources]
 
     @property
     def deadline_s(self) -> float:
@@ -51,6 +53,7 @@ class Machine:
 
     def scan(self) -> Scan:
         began = time.monotonic()
+        was_paused = not self._is_first_scan and began > max(self._due_at, self._acted_at) + _PAUSE_S
         try:
             if self._is_first_scan:
                 programs.await_actions(self._host)
@@ -72,7 +75,10 @@ class Machine:
         self._readings = dict(zip(self._sources, readings, strict=True))
         self._migrating = [vm for reading in readings for vm in _managed_migrations(reading.tables)]
         legacy = sorted({*active, *(name for reading in readings for name in reading.legacy)})
-        scan = Scan(whole=whole, changes=changes, lost_events=self._lost_events, legacy=legacy)
+        gap_s = max(self._gaps_s)
+        recalls = all(each.recalls_s >= own_s for each, own_s in zip(readings, self._gaps_s, strict=False))
+        lost = self._lost_events or (was_paused and not recalls)
+        scan = Scan(whole, changes, lost, legacy, gap_s=gap_s, recalls_s=gap_s * recalls)
         self._changes, self._lost_events = [], False
         return scan
 
@@ -91,6 +97,12 @@ class Machine:
             source.expect(vm)
 
     def act(self, action: Action, rows: Tables) -> None:
+        try:
+            self._act(action, rows)
+        finally:
+            self._acted_at = time.monotonic()
+
+    def _act(self, action: Action, rows: Tables) -> None:
         able = [source for source in self._sources if source.offers(action, rows)]
         with programs.acting_on(self._host):
             if action in ("hold", "unhold"):

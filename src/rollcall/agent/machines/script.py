@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 from dataclasses import replace
 from pathlib import Path
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 
@@ -13,7 +13,7 @@ from rollcall.agent.machines.programs import ProgramFailed, run
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.common import disk
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import UNCOUNTED, ActionFailed, Blind, Change, Why
+from rollcall.model.machine import ActionFailed, Blind, Change, Why
 from rollcall.model.signed import Action
 from rollcall.model.tables import COLUMNS, Key, Row, Tables, row_key
 
@@ -32,6 +32,7 @@ class Event(msgspec.Struct, forbid_unknown_fields=True):
     why: Why = ""
     migration: str = ""
     destination: str = ""
+    age_s: Annotated[float, msgspec.Meta(ge=0)] = 0
 
 
 class Extras(msgspec.Struct, forbid_unknown_fields=True):
@@ -39,6 +40,7 @@ class Extras(msgspec.Struct, forbid_unknown_fields=True):
 
     changes: list[Event] = []
     lost_events: bool = False
+    journal_s: float = 0  # `changes` has every departure of this last while, with all its rows.
     legacy: list[str] = []
 
 
@@ -84,18 +86,17 @@ class Script(Source):
             raise Blind(f"cannot use the output of {self._described.command[0]}: {error}") from error
 
     def _without_repeats(self, reading: Reading) -> Reading:
-        """A change that is listed again may be new, so it counts, but not for ever. Its last telling leaves a flight
-        open that stands for all later ones. One that the tables bear out is always new."""
+        """A change that is listed again may be new, so it counts, but not for ever, or its hold would never end.
+        One that the tables bear out is always new."""
         runs, changes = dict[bytes, int](), []
         shown = {table: self._shown(table, reading.tables) for table in _changed_tables(reading.changes)}
         for change in reading.changes:
             rows = ((table, row) for side in (change.removed, change.added) for table in side for row in side[table])
-            text, borne_out = msgspec.json.encode(change), any(row_key(t, row) in shown[t] for t, row in rows)
+            text = msgspec.json.encode(msgspec.structs.replace(change, age_s=0))
+            borne_out = any(row_key(table, row) in shown[table] for table, row in rows)
             count = runs[text] = 1 if borne_out else self._runs.get(text, 0) + 1
             if count < MOST_RUNS:
                 changes.append(change)
-            elif count == MOST_RUNS and change.why == "migrated" and not change.migration:
-                changes.append(msgspec.structs.replace(change, added={}, migration=UNCOUNTED))
         self._runs, self._before = runs, reading.tables
         return replace(reading, changes=changes)
 
@@ -131,14 +132,13 @@ class Script(Source):
         if "links" in reading.tables and not self._described.whole_cables:
             reading.say("omits", "cables")
         extras = msgspec.json.decode(msgspec.json.encode(document), type=Extras)
-        reading.changes = [
-            Change(
-                self._rows(each.remove).tables, self._rows(each.add).tables, each.why, each.migration, each.destination
-            )
-            for each in extras.changes
-        ]
-        reading.lost_events, reading.legacy = extras.lost_events, extras.legacy
+        reading.changes = list(map(self._change, extras.changes))
+        reading.lost_events, reading.recalls_s, reading.legacy = extras.lost_events, extras.journal_s, extras.legacy
         return reading
+
+    def _change(self, event: Event) -> Change:
+        removed, added = self._rows(event.remove).tables, self._rows(event.add).tables
+        return Change(removed, added, event.why, event.migration, event.destination, event.age_s)
 
     def _row(self, table: str, text: bytes) -> Row:
         return self._rows({table: [_decode(table, text, Record)]}).tables[table][0]

@@ -6,6 +6,7 @@ from xml.etree.ElementTree import Element
 import msgspec
 from msgspec import Meta
 
+from rollcall.model.machine import DEFAULT_GAP_S, MAX_GAP_S
 from rollcall.model.signed import Action
 
 AbsolutePath = Annotated[str, Meta(pattern="^/")]
@@ -21,6 +22,7 @@ class Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
 class SourceTable(Table, frozen=True, kw_only=True, tag=str.lower):
     timeout_s: Seconds = 5  # For each program that the source runs.
+    gap_s: Annotated[float, Meta(ge=0, le=MAX_GAP_S)] | None = None  # See `Machine.gap_s`.
 
 
 class Exec(SourceTable, frozen=True, kw_only=True):
@@ -154,3 +156,8 @@ class Machine(Table, frozen=True, kw_only=True):
     ram_mb: Amount | None = None
     poll_s: Seconds = 3
     legacy: list[str] | None = None  # Names of the old management daemons. None: OpenStack's.
+
+    def gap_s(self, source: SourceTable) -> float:
+        """How long what leaves it may be on no host. Under libvirt a migration's destination has the VM first."""
+        default = DEFAULT_GAP_S if isinstance(source, Exec) and self.kind == "hypervisor" else 0
+        return default if source.gap_s is None else source.gap_s

@@ -59,6 +59,7 @@ class Host:
     retired: list[Act] = field(default_factory=list)  # The commands that may have made the store drop its rows.
     silent: list[Span] = field(default_factory=list)  # It was down, and not merely blind.
     delay: float = 0
+    gap_s: float = 0
     dials: float = 0  # It cannot have connected before this.
     always_connected: bool = True  # Its agent was never cut off, killed or paused.
     vouched_by_name: bool = False
@@ -85,7 +86,15 @@ class Host:
         """Hosts with the same fate are judged alike."""
         spans = self.troubled, self.vouched, self.silent if self.retired else (), [act.at for act in self.retired]
         known = self.expected, self.listed_in is None, self.vouched_by_name
-        return self.kind, *known, self.cloned, self.delay, self.unsure, *map(tuple, spans)
+        return (
+            self.kind,
+            *known,
+            self.cloned,
+            self.delay,
+            self.unsure,
+            bool(self.vouched) and self.gap_s,
+            *map(tuple, spans),
+        )
 
 
 def one_of_each_fate(hosts: list[Host]) -> list[Host]:
@@ -162,6 +171,12 @@ class Fleet:
                 time = start
         return time - LAG_S
 
+    def wait_s(self, host: Host, decided_at: float) -> float:
+        """How long an `attest` or `retire` of it may take to show."""
+        surely_heard = any(start == 0 and self.settled < min(end, decided_at) for start, end in host.steady)
+        gap_s: float = host.gap_s if surely_heard else max(self.files.timings.get("gaps_s", {}).values(), default=0)
+        return gap_s and gap_s + LAG_S
+
     def rolled_back(self, time: float) -> bool:
         return any(start <= time <= end for start, end in self.rollbacks)
 
@@ -198,7 +213,7 @@ class Fleet:
         if not in_backup:  # Without a list of hosts, the store must reckon with one that it has not heard of.
             self.hosts[""] = Host("", rack="(unlisted)")
         for host in self.hosts.values():
-            host.cloned = agents[host.name] > 1
+            host.cloned, host.gap_s = agents[host.name] > 1, files.timings.get("gaps_s", {}).get(host.name, 0)
             if host.name not in agents:
                 host.down.append((0, NEVER))
             if agents[host.name] != 1:

@@ -1,7 +1,6 @@
-"""Rule 4: whether a VM that no host shows has an open flight or has left a trace."""
+"""Rule 4: whether a VM that no host shows may be in the air, or has left a trace."""
 
 from collections import defaultdict
-from dataclasses import dataclass
 from functools import cached_property
 from itertools import islice
 
@@ -14,16 +13,9 @@ from rollcall.drill.check.truth import Life, Truth, stays
 from rollcall.drill.check.view import View
 
 
-@dataclass
-class Flight:
-    departure: Life
-    arrival: list[Life] | None  # The stay that the store can surely match with it, once it has heard of both.
-
-
 class Flights:
     def __init__(self, truth: Truth, subnets: Subnets) -> None:
         self.truth, self.subnets, self.fleet, self.files = truth, subnets, truth.fleet, truth.files
-        self._flights: dict[str, list[Flight]] = {}
 
     def owners(self, table: str, row: Row) -> set[str]:
         """The VMs that a row is, or was, part of."""
@@ -34,23 +26,31 @@ class Flights:
         return {each["vm"] for each in rows} - {""}
 
     def may_be_open(self, vm: str, view: View) -> bool:
-        if ("vms", (vm,)) not in self.truth.changed:
-            return False
-        if vm not in self._flights:
-            self._flights[vm] = self._match(self.truth.lives("vms", (vm,)))
-        begun = [f for f in self._flights[vm] if f.departure.died <= view.done and f.departure.may_be_seen(view)]
-        if any(not flight.departure.left_as for flight in begun) and self._has_rival(vm, view):
-            return True
-        return any(not self._surely_ended(flight, view) for flight in begun)
+        """It may be held, or it left by migration and the store may not have seen it since."""
+        visits = stays(self.truth.lives("vms", (vm,)))
+        for left in (stay[-1] for stay in visits if stay[-1].why != "deleted" and stay[-1].may_be_seen(view)):
+            if left.died <= view.done and self._may_be_held(left, view):
+                return True
+            has_ended = left.died <= view.done or view.may_have_dropped(left.host)
+            has_migrated = has_ended and (left.departs or left.row["power"] == "migrating-out")
+            if has_migrated and not any(self._is_sighting(stay, left, view) for stay in visits):
+                return True
+        return False
 
-    def _has_rival(self, vm: str, view: View) -> bool:
-        """No host has it, and what a count takes for its arrival may have come from a copy that was lost."""
-        lives = self.truth.lives("vms", (vm,))
-        hosts = [life.host for life in lives if life.may_be_seen(view) and view.fresh(life.host) < life.gone]
-        listed = (self.fleet.host(row["host"]) for row in self.files.backup["vms"].find((vm,)))
-        hosts += [host for host in listed if view.fresh(host) == -NEVER]
-        lost = self._vanished(vm, view) or any(map(view.may_have_dropped, hosts))
-        return bool(lost) and not any(life.surely_held(view) for life in lives)
+    def _may_be_held(self, left: Life, view: View) -> bool:
+        """An agent that was away holds it from its return."""
+        host = left.host
+        since = max([left.gone, *(end for start, end in host.troubled if start <= view.done and end < NEVER)])
+        return bool(host.gap_s) and view.fresh(host) < since + host.gap_s and not view.surely_dropped(host)
+
+    def _is_sighting(self, stay: list[Life], left: Life, view: View) -> bool:
+        first, last = stay[0], stay[-1]
+        if last is left or last.died < left.died < NEVER or self.fleet.rollbacks or self._forgets(first, last):
+            return False
+        is_final = last.why == "deleted" or not (last.departs or last.row["power"].startswith("migrating"))
+        may_have_ended = last.died <= view.done or view.may_have_dropped(last.host)
+        came = first.born > self.fleet.settled and view.fresh(first.host) >= first.sure
+        return came and (is_final or not may_have_ended)
 
     def _vanished(self, vm: str, view: View) -> list[Life]:
         """The last rows of its stays that ended with no cause."""
@@ -65,25 +65,6 @@ class Flights:
         bare = moved and not (self._rows_with("ports", "vm", vm) or self._rows_with("attachments", "vm", vm))
         return bare or bool(self._vanished(vm, view))
 
-    def _match(self, lives: list[Life]) -> list[Flight]:
-        visits = stays(lives)
-        unused = [stay for stay in visits if stay[0].born > self.fleet.settled and not self._forgets(stay[0], stay[-1])]
-        flights = []
-        for departure in sorted((stay[-1] for stay in visits if stay[-1].departs), key=lambda life: life.died):
-            fitting = (
-                stay
-                for stay in unused
-                if stay[0].host is not departure.host and stay[-1].died > departure.died
-                if stay[0].arrived_as == departure.left_as
-                if departure.left_as or any(life.row["power"] != "stopped" for life in stay)
-                if departure.destination in ("", stay[0].host.name)
-                if stay[-1].died == NEVER or stay[-1].why in ("deleted", "migrated")
-            )
-            if arrival := next(fitting, None):
-                unused.remove(arrival)
-            flights.append(Flight(departure, arrival))
-        return flights
-
     def _forgets(self, first: Life, last: Life) -> bool:
         """Its agent may have missed the beginning or the end of this stay."""
         moments = [(first.born, first.sure), (last.died, last.gone)]
@@ -92,22 +73,10 @@ class Flights:
             a <= end + self.fleet.settled and start <= b for a, b in lapses for start, end in moments if start < NEVER
         )
 
-    def _surely_ended(self, flight: Flight, view: View) -> bool:
-        departure, arrival = flight.departure, flight.arrival
-        if not arrival or view.fresh(arrival[0].host) < arrival[0].sure or view.fresh(departure.host) < departure.gone:
-            return False
-        if arrival[-1].died <= view.done and view.fresh(arrival[0].host) < arrival[-1].gone:
-            return False
-        if self.fleet.rollbacks or departure.host.retired or arrival[0].host.retired:
-            return False
-        # A departure that is told again in a new session may be a new one, unless it has an id.
-        again = departure.host.lapses + self.fleet.shocks + [(act.at, act.done) for act in self.fleet.advances]
-        return bool(departure.left_as) or not any(start <= view.done and departure.died <= end for start, end in again)
-
     def may_have_trace(self, vm: str, view: View) -> bool:
         """One that the store may know of, or one on a registrar or storage node that it may never have heard."""
         if self._surely_deleted(vm, view):
-            return self._may_lead_on(vm, view)
+            return False
         volumes = [key[:1] for key in self._known("attachments", vm, view, surely=False)]
         names = {row["host"] for key in volumes for row in self.files.backup["volumes"].find(key)}
         hosts = [self.fleet.hosts.get(name) for name in names]
@@ -117,23 +86,6 @@ class Flights:
             subnets = {*listed, *(key[0] for key in self._rows_with("ips", "port", port))}
             hosts += [self.subnets.get(name).registrar for name in subnets]
         return any(host and view.fresh(host) == -NEVER for host in hosts) or bool(self.trace(vm, view, surely=False))
-
-    def _may_lead_on(self, vm: str, view: View) -> bool:
-        """What was deleted may have been a copy: the VM had moved with no id or before the order, and its single-attach
-        volume was by then exported, in vain, to a host on which it has not been since."""
-        lives = self.truth.lives("vms", (vm,))
-        listed = {self.fleet.host(row["host"]) for row in self.files.backup["vms"].find((vm,))}
-        if not (any(life.departs and not life.left_as for life in lives) or listed - {life.host for life in lives}):
-            return False
-        last_on = dict.fromkeys(listed, 0.0) | {life.host: life.died for life in sorted(lives, key=lambda e: e.died)}
-        for volume, _ in self._known("attachments", vm, view, surely=False):
-            for export in () if self.truth.multiattach(volume) else self.truth.lives("exports", (volume,)):
-                client = export.row["client"]
-                used = any(life.surely_held(view) for life in self.truth.attachments_on(volume, client))
-                since = (last := last_on.get(self.fleet.host(client))) is None or last < export.born
-                if since and not used and export.may_be_held(view) and export.born <= max(last_on.values()):
-                    return True
-        return False
 
     def _surely_deleted(self, vm: str, view: View) -> bool:
         lives = self.truth.lives("vms", (vm,))

@@ -45,7 +45,8 @@ class View:
             return any(act.args[0] == verb and after <= act.done and act.at <= self.done for act in self.fleet.acts)
 
         in_force = any(
-            start < self.sent and self.done < end and not pending("readmit", start) for start, end in host.vouched
+            start + self.fleet.wait_s(host, start) < self.sent and self.done < end and not pending("readmit", start)
+            for start, end in host.vouched
         )
         # Attesting a rack misses a host not known to be in it.
         in_force = in_force and host not in self.fleet.strays + self.fleet.moved

@@ -5,13 +5,13 @@ from collections.abc import Iterator
 from rollcall.common import screen
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
-from rollcall.model.protocol.agent import Blinded, Declined, Hello, Proof, Report
+from rollcall.model.machine import MAX_GAP_S
+from rollcall.model.protocol.agent import MAX_HOLDS, Blinded, Declined, Hello, Holding, Proof, Report
 from rollcall.model.tables import check_text
 
 MAX_UNCOMPRESSED_BYTES = 512 << 20
 MAX_BLOCKS = 65_536
 MAX_ROWS = 4_000_000
-MAX_PASSAGES = 400_000
 MAX_LISTED = 1024  # Outcomes, rejections or legacy daemons in one report.
 MAX_DIGEST_BYTES = 64
 MAX_TEXT = 1000
@@ -33,6 +33,17 @@ def check_message(message: Hello | Blinded | Declined | Proof) -> None:
         raise BadInput(f"{type(message).__name__} has a number out of range, or text over {MAX_TEXT} characters")
 
 
+def _check_holding(holding: Holding) -> None:
+    if max(len(holding.holds), len(holding.landings)) > MAX_HOLDS or not 0 <= holding.gap_s <= MAX_GAP_S:
+        raise BadInput(f"a report may hold {MAX_HOLDS} departures at most, for {MAX_GAP_S:g} s at most")
+    for hold in (*holding.holds, *holding.landings):
+        check_text(hold.migration)
+        if not (check_text(hold.id) and 0 <= hold.number <= MAX_NUMBER):
+            raise BadInput("a hold must name what has left, and have a number")
+    if not all(landing.migration for landing in holding.landings):
+        raise BadInput("an arrival must name its migration")
+
+
 def check_report(report: Report, host: str) -> Iterator[int]:
     """Raises `BadInput`. It yields the cost of each block in bytes, so that the caller can turn to other work."""
     parts = [*report.added, *report.removed, *(block for left in report.departures for block in left.blocks)]
@@ -42,13 +53,9 @@ def check_report(report: Report, host: str) -> Iterator[int]:
         raise BadInput(f"a report may list {MAX_LISTED} outcomes, rejections or daemons at most")
     if max(len(report.base), len(report.digest)) > MAX_DIGEST_BYTES:
         raise BadInput(f"a digest may have {MAX_DIGEST_BYTES} bytes at most")
-    if len(report.passages) > MAX_PASSAGES:
-        raise BadInput(f"a report may tell of {MAX_PASSAGES} arrivals and departures at most")
-    for passage in report.passages:
-        for text in (passage.id, passage.migration, passage.destination, *passage.aliases):
-            check_text(text)
-        if not passage.id or passage.before == passage.after:
-            raise BadInput("an arrival or departure must name what has changed")
+    _check_holding(report.holding)
+    for departure in report.departures:
+        check_text(departure.destination)
     sizes = list(map(blocks.stated_size, parts))
     if sum(sizes) > MAX_UNCOMPRESSED_BYTES:
         raise BadInput(f"a report may hold {MAX_UNCOMPRESSED_BYTES} bytes at most, uncompressed")

@@ -272,7 +272,7 @@ class GatewayCore:
             self._effects.append(Limit(peer.id, wire.SLOT_BYTES))
         else:
             size, visit.offered_at = len(msgspec.msgpack.encode(report)), self._clock
-            changes = report.base != report.digest or report.departures or report.passages
+            changes = report.base != report.digest or report.departures
             visit.has_news = visit.saved > 0 and bool(changes or report.outcomes or report.legacy != visit.legacy)
         visit.legacy = report.legacy
         self._door.answered(peer.id)

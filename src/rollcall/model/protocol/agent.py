@@ -1,5 +1,7 @@
 """Agent <-> gateway. An agent may hold several links at once; each has its own session."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from rollcall.model.machine import Why
@@ -13,6 +15,7 @@ LATE_AFTER_S = 9.25  # So does one that has no answer to any ping of this last w
 REDIAL_AFTER_S = 3.0  # An agent that hears nothing for this long looks for another gateway.
 SLOT_BYTES = 64 << 10  # A larger report needs a slot.
 MAX_REPORT_BYTES = 96 << 20
+MAX_HOLDS = 4096
 EMPTY_DIGEST = b""  # The digest of no rows. Digests are opaque to everyone but the agent.
 
 
@@ -62,23 +65,25 @@ class Departure(msgspec.Struct, frozen=True, array_like=True):
     blocks: list[bytes]
     # No report of this process with a lower `version` told of it. 0: an earlier process may have, or it does not say.
     version: int = 0
+    destination: str = ""
 
 
-class Passage(msgspec.Struct, frozen=True, array_like=True):
-    """A VM, or a port with no VM, came, left or changed its power."""
+class Hold(NamedTuple):
+    """A VM, or a port with no VM, that has lately left or arrived."""
 
     table: Travels
     id: str
-    before: str | None  # Its power; None if it was not here.
-    after: str | None
-    why: Why = ""
-    migration: str = ""
-    destination: str = ""
-    aliases: list[str] = []  # Of this host.
-    serial: int = 0  # As the machine numbers its changes, if it does.
-    version: int = 0  # Otherwise this tells it from others of the same process.
-    midway: bool = False  # It left with no cause while `migrating-out`, and may be on no host for a while.
-    found: bool = False  # An agent's first scan showed it here, so no passage tells how this stay began.
+    migration: str = ""  # Its id, if the machine knows it.
+    number: int = 0  # Tells it from the same thing's other departures in this process.
+
+
+class Holding(msgspec.Struct, frozen=True, array_like=True):
+    """What may be on its way from this host. Each report has all of it, and `departures` have told the rows."""
+
+    gap_s: float = 0
+    is_unsure: bool = False  # It has not watched the machine for that long, so anything may be.
+    holds: list[Hold] = []
+    landings: list[Hold] = []  # Arrivals that have an id, and can no longer be aborted.
 
 
 class Report(Message, frozen=True):
@@ -102,7 +107,7 @@ class Report(Message, frozen=True):
     obeys: bool = True  # False: no memory, and the generation's signature is over a day old.
     legacy: list[str] = []
     version: int | None = None  # How many changes this process knows of.
-    passages: list[Passage] = []  # In order, since the previous report. A baseline has all that the agent knows of.
+    holding: Holding = Holding()
     # A create that was sent to this session or a later one made no VM, unless its outcome is saved or in the baseline.
     creates_from: int = 0
     unfit: str = ""  # Why it cannot carry out commands, if it cannot.

@@ -18,7 +18,7 @@ from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.cover import absences
-from rollcall.replica.rules.moves import flights, traces
+from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.world import World
 
 KEPT_ROWS = 100_000  # At least this many of the most recently ended rows stay readable.
@@ -159,7 +159,10 @@ def _spent(
     spent = {claim.number for claim in _expendable(world, table, key, rows, before)}
     if table == "attachments" and spent:
         spent.difference_update(explaining(key[0]))
-    return spent.difference(latest.needed(world.claims, table, rows, spent))
+    spent.difference_update(set(latest.needed(world.claims, table, rows, spent)))
+    if table in ("vms", "ports") and 0 < len(spent) < len(rows):
+        spent.difference_update(claim.number for claim in traces.travels(world, table, key[0]).needed())
+    return spent
 
 
 def _names_a_silent_client(world: World, export: Claim[ExportRow]) -> bool:
@@ -172,17 +175,10 @@ def _names_a_silent_client(world: World, export: Claim[ExportRow]) -> bool:
 
 
 def _forget_the_rest(world: World) -> Ruling:
-    """Itineraries outlast their rows while a silent or retired host may yet tell of a departure that they ended."""
-    state, everyone = world.state, world.cover.everyone()
-    kept = KEPT_ROWS // 2 if everyone.missing or everyone.attested or state.map.retired else 0
-    reviewed = list(islice(state.moves.bygone, max(0, len(state.moves.bygone) - kept)))
-    rowless = [each for each in reviewed if not _is_known(world, *each)]  # Only stays show how the backup's VMs ended.
-    told_late = [each for each in rowless if flights.is_open(state, *each, [])]
-    over = set(rowless).difference(told_late)
-    said = [*product(["vms"], state.operator.abandoned), *product(["ports"], state.operator.abandoned_ports)]
-    spent = [each for each in said if each in over or not _is_remembered(world, *each)]
-    effect = effects.SweepEnded(_dropped_floor(world), reviewed, told_late, sorted(over), spent)
-    return Ruling([effect], sorted({name for _, name in (*over, *spent)}))
+    operator = world.state.operator
+    said = [*product(["vms"], operator.abandoned), *product(["ports"], operator.abandoned_ports)]
+    spent = [each for each in said if not _is_known(world, *each)]
+    return Ruling([effects.SweepEnded(_dropped_floor(world), spent)], sorted({name for _, name in spent}))
 
 
 def _dropped_floor(world: World) -> int:
@@ -196,10 +192,6 @@ def _dropped_floor(world: World) -> int:
 
 def _is_known(world: World, table: str, name: str) -> bool:
     return bool(world.claims.find(table, (name,)) or world.backup.find(table, (name,)))
-
-
-def _is_remembered(world: World, table: str, name: str) -> bool:
-    return name in world.state.moves.itineraries[table] or _is_known(world, table, name)
 
 
 def _resources(claims: Claims, table: str, numbers: list[int]) -> Iterator[tuple[Key, list[Claim], list[int]]]:
@@ -225,7 +217,7 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
     troubles = world.troubles_of(table, key)
     flying = key in troubles.flying.get(table, ()) or key in troubles.carried.get(table, ())
     recent = key in troubles.found[table] or last_mention(rows) >= before
-    if flying and claimed:  # A flight may stay open for as long as its VM lives. Each host's last departure will do.
+    if flying and claimed:  # That may last for as long as a copy lives. Each host's last departure will do.
         left = (claim for claim in rows if claim.ending and claim.ending.why != "changed")
         last = {(claim.source.id, claim.row[PARENT_COLUMN.get(table, 0)]): claim.number for claim in left}
         old, flying = [claim for claim in old if claim.number not in last.values()], False

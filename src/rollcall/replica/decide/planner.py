@@ -174,7 +174,7 @@ class Planner:
             if not self._has_baselines(world, now) or now < self._paid_at:
                 return False
             # Each call wakes the whole fleet, and where machines are overloaded that makes more hosts miss a heartbeat.
-            needed = max(for_request, state.operator.written_off, world.cover.progress().baseline) >= state.fleet.round
+            needed = max(for_request, state.recall_from, world.cover.progress().baseline) >= state.fleet.round
             return needed or waited >= REGULARS_GAPS * gap_s or not _is_large(world)
         if for_request >= state.fleet.round:
             return waited >= gap_s or world.cover.progress().round >= state.fleet.round

@@ -12,6 +12,7 @@ from rollcall.model.rows import HostRow, SubnetRow
 from rollcall.model.signed import Signed
 from rollcall.model.tables import Key
 from rollcall.model.views import Problem
+from rollcall.replica.facts.moves.state import Wait
 from rollcall.replica.facts.operator import Chore, Release
 from rollcall.replica.facts.requests.state import Phase
 
@@ -119,6 +120,7 @@ class Renamed(Message, frozen=True):
 
 class Attested(Message, frozen=True):
     hosts: list[str]
+    waits: dict[str, Wait] = {}
 
 
 class Readmitted(Message, frozen=True):
@@ -128,6 +130,7 @@ class Readmitted(Message, frozen=True):
 class Retired(Message, frozen=True):
     sources: dict[str, list[int]]  # By host. One that has no other is retired with them.
     uncabled: dict[str, bool]  # For `Map.retired_uncabled`.
+    waits: dict[str, Wait] = {}
 
 
 class RacksRetired(Message, frozen=True):
@@ -296,10 +299,7 @@ class SweepBegan(Message, frozen=True):
 
 class SweepEnded(Message, frozen=True):
     dropped_floor: int
-    reviewed: list[tuple[str, str]]  # Of `Moves.bygone`,
-    open: list[tuple[str, str]]  # and those that stay there.
-    itineraries: list[tuple[str, str]]  # To be forgotten,
-    abandoned: list[tuple[str, str]]  # like the operator's word on these.
+    abandoned: list[tuple[str, str]]  # The operator's word on these is forgotten.
 
 
 OfSweeps = SweepBegan | SweepEnded

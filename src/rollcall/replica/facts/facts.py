@@ -55,7 +55,6 @@ class Facts:
         self.reserved = Reserved(state.requests.jobs.values())
         self.answered_at = 0  # The last entry that brought an answer to a roll call.
         self.effects = Effects()
-        self.travelled = deque[str](maxlen=0)  # VMs whose stays have changed, once `tracker` has made room.
         self.decisions_at = deque[tuple[int, float]](maxlen=MAX_DECISION_TIMES)  # Index, and proposer's time of day.
         self.newcomers: dict[str, list[Connection]] = {}  # By host: those not yet known to be restarts or clones.
         for gateway in state.fleet.gateways.values():

@@ -13,6 +13,5 @@ class Gaps(msgspec.Struct):
     era: str = ""
     cold: int = 0  # Where it began.
     may_hide_grants: bool = False  # The rebuild was ordered before that, so a lost history may have made VMs.
-    cold_before_advance: int = 0  # The last cold start that an advance of the epoch followed, as it does a restore.
     rolled_back: str = ""  # The host that remembers a later history, until the epoch is advanced.
     unvouched: set[int] = set()  # Sources that were reachable before the era, and for which provisions still wait.

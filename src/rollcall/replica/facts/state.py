@@ -55,6 +55,11 @@ class State(Struct):
         return bool(self.gaps.unvouched)
 
     @property
+    def recall_from(self) -> int:
+        """No roll call up to this one proves anything gone, since something may have arrived from nowhere."""
+        return max(self.operator.written_off, self.moves.waited)
+
+    @property
     def granting(self) -> bool:
         return any(chore.kind == "grant" for chore in self.operator.chores)
 

@@ -8,10 +8,12 @@ snapshot, so a crash at any moment only means doing it again.
 An upgrade is a cold start, and its entry comes before that index. So no agent is connected in the converted state.
 """
 
+from io import BytesIO
 from typing import TYPE_CHECKING, BinaryIO
 
 from rollcall.model.errors import UnknownFormat
 from rollcall.model.protocol import log
+from rollcall.model.travellers import POWER
 from rollcall.replica.facts import entries
 from rollcall.replica.formats import from_4, snapshot
 
@@ -26,6 +28,20 @@ def _replay(start: BinaryIO | None = None) -> "Replay":
     from rollcall_v04.replay import Replay  # Most starts never need it.
 
     return Replay(start)
+
+
+def _in_the_air(old: bytes) -> dict[tuple[str, str], str]:
+    """The VMs and ports with a flight open, by that release's own rule. Each comes with its last power."""
+    from rollcall_v04.ledger import flights
+    from rollcall_v04.ledger import snapshot as released
+
+    world, found = released.read(BytesIO(old)), {}
+    for table, itineraries in world.state.itineraries.items():
+        for name in sorted({*itineraries, *(key[0] for key in world.troubles.flying[table])}):
+            if flights.is_open(world.state, table, name, rows := world.claims.find(table, (name,))):
+                is_stopped = table == "vms" and all(claim.row[POWER] == "stopped" for claim in rows)
+                found[table, name] = "stopped" if is_stopped else "running"
+    return found
 
 
 def _unknown(what: str) -> UnknownFormat:
@@ -84,4 +100,4 @@ class Conversion:
     def finish(self) -> bytes | None:
         """Call once an entry was not taken. Gives the converted snapshot, if there was an old log."""
         replay, self._replay = self._replay, None
-        return from_4.migrate(replay.result()) if replay else None
+        return from_4.migrate(old := replay.result(), _in_the_air(old)) if replay else None

@@ -4,6 +4,8 @@ from typing import Any
 
 import msgspec
 
+from rollcall.model.machine import DEFAULT_GAP_S
+from rollcall.model.made_up import attribute
 from rollcall.model.request_ids import era_name
 from rollcall.replica.facts.requests import released
 from rollcall.replica.facts.requests.state import ERA_ENDED
@@ -12,10 +14,10 @@ from rollcall.replica.formats import frames
 _OLD_MAGIC, _NEW_MAGIC = b"rollcall ledger 4\n", b"rollcall ledger 5\n"
 _SECTIONS = {
     "epoch": "ordered signed generation highest_generation has_settled secret revoked revocations",
-    "gaps": "cold cold_before_advance rolled_back unvouched",
+    "gaps": "cold rolled_back unvouched",
     "fleet": "gateways expired sources last_source round round_wanted seal_call removed_index changed_index",
     "evidence": "untrusted_registrars untrusted_reaches",
-    "moves": "itineraries bygone vanished own_exports",
+    "moves": "missing converted vanished own_exports",
     "operator": (
         "roster attested once_attested written_off sealed releases released spared unheard_at_release "
         "listed_since abandoned abandoned_ports decided decided_terms spoken spoken_floor chores"
@@ -33,17 +35,18 @@ _BACKUP = {
     "index": "backup_index",
 }
 _PROOFS = {"tables": "proofs", "subnets": "subnet_proofs", "sought": "proofs_sought", "subnets_due": "subnets_due"}
-_STAY_FLAG = 13  # The place of `wary` among a stay's fields.
 _CREATED_FIELDS = 5  # Those that stay.
-_DROPPED = "cold_in_doubt cold_before_loss never_heard added_before_loss own_bindings receipts_from"
+_DROPPED = "cold_before_advance cold_in_doubt cold_before_loss never_heard added_before_loss own_bindings receipts_from"
 _DROPPED_OF_JOBS = "wary heedful revived revived_in rolled_back met_a_vm"
+_STOPPED = 6  # The place of `stopped` among the fields of a `Displaced`.
 
 
-def migrate(old: bytes) -> bytes:
+def migrate(old: bytes, in_the_air: dict[tuple[str, str], str]) -> bytes:
     counts, packed, *columns = frames.split(memoryview(old)[len(_OLD_MAGIC) :])
     header = msgspec.msgpack.decode(frames.unpack(packed))
     header["proofs"] = {new: header["state"].pop(old) for new, old in _PROOFS.items()}
     header["notes"]["sweeps_from"] = 0 if header["notes"].pop("unswept") else None
+    _migrate_moves(header["state"], in_the_air)
     _migrate_state(header["state"])
     header["state"]["evidence"]["proved"] = header["proofs"]["tables"].get("vms", [0])[0]
     del header["notes"]["thorough"], header["notes"]["across"]
@@ -57,16 +60,28 @@ def _migrate_state(state: dict[str, Any]) -> None:
         del state[name]
     for source in state["sources"].values():
         del source["tells_intents"]
-    for itineraries in state["itineraries"].values():
-        for stays, _ in itineraries.values():
-            for stay in stays:
-                del stay[_STAY_FLAG]
     state["running"] = [plan for plan, run in state["runs"].items() if run["progress"]["state"] == "running"]
     del state["last_calls"], state["slices"], state["choices"]
     state["backup"] = {new: state.pop(old) for new, old in _BACKUP.items()}
     for section, fields in _SECTIONS.items():
         state[section] = {name: state.pop(name) for name in fields.split()}
     _name_the_era(state)
+
+
+def _migrate_moves(state: dict[str, Any], in_the_air: dict[tuple[str, str], str]) -> None:
+    """An open flight becomes a hold with no time limit. A host has the default `gap_s` until its agent says another."""
+    del state["itineraries"], state["bygone"]
+    for records in state["map"]["displaced"].values():
+        for record in records:
+            stopped = record.pop(_STOPPED)
+            record[3] |= stopped
+            in_the_air = in_the_air | stopped
+    state["missing"], state["converted"] = {thing: [power] for thing, power in in_the_air.items()}, state["index"]
+    for id, source in state["sources"].items():
+        del source["last_passage"], source["last_numbered"]
+        row = state["map"]["reported_hosts"].get(id)
+        if row and row[1] == "hypervisor" and attribute(row, "migrations") != "overlap":
+            source["holding"] = [DEFAULT_GAP_S]
 
 
 def _complete_map(state: dict[str, Any]) -> None:

@@ -3,11 +3,12 @@
 from rollcall.model.protocol import gateway, leases, log, notes
 from rollcall.model.protocol.agent import Proof, Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.facts import clock, entries
+from rollcall.replica.facts import clock, entries, eras
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.ledger import backup, decisions, gaps, prefetch, reports, restored, rulings, trimming
+from rollcall.replica.ledger import backup, decisions, prefetch, reports, restored, rulings, trimming
 
 
 def apply(facts: Facts, entry: log.Entry) -> None:
@@ -26,12 +27,13 @@ def apply(facts: Facts, entry: log.Entry) -> None:
         state.raise_barrier()
         facts.effects.everyone = True
         if entry.kind == "cold":
-            gaps.start_cold(facts, entry.data)
+            eras.begin(facts, entry.data)
     elif note := notes.decode(entry.data):
         state.audit.add_note(entry.index, note)
     elif holders := leases.decode(entry.data):
         sessions.keep_leases(facts, holders)
         clock.tick(state, holders)
+        waits.tick(state)
 
 
 def _apply(facts: Facts, entry: entries.Entry, serial: str = "") -> None:

@@ -1,13 +1,11 @@
 """Recording the operator's word on hosts."""
 
 from rollcall.model.rows import HostRow
-from rollcall.model.tables import COLUMNS
-from rollcall.replica.columns.hashing import among, hash_text
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.moves import holds, waits
 from rollcall.replica.facts.rows import second_hand
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.ledger import tasks
@@ -17,6 +15,7 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
     state, topology = facts.state, facts.topology
     match effect:
         case effects.Attested(hosts):
+            waits.begin(facts, effect.waits)
             for host in hosts:
                 state.operator.attested[host], state.map.excused[host] = True, state.index
                 state.operator.once_attested.add(host)
@@ -68,8 +67,8 @@ def _write_off(facts: Facts) -> None:
 
 def _retire(facts: Facts, effect: effects.Retired) -> None:
     state = facts.state
-    vms = _vms_of(facts, list(effect.sources)) if state.moves.itineraries["vms"] else set()
     state.map.retired_uncabled |= effect.uncabled
+    waits.begin(facts, effect.waits)
     for host, sources in effect.sources.items():
         for source in sources:
             _retire_source(facts, state.fleet.sources[source])
@@ -80,19 +79,6 @@ def _retire(facts: Facts, effect: effects.Retired) -> None:
         facts.topology.locate(host)
     state.fleet.removed_index = state.fleet.changed_index = state.index
     _write_off(facts)
-    stays.note_retirement(facts, vms)
-
-
-def _vms_of(facts: Facts, hosts: list[str]) -> set[str]:
-    """Those that may be lost with them, and perhaps more."""
-    if any(source.retired and source.host in hosts for source in facts.state.fleet.sources.values()):
-        return set(facts.state.moves.itineraries["vms"])  # Rows that ended with an earlier agent of theirs count too.
-    claims, backup, sources = facts.claims, facts.backup.columns, facts.topology.sources
-    own = [source for host in hosts for source in sources.get(host, ())]
-    keys = [key for source in own for key in claims.columns.rows("vms", claims.numbers_of("vms", source), 1)]
-    if unheard := {hash_text(host) for host in hosts if not any(s.last_report for s in sources.get(host, ()))}:
-        keys += backup.rows("vms", among(backup.hashes("vms", COLUMNS["vms"].index("host")), unheard), 1)
-    return {vm for (vm,) in keys}
 
 
 def _retire_source(facts: Facts, source: Source) -> None:
@@ -105,3 +91,4 @@ def _retire_source(facts: Facts, source: Source) -> None:
         tasks.abandon(facts, source)
         proven = state.evidence.proved
         claims.retire(source, Ending(state.index, "retired", source.round, state.at, proven))
+    holds.drop(facts, source)

@@ -7,7 +7,7 @@ from rollcall.model.views import AuditRecord
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
-from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.moves import holds, waits
 from rollcall.replica.facts.rows import dropped, renaming
 from rollcall.replica.facts.rows.changes import change_rows
 from rollcall.replica.facts.rows.state import Provenance
@@ -25,18 +25,18 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
     when = state.epoch.generation, state.term, state.index, state.at
     origin = Provenance(source.id, source.session, report.sequence, *when, source.round, not source.last_report)
     firsts = facts.claims.columns.seen[:] if facts.claims.notes.dropped_to else None
-    alters = report.added or report.removed or report.departures or report.passages
+    alters = report.added or report.removed or report.departures
     standing = report.obeys and not report.unfit, report.unfit[:300], report.legacy
     is_news = alters or report.sequence == 1 or (source.obeys, source.unfit, source.legacy) != standing
     hello, is_baseline = connection.hello, report.sequence == 1
     former = displaced.by(facts, source, hello) if is_baseline else None
-    saved = SavedReport(report, origin, source.heard_version, source.boot, former)
+    saved = SavedReport(report, origin, source.heard_version, former)
     own = displaced.returning(facts, source.host, hello) if is_baseline else []
-    resumed = stays.resume(facts, source.host, own) if own else {}
+    doubts = facts.topology.unsure.get(source.host, ())
     if alters:
         change_rows(facts, saved)
-    if resumed:
-        stays.settle(facts, source, saved, resumed)
+    if alters and state.moves.missing:
+        holds.note_arrivals(facts, source.host, report)
     if former:
         displaced.note_awaited(facts, source, former)
         displaced.keep(facts, source.host, replace(former, is_interim=bool(own)))
@@ -46,6 +46,11 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
             displaced.note_renamed(facts)
     source.place = hello.place
     restarted = not source.heard or source.heard[0] != source.boot
+    if report.holding != source.holding or restarted:
+        holds.take(facts, source, report.holding, restarted)
+    if "vms" in doubts and "vms" not in facts.topology.unsure.get(source.host, ()):
+        source.windows = []
+        waits.note_end(state)
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.unfit, source.legacy = standing

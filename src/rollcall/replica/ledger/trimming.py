@@ -19,11 +19,6 @@ def record(facts: Facts, effect: effects.OfSweeps) -> None:
             notes.kept_checked = min(notes.kept_checked, notes.kept)
             notes.dropped_floor = effect.dropped_floor
             notes.dropped = {name: ended for name, ended in notes.dropped.items() if ended > notes.dropped_floor}
-            for traveller in effect.reviewed:
-                state.moves.bygone.pop(traveller, None)
-            state.moves.bygone |= dict.fromkeys(effect.open)
-            for table, name in effect.itineraries:
-                state.moves.itineraries[table].pop(name, None)
             for table, name in effect.abandoned:
                 del (state.operator.abandoned if table == "vms" else state.operator.abandoned_ports)[name]
             notes.sweeps += 1
@@ -49,5 +44,3 @@ def _trim(facts: Facts, trim: entries.Trim) -> None:
         dropped.remember(claims, table, told)
     for claim in spent:
         claims.forget(table, claim)
-    if len(spent) == len(rows) and trim.key[0] in facts.state.moves.itineraries.get(table, ()):
-        facts.state.moves.bygone[table, trim.key[0]] = None

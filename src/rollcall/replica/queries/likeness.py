@@ -145,7 +145,7 @@ class Likeness:
         reports = distinct(brought := view(claims.report[table])[rows])
         began = np.array([claims.notes.reports[report].log_index for report in reports.tolist()], np.int64)
         began = began[reports.searchsorted(brought)]
-        seen, (end, why) = self._grounds.answered[source], self._endings(table, rows, "log_index", "why")
+        seen, (end, why, held) = self._grounds.answered[source], self._endings(table, rows, "log_index", "why", "held")
         seen[status == ENDED] = self._endings(table, rows[status == ENDED], "after")[0]
         traits, ids, claimed = [status, why, self._grounds.standing[source]], [source], status == CURRENT
         if table == "ips":
@@ -162,6 +162,7 @@ class Likeness:
                 named = _by_text(claims.columns, table, 5, rows[bare], lambda packed: bool(cards.named(packed)))
                 self._traits.add(at[bare], named)
         unclaimed[at[claimed]] = False
+        self._traits.add(at[held > 0], self._keys[at[held > 0]])  # They are few, so each is judged alone.
         self._traits.add(at, *traits, *(np.sign(a - b) for a, b in combinations((began, seen, end), 2)))
         return _Row(at, ids, [began, seen, end])
 
@@ -314,7 +315,7 @@ class Likeness:
             heard = np.array([self._last_call(client) for client in clients], np.int64)[which]
             unheard = heard <= self._endings("exports", rows, "log_index")[0]
             found = claims.at("exports", rows[unheard].tolist())
-            awaited = (frozenset(map(self._node, verdicts.former_clients(world, c.row.volume, [c]))) for c in found)
+            awaited = (frozenset(map(self._node, verdicts.former_clients(world, [c]))) for c in found)
             self._traits.add(at[places[unheard]], _numbered(awaited))
 
     def _last_call(self, client: str) -> int:

@@ -153,6 +153,8 @@ class Scopes:
         count = len(windows.missing) + len(windows.attested)
         if windows.missing == (UNLISTED,):
             return "nothing proves the list of hosts whole"
+        if windows.missing and set(self._world.cover.waits()).issuperset(windows.missing):
+            return f"it waits for {windows.missing[0]}"
         if windows.missing and self._world.topology.answers(windows.missing[0]):
             return f"{windows.missing[0]} may hold more than it reports"
         return f"{count - (windows.missing[-1:] == (UNLISTED,))} have not answered"

@@ -39,6 +39,24 @@ def why_unsure(row: Row) -> str:
     return f"may have more {', '.join(unsure_of(row))} than are reported" + f": {why}" * bool(why)
 
 
+def why_waiting(gap_s: float) -> str:
+    return f"waits for VMs that may have left unseen, until it has watched for {gap_s:g} s (its source's `gap_s`)"
+
+
+def _waits(world: World) -> list[str]:
+    moves, sources = world.state.moves, world.state.fleet.sources
+    agents = filter(None, map(world.topology.agent, world.topology.unsure))
+    holders = (sources[each.source] for own in moves.holds.values() for each in own)
+    gaps_s = {
+        "Agents that wait for VMs which may have left unseen": [
+            source.holding.gap_s for source in agents if source.holding.is_unsure and source.reachable
+        ],
+        "Attested or retired hosts that a VM may just have left": [wait.gap_s for wait in moves.waits.values()],
+        "Departures that are held": [each.holding.gap_s for each in holders if each.reachable],
+    }
+    return [f"{what}: {len(own):,}, for at most {max(own):g} s (`gap_s`)." for what, own in gaps_s.items() if own]
+
+
 def _can_be_fenced(world: World) -> bool:
     return bool(world.state.epoch.signed) and not free_controllers(world)
 
@@ -83,7 +101,7 @@ def _host_view(world: World, name: str, can_be_fenced: bool) -> HostView:
     if world.topology.answers(name) and (words := " and ".join(lacking(world, name))):
         view.detail = f"it came back without some {words}, which another machine of this name may still have"
     if not view.detail and name in world.topology.unsure and world.topology.answers(name):
-        view.detail = why_unsure(known.row)
+        view.detail = why_unsure(known.row) if unsure_of(known.row) else why_waiting(sources[0].holding.gap_s)
     if not sources:
         view.detail = f"never heard from; known from the {known.source}"
     if not world.topology.answers(name) and (doubt := world.cover.misplacement(name)):
@@ -232,6 +250,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         returning=is_settled(world) and not is_covered(world),
         hosts_whole=world.cover.hosts_whole(),
         backup_foreign=misfit,
+        waits=_waits(world),
         notices=["The backup seems to be of another cloud. See `rollcall queue`."] * bool(misfit)
         + ["Conflicts are still being counted. Ask again in a few seconds."] * (not exact and is_settled(world))
         + _notices(world, counts),

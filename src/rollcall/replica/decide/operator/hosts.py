@@ -7,6 +7,7 @@ from rollcall.replica.facts import effects, news
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.operator import Chore
+from rollcall.replica.rules.moves import waiting
 from rollcall.replica.rules.world import World
 
 
@@ -56,7 +57,7 @@ def attest(world: World, what: requests.Attest, ruling: Ruling) -> Result:
     if not hosts:
         raise Refused("None of those hosts is silent, so none can be off.", code="not-silent")
     ruling.hosts = news.presence(world, hosts)
-    ruling.effects.append(effects.Attested(hosts))
+    ruling.effects.append(effects.Attested(hosts, waiting.needed(world, hosts)))
     return f"Attested as off and isolated: {', '.join(hosts)}", len(hosts)
 
 
@@ -91,7 +92,7 @@ def retire_some(world: World, hosts: list[str], ruling: Ruling) -> list[str]:
     silent = {host: [source.id for source in sources.get(host, ()) if is_silent(source)] for host in hosts}
     gone = [host for host in hosts if all(map(is_silent, sources.get(host, ())))]
     ruling.hosts = news.presence(world, hosts)
-    ruling.effects.append(effects.Retired(silent, _uncabled(world, gone)))
+    ruling.effects.append(effects.Retired(silent, _uncabled(world, gone), waiting.needed(world, hosts)))
     return hosts
 
 

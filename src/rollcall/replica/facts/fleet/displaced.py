@@ -3,8 +3,8 @@
 A second machine mostly gets a source of its own (see `stand_ins`). But a perfect clone says just what its original
 would after a reboot, so this is for every new run of a kernel.
 
-Each such VM or port gets a flight. If it lacks volumes or bindings, the host is unsure of those. Both end when the
-first machine reports again, or by the operator's word.
+Each such VM or port is held until it turns up. If it lacks volumes or bindings, the host is unsure of those. Both
+end when the first machine reports again, or by the operator's word.
 """
 
 from msgspec.structs import replace
@@ -16,6 +16,8 @@ from rollcall.model.tables import Key, row_key
 from rollcall.replica.columns.column import view
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Displaced, Source
+from rollcall.replica.facts.moves import holds
+from rollcall.replica.facts.moves.state import Missing
 from rollcall.replica.facts.rows.reported import ENDED
 
 MOST_MACHINES = 8  # For one host. An earlier one can no longer be told from a stranger.
@@ -43,19 +45,24 @@ def returning(facts: Facts, host: str, hello: Hello) -> list[Displaced]:
     records = facts.state.map.displaced.get(host, [])
     if own := [record for record in records if _is_same(record.boot, record.place, hello)]:
         _set(facts, host, [record for record in records if record not in own])
+    others = {thing for record in records if record not in own for thing in record.travellers}
+    for thing in (thing for record in own for thing in record.travellers if thing not in others):
+        holds.stop_missing(facts, thing)
     return own
 
 
 def _has_doubts(record: Displaced) -> bool:
-    return bool(record.travellers or record.tables or record.stopped)
+    return bool(record.travellers or record.tables)
 
 
 def keep(facts: Facts, host: str, record: Displaced) -> None:
+    for thing, power in record.travellers.items():
+        has_stopped = any(claim.source.host == host for claim in facts.claims.current(thing[0], thing[1:]))
+        holds.miss(facts, thing, Missing(power, "" if has_stopped else host))
     if _has_doubts(record):
         records = [*facts.state.map.displaced.get(host, ()), record]
         if len(records) > MOST_MACHINES:
             first, second, *rest = records
-            second.stopped |= first.stopped
             tables, travellers = sorted({*first.tables, *second.tables}), first.travellers | second.travellers
             records = [
                 replace(second, boot="", place="", tables=tables, travellers=travellers, is_interim=False, awaited=[]),

@@ -11,7 +11,6 @@ from rollcall.model.signed import MAX_HEARD_GENERATION
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Connection, Gateway, Lapse, Source, Window
-from rollcall.replica.facts.moves.stays import has_reported
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.facts.state import State
 
@@ -138,22 +137,15 @@ def _vacancy(newcomer: Connection, silent: list[Source], has_room: bool) -> Sour
 
 
 def _stand_in(facts: Facts, silent: Source) -> Source:
-    """It may have that one's disk, and so repeat its journal."""
     source = _new_source(facts, silent.host)
-    source.last_passage, source.last_numbered = silent.last_passage, silent.last_numbered
     facts.state.map.stand_ins[source.id] = None
     return source
 
 
 def _new_source(facts: Facts, host: str) -> Source:
-    """An agent that comes back from retirement repeats its journal, and what it had told before is no news."""
-    state, peers = facts.state, facts.topology.sources.get(host)
+    state = facts.state
     state.fleet.last_source += 1
     source = Source(state.fleet.last_source, host)
-    for earlier in state.fleet.sources.values() if peers or has_reported(facts, host) else ():
-        if earlier.retired and earlier.host == host:
-            source.last_passage = earlier.last_passage or source.last_passage
-            source.last_numbered = earlier.last_numbered or source.last_numbered
     state.fleet.sources[source.id] = source
     facts.topology.add_source(source)
     return source

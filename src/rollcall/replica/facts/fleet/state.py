@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from rollcall.model.protocol.agent import Hello, Order, Report
+from rollcall.model.protocol.agent import Hello, Holding, Order, Report
 from rollcall.model.rows import HostRow, SubnetRow, VmRow
 from rollcall.model.tables import Key
 from rollcall.model.travellers import Traveller
@@ -17,10 +17,9 @@ class Displaced(msgspec.Struct, array_like=True):
     boot: str  # Of its last agent.
     place: str
     index: int  # Of that report.
-    travellers: dict[Traveller, str] = {}  # Each with its power.
+    travellers: dict[Traveller, str] = {}  # Those that the report lacked or had stopped, each with its power.
     tables: list[str] = []  # Of which it may have other rows.
     volumes: list[str] = []  # Those that the report lacked, or lacked an export of.
-    stopped: dict[Traveller, str] = {}  # VMs that ran there, each with its power. The successor has them stopped.
     is_interim: bool = False  # It was a machine's return that displaced it.
     awaited: list[tuple[str, Key]] = []  # The first columns of the rows behind `tables` that have yet to come back.
 
@@ -29,7 +28,6 @@ class SavedReport(msgspec.Struct, frozen=True, array_like=True):
     report: Report
     origin: Provenance
     heard: int | None = None  # The version of its process's previous saved report: 0 if none, None if unknown.
-    boot: str = ""  # That process.
     displaces: Displaced | None = None  # To be filled in with what the report lacks.
 
 
@@ -109,8 +107,7 @@ class Source(msgspec.Struct):
     last_report: Provenance | None = None
     tasks: list[Task] = []
     retired: bool = False  # Only its history remains.
-    last_passage: str = ""  # Names the last one that it told,
-    last_numbered: str = ""  # and the last with a serial number, which another process can tell again.
+    holding: Holding = Holding()  # As `last_report` had it.
     heard: tuple[str, int | None] | None = None  # The boot and the version of `last_report`.
     windows: list[Window] = []  # Of its last few sessions. They outlast its silence.
     overdue: bool = False  # It counts as silent until it has answered a call that came after its baseline.

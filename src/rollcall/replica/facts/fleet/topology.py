@@ -42,6 +42,10 @@ def _doubts(row: HostRow | None) -> set[tuple[str, str]]:
     return {(name, word) for name in _DOUBTS if name in attributes for word in gathered(attributes, name)}
 
 
+def _has_just_started(host: Host) -> bool:
+    return bool(host.sources) and host.sources[0].holding.is_unsure
+
+
 def _with_pools(row: SubnetRow, earlier: SubnetRow | None) -> SubnetRow:
     """Most agents cannot see a subnet's allocation pools, so a row that names none does not end them."""
     if not earlier or earlier.cidr != row.cidr or ranges.pools(row) is not None or ranges.pools(earlier) is None:
@@ -275,7 +279,13 @@ class Topology:
             host.kind, self.kinds[host.place] = (sys.intern(row.kind), KIND_CODES[row.kind]) if row else ("", 0)
         host.row, host.expected, host.reported = row or host.row, bool(row), host.known_from == "agent"
         self.dirty_racks.add(host.rack)
-        if (row and row.attributes) or self.unsure or self.needs_witness or self.map.displaced:
+        if (
+            (row and row.attributes)
+            or self.unsure
+            or self.needs_witness
+            or self.map.displaced
+            or _has_just_started(host)
+        ):
             self._note_attributes(host.name, host, row.attributes if row else "")
 
     def displaced_tables(self, name: str) -> list[str]:
@@ -289,6 +299,7 @@ class Topology:
 
     def _note_attributes(self, name: str, host: Host, attributes: str) -> None:
         own = unsure_of(host.row) if attributes else []
+        own += _HIDES["vms"] if _has_just_started(host) else ()
         if host.reported and (tables := list(dict.fromkeys([*own, *self.displaced_tables(name)]))):
             self.unsure[name] = tables
         else:

@@ -1,1 +1,1 @@
-"""Where each VM and port has been, so that one between two hosts is not taken for deleted."""
+"""What may be between two hosts: what its last host still holds, and what may have left a host that was written off."""

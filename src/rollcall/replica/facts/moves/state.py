@@ -1,37 +1,37 @@
-"""What is stored of where VMs and ports have been."""
+"""What is stored of VMs and ports that may be between two hosts."""
 
 import msgspec
 
+from rollcall.model.protocol.agent import Hold
 from rollcall.model.tables import Key
+from rollcall.model.travellers import Traveller
 
 
-class Stay(msgspec.Struct, array_like=True, gc=False):
-    """A time that a VM, or a port with no VM, has spent on one host."""
-
-    host: str
-    seen: bool = False  # The host saw it begin.
-    aliases: tuple[str, ...] = ()
-    came_by: str = ""  # A migration's id.
-    landed: bool = False  # It was more than `migrating-in`,
-    ran: bool = False  # and more than a stopped definition.
-    left: int = 0  # The index of the report that told of its end; 0 while it goes on.
-    after: int = 0  # It left after the call with this index.
-    why: str = ""
-    left_by: str = ""
-    destination: str = ""
-    came: int = 0  # The report with this index showed that it had come, or had been started. 0: not recorded.
-    came_after: int = 0  # That was after the call with this index. If it ended midway: its migration began after it.
-    in_a_loss: bool = False  # A lost history may have been told of a migration. After a restore, it ended midway.
-    dormant: bool = False  # Since `migrating-in` it has only been `stopped`, as an aborted migration's copy may be.
+class Held(msgspec.Struct, frozen=True, array_like=True):
+    source: int
+    hold: Hold
+    after: int  # What went along ended after the call with this index.
 
 
-class Itinerary(msgspec.Struct, array_like=True):
-    stays: list[Stay] = []  # Each host's are in order.
-    marks: list[str] = []  # Of the passages that they come from, so that a repeat does not count twice.
+class Missing(msgspec.Struct, frozen=True, array_like=True):
+    power: str  # Its last.
+    host: str = ""  # What turns up here may be a second machine's twin.
+
+
+class Wait(msgspec.Struct, frozen=True, array_like=True):
+    """For whatever left a silent host just before it was attested or retired."""
+
+    gap_s: float
+    rack: str  # Empty: it may have stood in any.
+    is_default: bool = False  # No hypervisor has said its `gap_s` yet.
+    since: float | None = None  # By `clock`, its first tick after the decision.
 
 
 class Moves(msgspec.Struct):
-    itineraries: dict[str, dict[str, Itinerary]] = msgspec.field(default_factory=lambda: {"vms": {}, "ports": {}})
-    bygone: dict[tuple[str, str], None] = {}  # Itineraries whose rows history has dropped, oldest first.
+    holds: dict[Traveller, list[Held]] = {}  # Those that agents report, and no arrival has cancelled.
+    missing: dict[Traveller, Missing] = {}  # Held with no time limit. See `holds.miss`.
+    converted: int = 0  # What a release had in the air at this index is `missing`, and all else had arrived.
+    waits: dict[str, Wait] = {}  # By host.
+    waited: int = 0  # When a wait, or a host's doubt, last ended.
     vanished: dict[str, int] = {}  # By subnet: when one of its addresses last left a host. It may be on another.
     own_exports: dict[Key, int] = {}  # By volume and client: when the provision that made it was asked for.

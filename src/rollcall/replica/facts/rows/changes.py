@@ -9,14 +9,14 @@ from rollcall.model import blocks
 from rollcall.model.machine import Why
 from rollcall.model.protocol.agent import Report
 from rollcall.model.tables import COLUMNS, Row, Tables, row_key
-from rollcall.model.travellers import Traveller, travellers
+from rollcall.model.travellers import POWER, Traveller, travellers
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import SavedReport, Source
-from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.moves import holds
 from rollcall.replica.facts.rows import cards, removals, second_hand
 from rollcall.replica.facts.rows.state import Ending
 
-_ALTERING = ("subnets", "vms", "ports")
+_Told = tuple[str, Row, str]  # A table, a row, and the cause of its end.
 
 
 class _Endings(dict[str, Ending]):
@@ -66,7 +66,7 @@ def _note_own_exports(facts: Facts, source: Source, saved: SavedReport) -> None:
 
 def _end_guests_claims(facts: Facts, source: Source, saved: SavedReport) -> None:
     """A registrar's row outlasts its own VM's port, as a binding. The claim that it also was ends with that port, and
-    a flight carries it like any other."""
+    a hold keeps it like any other."""
     claims, report, index = facts.claims, saved.report, saved.origin.log_index
     left = [*report.removed, *(block for departure in report.departures for block in departure.blocks)]
     ended: dict[Ending, list[Row]] = {}
@@ -85,14 +85,13 @@ def _change_rows(facts: Facts, saved: SavedReport) -> None:
     claims, state, report, origin = facts.claims, facts.state, saved.report, saved.origin
     source, index = state.fleet.sources[origin.source], origin.log_index
     state.fleet.changed_index = state.index
-    travelled = stays.take_passages(facts, source, saved) if report.passages else set()
     if origin.first and not report.departures:  # Nearly every report of a rebuild.
         return claims.add(report.added, origin)
     departures = [(departure.why, blocks.decode(departure.blocks)) for departure in report.departures]
     bulk = removals.is_bulk(report)
     removed = blocks.decode(report.removed, COLUMNS.keys() - {"ips"} if bulk else COLUMNS)
     # Only a later report can remove rows, or change what earlier rows mean.
-    wanted = () if origin.first else {*removed, *_ALTERING} if report.removed or _alters(report) else ()
+    wanted = () if origin.first else {*removed, "subnets"} if report.removed or _alters(report) else ()
     arrivals = blocks.decode(report.added, wanted) if wanted else {}
     subnets = sorted(
         {row[0] for rows in (removed, arrivals) for row in rows.get("subnets", ()) if row[4] == source.host}
@@ -115,6 +114,7 @@ def _change_rows(facts: Facts, saved: SavedReport) -> None:
     if any_left:
         state.fleet.removed_index = max(state.fleet.removed_index, index)
     if saved.displaces:
+        saved.displaces.travellers = _travellers_lacking(facts, removed, causes)
         if lacking := _volumes_lacking(removed, arrivals, causes):
             saved.displaces.volumes = sorted(lacking)
             saved.displaces.tables += ["volumes", "attachments"]
@@ -124,36 +124,36 @@ def _change_rows(facts: Facts, saved: SavedReport) -> None:
     gone = {(table, row) for table, rows in removed.items() for row in rows}
     may_repeat = origin.sequence == 1 and (not origin.first or source.id in state.map.stand_ins)
     told = _told_before(facts, source, causes) if may_repeat else set()
-    repeated = {(passage.table, passage.id) for passage in report.passages} - travelled
-    left: list[tuple[Why, Tables]] = [("", removed)]
-    anew = _taken_anew(report, travelled, departures, removed) if told else []
-    for place, (departure, (cause, tables)) in enumerate(zip(report.departures, departures, strict=True)):
+    for departure, (cause, tables) in zip(report.departures, departures, strict=True):
         if 0 < departure.version <= (saved.heard or 0):
             continue  # It was in a saved report, whether or not its rows are still remembered.
-        news = tables
-        if told and not departure.version:
-            fresh = gone | anew[place]
-            news = {
-                table: [row for row in rows if (table, row) in fresh or _departure(table, row, cause) not in told]
-                for table, rows in tables.items()
-            }
-        left.append((cause, news))
-        old = gone | _rows_of(repeated, tables) if repeated else gone
-        passed = (
-            {table: [row for row in rows if (table, row) not in old] for table, rows in news.items()} if old else news
-        )
+        facts.topology.witness(departure.destination if cause == "migrated" else "")
+        old = () if departure.version else told
+        told.update(_earlier_states(told, tables.get("vms", []), cause))
+        passed = {
+            table: [row for row in rows if (table, row) not in gone and (table, row, cause) not in old]
+            for table, rows in tables.items()
+        }
         if any(passed.values()):
             # What only the machine remembers may be older than any call, and than rows that history has dropped.
             ended = ending(cause) if departure.version else replace(ending(cause), after=0)
             claims.add_history(departure.blocks, origin, ended, only=passed)
             state.fleet.removed_index = max(state.fleet.removed_index, index)
-    repeated.difference_update(travellers(removed), travellers(arrivals))
-    stays.take_untold(facts, source, saved, left, arrivals, travelled | repeated)
-    stays.take_returns(facts, source, saved, removed, travellers(arrivals))
 
     for subnet in subnets:
         if facts.topology.binds(source.id, subnet) != was_registrar[subnet]:
             claims.recast(source, subnet)
+
+
+def _travellers_lacking(facts: Facts, removed: Tables, causes: dict[tuple[str, Row], Why]) -> dict[Traveller, str]:
+    """Those that have left or stopped with no cause, unless a host has seen them come."""
+    claims, lacking = facts.claims, {}
+    left = {table: [row for row in rows if not causes.get((table, row))] for table, rows in removed.items()}
+    for (table, name), power in travellers(left).items():
+        came = (claim.row for claim in claims.current(table, (name,)) if not claims.provenance(table, claim).first)
+        if not any(table == "ports" or holds.is_itself(row[POWER], power) for row in came):
+            lacking[table, name] = power
+    return lacking
 
 
 def _volumes_lacking(removed: Tables, arrivals: Tables, causes: dict[tuple[str, Row], Why]) -> set[str]:
@@ -171,53 +171,30 @@ def _subnets_lacking(removed: Tables, arrivals: Tables, causes: dict[tuple[str, 
     return {row[0] for row in removed.get("ips", ()) if row[:2] not in staying and not causes.get(("ips", row))}
 
 
-def _rows_of(things: set[Traveller], tables: Tables) -> set[tuple[str, Row]]:
-    """Their own, and those of what they carry."""
-    vms = {name for table, name in things if table == "vms"}
-    ports = {row[0] for row in tables.get("ports", ()) if row[2] in vms or ("ports", row[0]) in things}
-    owners = {"vms": (0, vms), "attachments": (1, vms), "ports": (0, ports), "ips": (2, ports)}
-    return {(table, row) for table, (at, ids) in owners.items() for row in tables.get(table, ()) if row[at] in ids}
-
-
-def _taken_anew(
-    report: Report, travelled: set[Traveller], departures: list[tuple[Why, Tables]], removed: Tables
-) -> list[set[tuple[str, Row]]]:
-    """For each departure, the rows that went along with a migration which is news. They may have left before too.
-    That is only a traveller's last one, and only what no removed row speaks for."""
-    last = {(passage.table, passage.id): passage for passage in report.passages}
-    flying = {thing for thing in travelled if last[thing].after is None and last[thing].why == "migrated"}
-    ended = {(table, row_key(table, row)) for table, rows in removed.items() for row in rows}
-    found = []
-    for cause, tables in reversed(departures):
-        own = flying.intersection(travellers(tables)) if cause == "migrated" else set()
-        flying -= own
-        rows = _rows_of(own, tables)
-        found.append(
-            {(table, row) for table, row in rows if table != "vms" and (table, row_key(table, row)) not in ended}
-        )
-    return found[::-1]
-
-
 def _alters(report: Report) -> bool:
-    """Whether its new rows may do more than add claims. Passages tell of every arrival that the agent saw."""
-    tables = ("subnets",) if report.passages and report.sequence > 1 else _ALTERING
-    return any(table in blocks.unpack(block).tables for block in report.added for table in tables)
+    """Whether its new rows may do more than add claims."""
+    return any("subnets" in blocks.unpack(block).tables for block in report.added)
 
 
-def _departure(table: str, row: Row, why: str) -> tuple[str, Row, str]:
-    """A VM's cause is told for every state that it was in, but was recorded only for the last."""
-    return table, row[:1] if table == "vms" else row, why
+def _earlier_states(told: set[_Told], vms: list[Row], why: Why) -> list[_Told]:
+    """A VM's cause is told for every state that it was in, but history need not have more than the last."""
+    last = {row[0]: row for row in vms}
+    return [("vms", row, why) for row in vms if ("vms", last[row[0]], why) in told]
 
 
-def _told_before(facts: Facts, source: Source, left: Collection[tuple[str, Row]]) -> set[tuple[str, Row, str]]:
-    """Rows that history has already. A restarted agent repeats what its machine remembers.
-
-    Whether the departure itself is a new one is for `stays` to say.
-    """
+def _told_before(facts: Facts, source: Source, left: Collection[tuple[str, Row]]) -> set[_Told]:
+    """Rows that history has already, with the cause that each thing last left with. A restarted agent repeats what
+    its machine remembers. If such a departure is in truth a new one, its hold says so."""
     tellers = facts.topology.sources[source.host]  # It may have taken over the rows of a clone.
-    return {
-        _departure(table, claim.row, claim.ending.why)
+    ended = [
+        (table, claim.row, claim.ending.why)
         for table in {table for table, _ in left}
         for claim in facts.claims.own(tellers, table, (row for its, row in left if its == table))
         if claim.ending
-    }
+    ]
+    causes = {_thing(table, row): why for table, row, why in ended}
+    return {(table, row, causes[_thing(table, row)]) for table, row, _ in ended}
+
+
+def _thing(table: str, row: Row) -> tuple[str, Row]:
+    return table, row[:3] if table in ("ips", "exports") else row_key(table, row)

@@ -28,8 +28,8 @@ class Claim(NamedTuple, Generic[R]):
 
 
 def last_mention(rows: list[Claim]) -> int:
-    """The log position at which the last of these ended, or 0."""
-    return max((claim.ending.log_index for claim in rows if claim.ending), default=0)
+    """The log position at which the last of these ended or ceased to be held, or 0."""
+    return max((claim.ending.held or claim.ending.log_index for claim in rows if claim.ending), default=0)
 
 
 class _ClaimsOfTable(Protocol[P]):

@@ -15,13 +15,12 @@ from msgspec.structs import replace
 
 from rollcall.model import blocks
 from rollcall.model.made_up import ID_COLUMNS, MADE_UP, all_as_reported, as_reported, made_up_columns
-from rollcall.model.protocol.agent import Report
+from rollcall.model.protocol.agent import Hold, Holding, Report
 from rollcall.model.tables import COLUMNS, Tables
 from rollcall.replica.columns.column import Numbers, view
 from rollcall.replica.facts.backup.joins import Joins
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.moves.state import Itinerary
 from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.reported import FORGOTTEN
 from rollcall.replica.facts.rows.state import Ending
@@ -49,14 +48,14 @@ def rows_renamed(facts: Facts, report: Report) -> Report:
 
 
 def to_save(facts: Facts, source: Source, report: Report) -> Report:
-    """With its passages renamed as well. The rows that it builds on must have been."""
+    """With its holds renamed as well. The rows that it builds on must have been."""
     if source.id in facts.state.backup.unrenamed:
         rename_some(facts, [str(source.id)])
     if not report.made_up:
         return report
     facts.state.backup.meets_made_up_ids, result = True, rows_renamed(facts, report)
     facts.renamed_reports.pop(id(report), None)
-    joined = {each.id: facts.joins.vm(each.id) for each in report.passages if each.table == "vms"}
+    joined = {each.id: facts.joins.vm(each.id) for each in (*report.holding.holds, *report.holding.landings)}
     if not (joined := {old: new for old, new in joined.items() if old != new}):
         return result
     told = [*report.added, *report.removed, *(block for each in report.departures for block in each.blocks)]
@@ -65,10 +64,16 @@ def to_save(facts: Facts, source: Source, report: Report) -> Report:
     for row in rows:
         if "vm" not in made_up_columns(row):
             joined.pop(row[0], None)
-    passages = [
-        replace(each, id=joined.get(each.id, each.id)) if each.table == "vms" else each for each in report.passages
-    ]
-    return replace(result, passages=passages)
+    return replace(result, holding=_with_ids(report.holding, joined))
+
+
+def _with_id(hold: Hold, ids: dict[str, str]) -> Hold:
+    return hold._replace(id=ids.get(hold.id, hold.id)) if hold.table == "vms" else hold
+
+
+def _with_ids(told: Holding, ids: dict[str, str]) -> Holding:
+    holds, landings = ([_with_id(hold, ids) for hold in each] for each in (told.holds, told.landings))
+    return replace(told, holds=holds, landings=landings)
 
 
 def rejoin(facts: Facts, sources: Iterable[int]) -> list[str]:
@@ -105,8 +110,6 @@ def rename_some(facts: Facts, items: list[str]) -> None:
     state.backup.unrenamed.difference_update(due)
     if not state.backup.unrenamed:
         claims.sort_endings()
-        rowless = (vm for vm in state.moves.itineraries["vms"] if vm not in vms and not claims.find("vms", (vm,)))
-        vms |= {vm: facts.joins.vm(vm) for vm in rowless if facts.joins.vm(vm) != vm}
     _rename_vms(facts, vms)
 
 
@@ -132,18 +135,19 @@ def _put_back(facts: Facts, lots: dict[tuple[int, Ending | None], Tables]) -> No
 
 def _rename_vms(facts: Facts, ids: dict[str, str]) -> None:
     """In all that is stored by a VM's id, besides rows."""
-    state, itineraries = facts.state, facts.state.moves.itineraries["vms"]
-    for vm, itinerary in [(vm, itineraries.pop(vm)) for vm in ids if vm in itineraries]:
-        other = itineraries.get(ids[vm], Itinerary())
-        itineraries[ids[vm]] = Itinerary(other.stays + itinerary.stays, other.marks + itinerary.marks)
-        for name in (vm, ids[vm]):
-            facts.claims.touch("vms", (name,))
+    state, holds = facts.state, facts.state.moves.holds
+    for vm, own in [(vm, holds.pop(("vms", vm))) for vm in ids if ("vms", vm) in holds]:
+        holds.setdefault(("vms", ids[vm]), []).extend(replace(each, hold=_with_id(each.hold, ids)) for each in own)
+    for source in state.fleet.sources.values() if ids else ():
+        if source.holding.holds or source.holding.landings:
+            source.holding = _with_ids(source.holding, ids)
+    for name in (*ids, *ids.values()):
+        facts.claims.touch("vms", (name,))
     travellers: dict[Any, Any] = {("vms", old): ("vms", new) for old, new in ids.items()}
     _rekey(state.operator.abandoned, ids)
-    _rekey(state.moves.bygone, travellers)
+    _rekey(state.moves.missing, travellers)
     for record in chain.from_iterable(state.map.displaced.values()):
         _rekey(record.travellers, travellers)
-        _rekey(record.stopped, travellers)
 
 
 def _rekey(values: dict[K, Any], keys: dict[K, K]) -> None:

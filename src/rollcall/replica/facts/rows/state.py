@@ -25,3 +25,4 @@ class Ending(msgspec.Struct, frozen=True, array_like=True, gc=False):
     after: int  # It left after the call with this index.
     at: float
     proven: int = 0  # The last call by then that every hypervisor had answered.
+    held: int = 0  # When its last hold ended, if no host claimed it then.

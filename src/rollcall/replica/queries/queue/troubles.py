@@ -18,7 +18,7 @@ from rollcall.replica.queries.queue.items import Line, blocking, command, make_i
 from rollcall.replica.queries.scopes import scope_of
 from rollcall.replica.queries.steps import Steps
 from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, Name, Place, places
-from rollcall.replica.rules.moves import flights
+from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
 from rollcall.replica.rules.world import World
@@ -153,7 +153,7 @@ def _first_sides(world: World, cause: Cause) -> list[str]:
 
 
 def _traveller(world: World, table: str, key: Key) -> Name | None:
-    """The VM or port whose open flight this is part of."""
+    """The VM or port in the air that this is part of."""
     flying = world.troubles.flying
     if key in flying.get(table, ()) or table not in PARENT_TABLE:
         return flying.get(table, {}).get(key)
@@ -164,17 +164,8 @@ def _traveller(world: World, table: str, key: Key) -> Name | None:
 def _between_hosts(world: World, table: str, key: Key) -> list[str]:
     history = world.claims.find(table, key)
     holders = [claim.source.host for claim in history if not claim.ending]
-    stays = flights.stays_of(world.state, table, key[0])
-    lines = [
-        f"It left {stay.host} by migration{f' to {stay.destination}' if stay.destination else ''}."
-        for stay in flights.open_flights(stays, holders)[-3:]
-    ]
-    if not lines and not holders and flights.rival_flights(stays):
-        hosts = sorted({stay.host for stay in stays if stay.why not in ("migrated", "deleted")})
-        return [f"It migrated with no id, and what seems to be its arrival may have come from {some(hosts)} instead."]
-    if not lines and not holders:
-        when = {False: "while it was migrating out", True: "in a time whose history the store may have lost"}
-        lines = [f"It vanished from {stay.host} {when[stay.in_a_loss]}." for stay in flights.midway(stays)[-3:]]
+    hosts = sorted({left.host for left in traces.travels(world, table, key[0]).in_the_air()} - {""})
+    lines = [f"It left {some(hosts)}, and may be on its way to another host."] if hosts else []
     if retired := sorted({claim.source.host for claim in history if claim.ending and claim.ending.why == "retired"}):
         lines.append(f"The retired {some(retired)} had it. Nothing shows whether it was lost there or is on its way.")
     if holders:

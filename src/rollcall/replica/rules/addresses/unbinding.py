@@ -10,7 +10,7 @@ from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses import unseen
-from rollcall.replica.rules.moves import flights
+from rollcall.replica.rules.moves.departures import went_along
 from rollcall.replica.rules.world import World
 
 
@@ -99,7 +99,7 @@ def _is_hearsay(world: World, claim: Claim[IpRow]) -> bool:
 
 def _is_in_flight(world: World, claim: Claim[IpRow], rows: list[Claim[IpRow]]) -> bool:
     port = claim.row[2:3]
-    if claim not in flights.went_along([each for each in rows if each.row[:3] == claim.row[:3]]):
+    if claim not in went_along([each for each in rows if each.row[:3] == claim.row[:3]]):
         troubles = world.troubles_of("ips", key := claim.row[:2])  # It may have been detached only from a copy.
         return port in troubles.flying["ports"] and getattr(troubles.found["ips"].get(key), "reason", "") == "moving"
     troubles = world.troubles_of("ports", port)

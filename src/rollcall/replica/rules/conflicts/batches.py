@@ -56,7 +56,7 @@ def unheld(claims: Claims, keys: list[Key]) -> list[Key]:
 
 class Batch:
     def __init__(self, state: State, claims: Claims, table: str, keys: list[Key]) -> None:
-        """The keys' parents must have been judged. No port may have stays of its own, nor any address a rival."""
+        """The keys' parents must have been judged. No port may have a hold of its own, nor any address a rival."""
         self._state, self._claims, self._table, self._keys = state, claims, table, keys
         self._rows = rows = _Rows(claims, table, keys)
         self._parents = view(claims.parent[table])[rows.rows]
@@ -69,6 +69,8 @@ class Batch:
             wanted |= np.fromiter(map(noted.__contains__, keys), np.bool_, len(keys))
         if self._table == "ips":
             alone = alone | self._on_other_cards()
+        else:  # A port with no VM migrates by itself.
+            alone = alone | rows.any(~rows.current & (self._parents == np.uint64(BLANK)))
         if self._table == "ips" and len(lacking := np.flatnonzero(rows.unheld())):
             registered = np.zeros(len(keys), np.bool_)
             registered[lacking] = [bool(registrars.get(keys[place][0])) for place in lacking.tolist()]

@@ -68,8 +68,7 @@ class Judging:
             claims.calmed_addresses.clear()
         for table, keys in claims.calmed.items():
             if keys:
-                travellers = self._state.moves.itineraries.get(table, ())
-                claims.touched[table].update(troubles.noted(table, keys), (key for key in keys if key[0] in travellers))
+                claims.touched[table].update(troubles.noted(table, keys) if table == "ips" else keys)
                 keys.clear()
         self._let_go()
         self._arrived |= claims.touched["ips"]
@@ -211,8 +210,8 @@ class Judging:
 
     def _sort(self, table: str, keys: set[Key]) -> tuple[list[list[Key]], set[Key]]:
         """Those that need judging: in kinds, and those that are like no other."""
-        travellers = self._state.moves.itineraries["ports"]
-        alone = self._spaces.may_have_rivals(keys) if table == "ips" else {key for key in keys if key[0] in travellers}
+        held = ((name,) for kind, name in (*self._state.moves.holds, *self._state.moves.missing) if kind == "ports")
+        alone = self._spaces.may_have_rivals(keys) if table == "ips" else keys.intersection(held)
         batch = batches.Batch(self._state, self._claims, table, list(keys - alone if alone else keys))
         kinds, others = batch.sort(self._troubles.noted(table, keys), self._topology.registrars)
         self._troubles.rows_read += _ROWS_PER_KEY * len(keys) // _SORTED_PER_KEY

@@ -21,7 +21,6 @@ from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.rows import Backup
 from rollcall.replica.facts.fleet.topology import Topology
-from rollcall.replica.facts.moves.state import Stay
 from rollcall.replica.facts.rows import cards
 from rollcall.replica.facts.rows.chains import Flags
 from rollcall.replica.facts.rows.claim import Claim
@@ -30,7 +29,7 @@ from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses.spaces import Spaces
 from rollcall.replica.rules.conflicts import latest, volume_kinds
-from rollcall.replica.rules.moves import flights
+from rollcall.replica.rules.moves.departures import Leaving, Travels, went_along
 
 # half-moving: one side of a migration with no other side in sight. It counts as moving while that side could be hidden.
 # overtaken: another host has had it since, unless its own host still has it at a later roll call.
@@ -103,7 +102,7 @@ class Troubles:
         self.shared_volumes: set[str] = set()  # With two attachments or more, so their kind matters.
         self.shared_addresses: dict[Key, frozenset[int]] = {}  # With the sources that claim each, if several do.
         self.shared_on_record: set[Key] = set()  # Addresses of several ports, which only the backup can call shared.
-        # Travellers with a flight open, and the ports that left with one, each with that traveller. They may be live.
+        # Travellers in the air, and the ports that left with one, each with that traveller. They may be live.
         self.flying: dict[str, dict[Key, Name]] = {"vms": {}, "ports": {}}
         # What has a row under one of those. A copy's claim hides that it is moving, until that ends.
         self.carried: dict[str, set[Key]] = {table: set() for table in PARENT_TABLE}
@@ -149,10 +148,13 @@ class Troubles:
         self.rows_read += len(rows) + 1
         return rows
 
+    def _in_the_air(self, table: str, key: Key, rows: list[Claim]) -> list[Leaving]:
+        return Travels(self._state, self._claims, table, key[0], rows).in_the_air()
+
     def _judge_vm(self, key: Key) -> None:
         rows = self._find("vms", key)
         claims = [claim for claim in rows if not claim.ending]
-        flying = flights.is_open(self._state, "vms", key[0], rows)
+        flying = self._in_the_air("vms", key, rows)
         reason: Reason = ""
         if len(claims) > 1:
             reason = "moving" if _migration_pair(claims) else "conflict"
@@ -170,7 +172,7 @@ class Troubles:
     def _judge_ports(self, keys: list[Key]) -> None:
         rows = self._find("ports", key := keys[0])
         claims = [claim for claim in rows if not claim.ending]
-        alone = flights.is_open(self._state, "ports", key[0], rows)
+        alone = self._in_the_air("ports", key, rows)
         flight = ("ports", key) if alone else self._flight("ports", rows)
         changed = sum(self._note_flight("ports", each, flight) for each in keys)
         verdict = self._inherit("ports", keys, rows, claims, clash=len({claim.row.vm for claim in claims}) > 1)
@@ -188,24 +190,24 @@ class Troubles:
         return bool(before or traveller)
 
     def _flight(self, table: str, rows: list[Claim]) -> Name | None:
-        """The traveller with a flight open that this port, address or attachment left with."""
+        """The traveller in the air that this port, address or attachment left with."""
         flying, column = self.flying[PARENT_TABLE[table]], PARENT_COLUMN[table]
 
-        def departures(claim: Claim) -> list[Stay]:
+        def departures(claim: Claim) -> list[Leaving]:
             kind, key = flying.get((claim.row[column],), ("", ()))
-            return flights.unended(self._state, kind, key[0], self._find(kind, key)) if kind else []
+            return self._in_the_air(kind, key, self._find(kind, key)) if kind else []
 
-        parents = {(claim.row[column],) for claim in flights.went_along(rows, departures)} if flying else ()
+        parents = {(claim.row[column],) for claim in went_along(rows, departures)} if flying else ()
         return min((flying[parent] for parent in parents if parent in flying), default=None)
 
     def _between_hosts(self, table: str, rows: list[Claim]) -> Name | None:
         """A traveller that had one of these ended rows until it left, and has settled on no host since."""
         flying, column = self.flying[PARENT_TABLE[table]], PARENT_COLUMN[table]
-        for claim in flights.went_along([claim for claim in rows if (claim.row[column],) in flying]):
+        for claim in went_along([claim for claim in rows if (claim.row[column],) in flying]):
             kind, key = traveller = flying[claim.row[column],]
             if claim.ending and (trouble := self.found[kind].get(key)) and trouble.reason.endswith("moving"):
-                stays = flights.unended(self._state, kind, key[0], self._find(kind, key))
-                if any(stay.host == claim.source.host and stay.after <= claim.ending.log_index for stay in stays):
+                left = self._in_the_air(kind, key, self._find(kind, key))
+                if any(each.host == claim.source.host and each.after <= claim.ending.log_index for each in left):
                     return traveller
         return None
 
@@ -359,7 +361,7 @@ class Troubles:
         if traveller := self._flight(table, rows):
             # If a copy of the traveller is live, this is the only thing that shows its flight.
             return "moving", traveller if traveller[1] in self.found[traveller[0]] else own
-        migrated = [claim for claim in flights.went_along(rows) if claim.ending and claim.ending.why == "migrated"]
+        migrated = [claim for claim in went_along(rows) if claim.ending and claim.ending.why == "migrated"]
         return next((each for each in self._of_parents(table, migrated) if each[0] != "conflict"), ("", own))
 
     def _of_parents(self, table: str, claims: list[Claim]) -> list[tuple[Reason, Name]]:

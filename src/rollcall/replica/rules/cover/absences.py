@@ -15,7 +15,7 @@ from rollcall.replica.facts.proofs import NO_PROOF, Proof
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.cover.cover import Windows
-from rollcall.replica.rules.moves import flights
+from rollcall.replica.rules.moves.departures import Travels
 from rollcall.replica.rules.verdicts import whereabouts
 from rollcall.replica.rules.world import World
 
@@ -40,7 +40,7 @@ class Mention(NamedTuple):
 
 
 def _end(claim: Claim) -> int:
-    return claim.ending.log_index if claim.ending else 0
+    return last_mention([claim])
 
 
 def _why(claim: Claim) -> str:
@@ -211,10 +211,8 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
         kept += [
             claim for vm, claim in last.items() if _why(claim) in ("", "migrated") and world.backup.find("vms", (vm,))
         ]
-    if table == "vms" and not unclaimed:  # It left with no cause, and what a host has may be a copy.
-        vanished = [claim for claim in ended if _why(claim) in flights.NO_CAUSE][-1:]
-        holders = [claim.source.host for claim in rows if not claim.ending]
-        kept += vanished if vanished and flights.unexplained(world.state, key[0], holders) else []
+    if table in ("vms", "ports"):
+        kept += Travels(world.state, world.claims, table, key[0], rows).grounds()
     if table != "ips":
         return kept
     release = world.state.operator.releases.get(key[0], _NO_RELEASE).proof

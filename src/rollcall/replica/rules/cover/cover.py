@@ -14,6 +14,7 @@ from rollcall.model.commands import command
 from rollcall.model.tables import KINDS
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.topology import LOCATED_AT_ONCE, Topology
+from rollcall.replica.facts.moves.state import Wait
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.cover.cables import MOST_NAMED, STORM, UNLISTED, Cables
 from rollcall.replica.rules.cover.claimants import PAIRS_PER_STEP, Claimants
@@ -101,6 +102,10 @@ def _together(*groups: _Group) -> _Group:
 
 def unknown_rack(rack: str) -> str:
     return f"rack {rack} (no agent known)"
+
+
+def departed_from(host: str, wait: Wait) -> str:
+    return f"whatever left {host} in its last {wait.gap_s:g} s"
 
 
 class Cover:
@@ -234,6 +239,8 @@ class Cover:
             return ". Nothing proves the list of hosts whole", step + " Restore or attest the rest." * (
                 len(missing) > 1
             )
+        if set(self.waits()).issuperset(missing):
+            return "", "Try again once that time has passed since `attest` or `retire`."
         if self.lacks_witness(subnet) and (port := self._topology.needs_witness.get(missing[-1])):
             return f". {missing[-1]} cannot see whether port {port[:100]} has gained an address", (
                 "Run a `dnsmasq` or `ovn` agent for the subnet's network, or add a range (`rollcall subnet add`)."
@@ -328,7 +335,7 @@ class Cover:
             found = _together(found, _Group(Windows(attested=switches.attested, baseline=switches.baseline), parts))
         doubters = sorted({*self._topology.unsure, *self._topology.unsure_guests.by_owner})
         unsure = [host for host in doubters if self._is_unsure(host, table)]
-        return self._finished(found, unsure + self._fleet_gaps())
+        return self._finished(found, [*unsure, *(self.waits() if table != "volumes" else ()), *self._fleet_gaps()])
 
     def reach(self, subnet: Subnet | None) -> Windows:
         """Whoever could hold one of the subnet's addresses. Subnets of one reach and registrar share the answer."""
@@ -359,7 +366,12 @@ class Cover:
             return self._group(Cover._anywhere, KINDS, "ips")
         topology = self._topology
         empty = [unknown_rack(r) for r in racks if r not in topology.racks and r not in topology.map.retired_racks]
-        return self._finished(self._within(("", *racks), self._cables.lost, "ips"), empty)
+        return self._finished(self._within(("", *racks), self._cables.lost, "ips"), self.waits(racks) + empty)
+
+    def waits(self, racks: tuple[str, ...] = ()) -> list[str]:
+        """They count as hosts that have not answered. With no racks, all of them."""
+        waits = self._state.moves.waits.items()
+        return [departed_from(host, wait) for host, wait in waits if not racks or wait.rack in ("", *racks)]
 
     def _finished(self, group: _Group, gaps: list[str]) -> _Group:
         """Witnesses that are about to answer for the first time may yet name someone."""
@@ -369,8 +381,8 @@ class Cover:
             if state.epoch.has_settled
             else self._group(Cover._of_kinds, "switch", "storage").windows.fresh[:MOST_NAMED]
         )
-        if state.operator.written_off > group.windows.baseline:
-            group = _Group(group.windows._replace(baseline=state.operator.written_off), group.parts)
+        if state.recall_from > group.windows.baseline:
+            group = _Group(group.windows._replace(baseline=state.recall_from), group.parts)
         return group.lacking([*gaps, *fresh])
 
     def trusts_reach(self, subnet: Subnet) -> bool:
@@ -431,7 +443,7 @@ class Cover:
         if topology.unlocated or self._roll.is_stale or storm != self._storm:
             self._note_storm()
         listed = state.operator.roster, not state.map.backup_hosts
-        premises = (listed, state.epoch.has_settled, self._storm, state.operator.written_off, topology.reach_changes)
+        premises = (listed, state.epoch.has_settled, self._storm, state.recall_from, topology.reach_changes)
         if (not self._storm and self._cables.refresh()) or premises != self._premises:
             self._premises = premises
             self._racks.pop("", None)

@@ -4,29 +4,11 @@ One export serves every VM on its client. So it may have been made for a VM that
 VM has attached the volume there since. journal/flights.md has the reasons for each condition.
 """
 
-from collections.abc import Iterable
-from typing import NamedTuple
-
 from rollcall.model.rows import AttachmentRow, ExportRow
-from rollcall.replica.facts.moves.state import Stay
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.conflicts import volume_kinds
+from rollcall.replica.rules.moves.departures import Leaving
 from rollcall.replica.rules.world import World
-
-
-class Leaving(NamedTuple):
-    """When a VM left. The default is for one that had left before any host reported it."""
-
-    after: int = 0  # It was still there at the call with this index.
-    told: int = 0  # The index of the report that told of it,
-    host: str = ""  # from this host.
-
-
-def leaving(stays: Iterable[Stay]) -> Leaving:
-    """All that these ended stays have in common."""
-    found = list(stays)
-    host = found[0].host if len(found) == 1 else ""
-    return Leaving(min(stay.after for stay in found), max(stay.left for stay in found), host)
 
 
 def exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:

@@ -16,7 +16,7 @@ from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.rows.chains import Flags, Layer, distinct, under, within
 from rollcall.replica.facts.rows.reported import BINDING, CURRENT, ENDED
 from rollcall.replica.rules.moves import traces
-from rollcall.replica.rules.moves.flights import NO_CAUSE
+from rollcall.replica.rules.moves.departures import NO_CAUSE
 from rollcall.replica.rules.world import World
 
 ALL = slice(None)
@@ -130,17 +130,6 @@ def among_departed(world: World, stretch: slice) -> Suspects:
     return Suspects({}, _names(claims, rows[np.any([*found], axis=0)]))
 
 
-def among_returned(vms: list[str], world: World, stretch: slice) -> Suspects:
-    """Those that left with no cause, and may have been back before their host reported. No row ended to show that."""
-    found = []
-    for vm in vms[stretch]:
-        stays = itinerary.stays if (itinerary := world.state.moves.itineraries["vms"].get(vm)) else []
-        vanished = {stay.host for stay in stays if stay.left and stay.why in NO_CAUSE}
-        if vanished and any(stay.seen and stay.host in vanished for stay in stays):
-            found.append(vm)
-    return Suspects({}, found)
-
-
 def among_unreported(world: World, stretch: slice) -> Suspects:
     state, listed, rows = world.state, world.backup.columns, unreported(world, stretch)
     vms = view(listed.keys["vms"])[rows]
@@ -154,7 +143,7 @@ def among_unreported(world: World, stretch: slice) -> Suspects:
     doubtful |= sure & odd
     sure &= ~odd
     names = _names(listed, rows[sure])
-    told = [vm for vm in names if vm in state.moves.itineraries["vms"] or vm in state.operator.abandoned]
+    told = [vm for vm in names if vm in state.operator.abandoned]
     names = sorted({*names} - {*told})
     return Suspects(_subnets(world, names), told + _names(listed, rows[doubtful & ~sure]))
 

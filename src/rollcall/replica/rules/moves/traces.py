@@ -1,7 +1,7 @@
 """Gone needs a cause, or no trace.
 
 A VM that nobody saw deleted may be between two hosts for as long as a registrar binds an address to its port, or a
-storage node serves its volume to a host that has not attached it (or see `latecomers` and `destinations`).
+storage node serves its volume to a host that has not attached it (or see `latecomers`).
 It and all that it had then stay unknown.
 A registrar or storage node that has not answered since the VM left may have such a trace, so the VM waits for it.
 """
@@ -11,15 +11,14 @@ from collections.abc import Callable, Collection, Sequence
 from rollcall.model.rows import AttachmentRow, ExportRow, VmRow
 from rollcall.model.tables import Key, Row, row_key
 from rollcall.replica.columns.shelves import PARENT_COLUMN
-from rollcall.replica.facts.moves import stays
-from rollcall.replica.facts.moves.state import Stay
+from rollcall.replica.facts.fleet.retirements import has_reported
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.moves import destinations, flights, latecomers
-from rollcall.replica.rules.moves.latecomers import Leaving
+from rollcall.replica.rules.moves import latecomers
+from rollcall.replica.rules.moves.departures import Leaving, Travels, went_along
 from rollcall.replica.rules.world import World
 
 _NO_VMS = ("switch", "storage")
@@ -130,10 +129,14 @@ def may_store(world: World, host: str) -> bool:
 
 def describe(world: World, vm: str) -> str:
     if is_flying(world, vm):
-        return f"VM {vm} left a host by migration, and no host saw it arrive"
+        return f"VM {vm} has left a host, and may be on its way to another"
     if not _left_with_no_cause(world, vm):
         return f"a volume of VM {vm} is exported to a host where it was never seen to arrive, so it may be on its way"
     return f"nobody saw VM {vm} deleted, and it still has a binding or an export, so it may be between hosts"
+
+
+def travels(world: World, table: str, name: str) -> Travels:
+    return Travels(world.state, world.claims, table, name, world.claims.find(table, (name,)))
 
 
 def is_flying(world: World, vm: str) -> bool:
@@ -148,22 +151,13 @@ def owners(world: World, port: str) -> set[str]:
 def of(world: World, vm: str, exports: Callable[[str, Leaving], list[Claim]] | None = None) -> list[Claim]:
     """The bindings and exports that keep a VM from being absent. `exports` may remember `exports_for`."""
     if not (left := _left_with_no_cause(world, vm)):
-        return _to_destinations(world, vm)
+        return []
     claims, had = world.claims, _devices(world, vm)
     ports = [port for (port,) in had["ports"] if not claims.current("ports", (port,))]
     found: list[Claim] = [binding for port in ports for binding in claims.bindings_to(port, searched_until(world))]
     for volume, _ in had["attachments"]:
         found += exports(volume, left) if exports else exports_for(world, volume, left)
     return found
-
-
-def _to_destinations(world: World, vm: str) -> list[Claim[ExportRow]]:
-    left = destinations.presumed_gone(world, vm)
-    if not left or world.claims.current("vms", (vm,)) or is_flying(world, vm):
-        return []
-    volumes = (volume for volume, _ in _devices(world, vm)["attachments"])
-    found = (export for volume in volumes for export in destinations.exports(world, vm, volume, left))
-    return [export for export in found if is_unexplained(world, export)]
 
 
 def searched_until(world: World) -> int:
@@ -219,7 +213,7 @@ def has_left(world: World, host: str) -> bool:
     """Whether an unreported VM is known not to be on the host that the backup names, even if that is silent or
     retired now."""
     if host in world.state.map.retired:
-        return stays.has_reported(world, host)
+        return has_reported(world, host)
     return not host or any(source.reachable or source.round for source in world.topology.sources.get(host, ()))
 
 
@@ -227,12 +221,17 @@ def _left_with_no_cause(world: World, vm: str) -> Leaving | None:
     """If a host has it, that may be a forgotten copy. This matters only to what the copy lacks."""
     rows = world.claims.find("vms", (vm,))
     holders = [claim.source.host for claim in rows if not claim.ending]
-    if vm in world.state.moves.itineraries["vms"]:
-        ended = flights.unexplained(world.state, vm, holders)
-        left = latecomers.leaving(ended) if ended else None
+    if any(claim.ending and claim.ending.why != "changed" for claim in rows):
+        left = _in_common(travels(world, "vms", vm).vanished())
     else:
         left = Leaving() if _left_unseen(world, vm, rows, holders) else None
     return left if left and not is_flying(world, vm) and (not holders or _lacks_any(world, vm)) else None
+
+
+def _in_common(ends: list[Leaving]) -> Leaving | None:
+    if len(ends) < 2:
+        return ends[0] if ends else None
+    return Leaving(min(end.after for end in ends), max(end.told for end in ends))
 
 
 def _left_unseen(world: World, vm: str, rows: list[Claim[VmRow]], holders: list[str]) -> bool:
@@ -264,13 +263,13 @@ def _devices(world: World, vm: str) -> dict[str, list[Key]]:
 
 
 def _keys(world: World, vm: str, table: str, rows: list[Claim]) -> list[Key]:
-    def departures(_: Claim[AttachmentRow]) -> list[Stay]:
-        return flights.unended(world.state, "vms", vm, world.claims.find("vms", (vm,)))
+    def departures(_: Claim[AttachmentRow]) -> list[Leaving]:
+        return (own := travels(world, "vms", vm)).in_the_air() + own.vanished()
 
     by_key: dict[Key, list[Claim]] = {}
     for claim in rows:
         by_key.setdefault(row_key(table, claim.row), []).append(claim)
-    return [key for key, own in by_key.items() if flights.went_along(own, departures)]
+    return [key for key, own in by_key.items() if went_along(own, departures)]
 
 
 def belongings(world: World, vm: str) -> dict[str, list[Key]]:

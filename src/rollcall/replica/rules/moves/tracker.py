@@ -3,7 +3,7 @@
 It searches every VM once, a stretch at a time. After that it looks only at those that new or ended rows belong to.
 """
 
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Iterator, Set
 from functools import cache, partial
 from itertools import islice, takewhile
@@ -14,12 +14,11 @@ from rollcall.model.tables import COLUMNS
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import BINDING
 from rollcall.replica.rules.moves import latecomers, suspects, traces, unwitnessed
-from rollcall.replica.rules.moves.latecomers import Leaving
+from rollcall.replica.rules.moves.departures import Leaving
 from rollcall.replica.rules.world import World
 
 _STRETCH = 16_384  # VMs searched in one step.
 _AT_ONCE = 32  # Rows followed, or VMs judged, in one step.
-_ITINERARIES = 2000  # Looked at in one step.
 _VMS_PER_ROW = 300  # So many are searched in the time that it takes to follow one row.
 
 
@@ -49,7 +48,6 @@ class Tracker:
         )
         self._news += [("ips", number) for number, _ in ended if world.claims.role[number] == BINDING]
         self._following = len(self._news)  # Those do not count as new rows.
-        world.travelled = deque(maxlen=1000)
         self._due.update(suspects.vanished_lately(world) | unwitnessed.vms(world) if world.state.reports_count else ())
         sides = (suspects.among_unreported, world.backup.columns), (suspects.among_departed, world.claims.columns)
         self._searches: list[tuple[Callable[[World, slice], suspects.Suspects], slice]] = [
@@ -57,9 +55,6 @@ class Tracker:
             for search, side in sides
             for first in range(0, len(side.keys["vms"]) * world.state.reports_count, _STRETCH)
         ]
-        travellers = list(world.state.moves.itineraries["vms"]) if world.state.reports_count else []
-        returned = partial(suspects.among_returned, travellers)
-        self._searches += [(returned, slice(at, at + _ITINERARIES)) for at in range(0, len(travellers), _ITINERARIES)]
 
     def with_addresses_in(self, subnets: Set[str]) -> list[str]:
         return [vm for vm, own in self._subnets_of.items() if vm in self.vms and not subnets.isdisjoint(own)]
@@ -102,7 +97,7 @@ class Tracker:
         rows = sum(sum(counts[table]) - sum(self._seen[table]) for table in COLUMNS)
         self._following = min(self._following, len(self._news))
         rows += len(self._news) - self._following
-        many = rows > max(200, counts["vms"][0] // _VMS_PER_ROW) or len(world.travelled) == world.travelled.maxlen
+        many = rows > max(200, counts["vms"][0] // _VMS_PER_ROW)
         news = [] if many or grounds != self._grounds else list(self._rows_since(counts))
         searched = traces.searched_until(world)
         if many or grounds != self._grounds or searched < self._searched or any(self._recasts(*each) for each in news):
@@ -121,8 +116,6 @@ class Tracker:
             for host in [host for host, (call, _) in self._witnesses.items() if traces.last_call(world, host) != call]:
                 self._due.update(self._witnesses.pop(host)[1])
             self._flying, self._index = flying, world.state.index
-        self._due.update(world.travelled)
-        world.travelled.clear()
 
     def _rows_since(self, counts: dict[str, tuple[int, int]]) -> Iterator[tuple[str, int]]:
         for table, (rows, endings) in counts.items():

@@ -8,10 +8,10 @@ from collections.abc import Sequence
 
 from rollcall.model.rows import AttachmentRow
 from rollcall.model.tables import Key
-from rollcall.replica.facts.moves import stays
+from rollcall.replica.facts.fleet.retirements import has_reported
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.rules.cover import absences
-from rollcall.replica.rules.moves import flights, traces
+from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.verdicts import whereabouts
 from rollcall.replica.rules.world import World
 
@@ -32,7 +32,7 @@ def _vanished(world: World, key: Key) -> bool:
     vm = key[1]
     if world.claims.current("vms", (vm,)) or not world.backup.find("vms", (vm,)):
         return False
-    return bool(flights.unexplained(world.state, vm, [])) and key in traces.belongings(world, vm)["attachments"]
+    return bool(traces.travels(world, "vms", vm).vanished()) and key in traces.belongings(world, vm)["attachments"]
 
 
 def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:
@@ -42,4 +42,4 @@ def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:
 
 def is_written_off(world: World, host: str) -> bool:
     """With all that the backup puts on it."""
-    return host in world.state.map.retired and not stays.has_reported(world, host)
+    return host in world.state.map.retired and not has_reported(world, host)

@@ -72,6 +72,11 @@ def blind_to(world: World, table: str) -> list[str]:
     return sorted(host for host, tables in topology.unsure.items() if table in tables and topology.answers(host))
 
 
+def may_have_lost_vms(world: World) -> list[str]:
+    """The hosts that a VM may have left unseen, by their last word."""
+    return [host for host, tables in world.topology.unsure.items() if "vms" in tables]
+
+
 def hosts_resting_on(world: World, volume: str) -> list[str]:
     """Those where a VM has it as a base or a serial, with no attachment. Nothing tells where that VM may be going."""
     topology = world.topology

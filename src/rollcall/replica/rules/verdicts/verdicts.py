@@ -19,7 +19,7 @@ from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.cover import Windows, join
 from rollcall.replica.rules.moves import traces
-from rollcall.replica.rules.moves.latecomers import Leaving
+from rollcall.replica.rules.moves.departures import Leaving
 from rollcall.replica.rules.verdicts import by_path, lookalikes, put_away, unsure, whereabouts
 from rollcall.replica.rules.world import World
 
@@ -187,9 +187,8 @@ def may_be_awaited(world: World, volume: str, rows: list[Claim[AttachmentRow]]) 
     return any(traces.awaiting_exports(world, volume, Leaving(end.after, end.log_index, host)) for host, end in ends)
 
 
-def former_clients(world: World, volume: str, exports: list[Claim[ExportRow]]) -> list[str]:
-    """Those that have answered no call since they lost their export, while another export may await a VM. Only they
-    can tell whether one left them with the volume."""
+def former_clients(world: World, exports: list[Claim[ExportRow]]) -> list[str]:
+    """Those that have answered no call since they lost their export. Only they can tell whether a VM left with it."""
     ended = sorted((export for export in exports if export.ending), key=lambda export: last_mention([export]))
     ends = {export.row.client: export.ending for export in ended if export.ending}
     return [
@@ -197,7 +196,6 @@ def former_clients(world: World, volume: str, exports: list[Claim[ExportRow]]) -
         for client, end in ends.items()
         for host in world.topology.hosts_named(client)
         if traces.last_call(world, host) <= end.log_index
-        and traces.awaiting_exports(world, volume, Leaving(end.after, end.log_index, host))
     ]
 
 
@@ -221,7 +219,7 @@ def _parties(world: World, volume: str, backup: list[AttachmentRow]) -> _Parties
         return None
     exports = world.claims.find("exports", (volume,))
     clients = [host for claim in exports if not claim.ending for host in world.topology.hosts_named(claim.row.client)]
-    clients += [host for host in former_clients(world, volume, exports) if host not in clients]
+    clients += [host for host in former_clients(world, exports) if host not in clients]
     clients += [host for host in absences.unheard_holders(world, "attachments", backup) if host not in clients]
     return _Parties([claim.source.host for claim in served], clients, last_mention(exports))
 
@@ -235,7 +233,8 @@ def _clients(world: World, parties: _Parties) -> Windows:
     storage = world.cover.hosts(nodes, table="attachments") if nodes else absences.anywhere(world, "volumes")
     if not storage.whole():
         return absences.anywhere(world, "attachments")
-    changed = Windows(baseline=max(parties.changed, world.state.operator.written_off))
+    unwatched = (*unsure.may_have_lost_vms(world), *world.cover.waits())  # Nothing says whose clients those were.
+    changed = Windows(missing=unwatched, baseline=max(parties.changed, world.state.recall_from))
     return join((storage, world.cover.hosts(parties.clients, table="attachments"), changed))
 
 
@@ -288,6 +287,8 @@ def _unclaimed_address(
     registrar = subnet and not bound and trusted_registrar(world, subnet)
     because = "its registrar has not bound it to a port"
     left = absences.last_left(world, key, rows)
+    if left and (world.state.moves.waits or unsure.may_have_lost_vms(world)):  # What was deleted may be a copy.
+        loose = loose._replace(claim=left)
     if left or any(loose) or not registrar:
         reach = world.cover.reach(subnet)
         accounted = not any(loose) or loose.settled_by(absences.last_proof(world, reach, "ips", key[0]))

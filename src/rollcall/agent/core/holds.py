@@ -1,0 +1,70 @@
+"""What has left this host within the last `gap_s`, and so may be on no host. See docs/evidence.md, rule 4."""
+
+from math import inf
+
+from rollcall.model.machine import Change, Scan
+from rollcall.model.protocol.agent import MAX_HOLDS, Hold, Holding
+from rollcall.model.tables import Tables
+from rollcall.model.travellers import Traveller, travellers
+
+
+class Holds:
+    def __init__(self) -> None:
+        self.told = Holding()
+        self.due_at = inf  # When that next changes by itself.
+        self._gap_s = 0.0
+        self._holds: list[tuple[float, Hold]] = []  # Each with the time at which it ends.
+        self._landings: list[tuple[float, Hold]] = []
+        self._arriving: dict[Traveller, str] = {}  # Each with its migration's id.
+        self._sure_at = -inf
+
+    @property
+    def first_step(self) -> float:
+        """The journal needs its steps from this one on, since they have the rows that are held."""
+        return self._holds[0][1].number if self._holds else inf
+
+    def begin(self, scan: Scan, now: float, was_watching: bool) -> None:
+        """Before a scan's changes."""
+        self._gap_s = scan.gap_s
+        if scan.lost_events or not (was_watching or scan.recalls_s >= scan.gap_s):
+            self.doubt(now)
+
+    def doubt(self, now: float) -> None:
+        """Something may have left of which it knows nothing."""
+        self._sure_at = now + self._gap_s
+
+    def follow(self, change: Change, known: Tables, step: int, now: float) -> None:
+        """`known` are those of its removed rows that an earlier step or scan has shown."""
+        if change.age_s >= self._gap_s:
+            return
+        removed, added, until = travellers(change.removed), travellers(change.added), now + self._gap_s - change.age_s
+        for thing, power in removed.items():
+            if _may_live_on(change, power, added.get(thing)):
+                self._holds.append((until, Hold(*thing, change.migration, step)))
+                if thing not in travellers(known) and not change.removed.get("ports"):
+                    self.doubt(now)  # Nothing says which addresses went with it.
+        arriving = {thing: self._arriving.pop(thing, "") for thing in removed}
+        for thing, power in () if change.why else added.items():
+            if migration := change.migration or (arriving.get(thing, "") if power != "stopped" else ""):
+                if power == "migrating-in":  # It may yet be aborted.
+                    self._arriving[thing] = migration
+                else:
+                    self._landings.append((until, Hold(*thing, migration, step)))
+
+    def expire(self, now: float) -> None:
+        if sum(until > now for until, _ in self._holds) > MAX_HOLDS:
+            self.doubt(now)
+        for held in (self._holds, self._landings):
+            held[:] = [each for each in held if each[0] > now][-MAX_HOLDS:]
+        is_unsure = now < self._sure_at
+        ends = [until for until, _ in self._holds + self._landings] + [self._sure_at] * is_unsure
+        self.due_at = min(ends, default=inf)
+        holds, landings = ([hold for _, hold in held] for held in (self._holds, self._landings))
+        self.told = Holding(self._gap_s, is_unsure, holds, landings)
+
+
+def _may_live_on(change: Change, before: str, after: str | None) -> bool:
+    """A VM that migrates may leave its definition behind."""
+    if after is None:
+        return change.why not in ("deleted", "detached")
+    return after == "stopped" and (change.why == "migrated" or before == "migrating-out")

@@ -1,0 +1,118 @@
+"""Keeps the holds that agents report. Each report has all of its agent's, so repeats and order do not matter."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from rollcall.model import blocks
+from rollcall.model.protocol.agent import Hold, Holding, Report
+from rollcall.model.tables import Key, row_key
+from rollcall.model.travellers import Traveller, travellers
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.moves.state import Held, Missing
+
+
+def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
+    """Call once the report's rows are in. A new process may hold again what an earlier one told of long ago."""
+    before, source.holding, held = source.holding, told, facts.state.moves.holds
+    if told.is_unsure != before.is_unsure:
+        facts.topology.redoubt(source.host)
+    going_on = set[Hold]() if restarted else set(before.holds).intersection(told.holds)
+    for hold in before.holds:
+        if hold not in going_on:
+            _end(facts, source.id, hold)
+    for hold in told.holds:
+        if hold not in going_on and not _has_landed(facts, source.id, hold):
+            held.setdefault((hold.table, hold.id), []).append(Held(source.id, hold, 0 if restarted else source.round))
+            _touch(facts, (hold.table, hold.id))
+    for landing in told.landings:
+        for each in held.get((landing.table, landing.id), ()):
+            if _has_landed(facts, each.source, each.hold):
+                _end(facts, each.source, each.hold)
+
+
+def drop(facts: Facts, source: Source) -> None:
+    """It is retired. A wait takes the place of its holds."""
+    take(facts, source, Holding(source.holding.gap_s, source.holding.is_unsure), restarted=True)
+
+
+def _has_landed(facts: Facts, source: int, hold: Hold) -> bool:
+    others = (claim.source for claim in facts.claims.find(hold.table, (hold.id,)) if claim.source.id != source)
+    return any(came[:3] == hold[:3] for other in others for came in other.holding.landings)
+
+
+def _end(facts: Facts, source: int, hold: Hold) -> None:
+    held, thing = facts.state.moves.holds, (hold.table, hold.id)
+    if (own := held.pop(thing, None)) is not None:
+        if others := [each for each in own if (each.source, each.hold) != (source, hold)]:
+            held[thing] = others
+        _let_go(facts, thing)
+
+
+def miss(facts: Facts, thing: Traveller, missing: Missing) -> None:
+    """Hold something that no agent can answer for, until it turns up or the operator abandons it."""
+    facts.state.moves.missing[thing] = missing
+    _touch(facts, thing)
+
+
+def stop_missing(facts: Facts, thing: Traveller) -> None:
+    if facts.state.moves.missing.pop(thing, None) is not None:
+        _let_go(facts, thing)
+
+
+def is_itself(power: str, last_power: str) -> bool:
+    """And more than a definition of it, or the copy that a migration begins with."""
+    return power == last_power or power not in ("stopped", "migrating-in")
+
+
+def note_arrivals(facts: Facts, host: str, report: Report) -> None:
+    """What only the machine remembers may be of any age."""
+    seen = [*report.added, *(block for each in report.departures if each.version for block in each.blocks)]
+    left, came = (blocks.decode(packed, ("vms", "ports")) for packed in (report.removed, seen))
+    for table, rows in came.items():
+        for row in sorted(set(rows).difference(left.get(table, ()))):
+            for thing, power in travellers({table: [row]}).items():
+                missing = facts.state.moves.missing.get(thing)
+                if missing and missing.host != host and is_itself(power, missing.power):
+                    stop_missing(facts, thing)
+
+
+def give_up(facts: Facts, thing: Traveller, only_missing: bool = False) -> None:
+    """On the operator's word that it will not arrive. That needs no roll call."""
+    if not only_missing:
+        facts.state.moves.holds.pop(thing, None)
+    facts.state.moves.missing.pop(thing, None)
+    _touch(facts, thing)
+
+
+def _touch(facts: Facts, thing: Traveller) -> None:
+    facts.claims.touch(thing[0], thing[1:])
+    facts.state.fleet.changed_index = facts.state.index
+
+
+def _let_go(facts: Facts, thing: Traveller) -> None:
+    """It may have arrived only just now, so what no host claims needs a roll call that begins later."""
+    state, claims = facts.state, facts.claims
+    _touch(facts, thing)
+    for table, key in dict.fromkeys(_parts(facts, thing)):
+        rows = [claim for claim in claims.find(table, claims.names.own(table, key)) if claim.role != "binding"]
+        if all(claim.ending or claim.role != "claim" for claim in rows):
+            for claim in rows:
+                if claim.ending and claim.ending.why not in ("changed", "detached"):
+                    claims.notes.endings[table][claim.number] = replace(claim.ending, held=state.index)
+                    state.fleet.removed_index = state.index
+                    if table == "ips":
+                        state.moves.vanished[key[0]] = state.index
+
+
+def _parts(facts: Facts, thing: Traveller) -> Iterator[tuple[str, Key]]:
+    """Itself, and all that it has had."""
+    (kind, name), claims = thing, facts.claims
+    yield kind, (name,)
+    if kind == "ports":
+        yield from (("ips", claim.row[:2]) for claim in claims.children_of("ips", name) + claims.held_for(name))
+        return
+    yield from (("attachments", row_key("attachments", c.row)) for c in claims.children_of("attachments", name))
+    for port in dict.fromkeys(claim.row.port for claim in claims.children_of("ports", name)):
+        yield from _parts(facts, ("ports", port))

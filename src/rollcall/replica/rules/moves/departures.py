@@ -1,0 +1,160 @@
+"""What the rows of a VM, or of a port with no VM, say of how it left. Nothing is counted or matched.
+
+Reports of different hosts come in any order. So one end is *surely before* another only by one host's own order, or if
+a roll call lies between them.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from rollcall.model.travellers import POWER, Traveller
+from rollcall.replica.facts.rows import dropped
+from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.facts.rows.reported import Reported
+from rollcall.replica.facts.state import State
+
+NO_CAUSE = ("", "detached")
+
+
+class Leaving(NamedTuple):
+    """When something left. The default is for what had left before any host reported it."""
+
+    after: int = 0  # It was still there at the call with this index.
+    told: int = 0  # The index of the report that told of it,
+    host: str = ""  # from this host.
+
+
+class _Visit(NamedTuple):
+    """One host's unbroken line of rows."""
+
+    first: Claim
+    last: Claim
+    power: str
+
+    @property
+    def why(self) -> str | None:
+        return self.last.ending.why if self.last.ending else None
+
+    @property
+    def is_migration(self) -> bool:
+        return self.why == "migrated" or (self.power == "migrating-out" and self.why not in (None, "deleted"))
+
+    @property
+    def leaving(self) -> Leaving:
+        end = self.last.ending
+        return Leaving(end.after, end.log_index, self.last.source.host) if end else Leaving()
+
+    def is_surely_before(self, other: "_Visit") -> bool:
+        if self.why is None:
+            return False
+        if self.last.source.host == other.last.source.host:
+            return (self.leaving.told, self.last.number) <= (other.leaving.told, other.last.number)
+        return self.leaving.told <= other.leaving.after
+
+
+class Travels:
+    """`rows` are all of the traveller's own."""
+
+    def __init__(self, state: State, claims: Reported, table: str, name: str, rows: list[Claim]) -> None:
+        self._state, self._claims, self._table = state, claims, table
+        self._thing: Traveller = ("vms", name) if table == "vms" else ("ports", name)
+        self._abandoned = (state.operator.abandoned if table == "vms" else state.operator.abandoned_ports).get(name, 0)
+        self._visits: list[_Visit] = []
+        firsts: dict[int, Claim] = {}
+        for claim in rows:
+            firsts.setdefault(claim.source.id, claim)
+            if not claim.ending or claim.ending.why != "changed":
+                power = claim.row[POWER] if table == "vms" else ""
+                self._visits.append(_Visit(firsts.pop(claim.source.id), claim, power))
+
+    def in_the_air(self) -> list[Leaving]:
+        """Why it may be on its way to a host: its holds, and the migrations after which it was never seen."""
+        moves, sources = self._state.moves, self._state.fleet.sources
+        found = [Leaving(each.after, 0, sources[each.source].host) for each in moves.holds.get(self._thing, ())]
+        if self._thing in moves.missing:
+            found += [Leaving(), *(visit.leaving for visit in self._ended())]
+        last = {visit.last.source.id: visit for visit in self._migrations()}.values()
+        unseen = [visit for visit in last if not self._was_seen_after(visit)]
+        return found + [one.leaving for one in unseen if all(one.leaving.told > each.leaving.after for each in unseen)]
+
+    def _ended(self) -> list[_Visit]:
+        return [visit for visit in self._visits if visit.leaving.told > self._abandoned]
+
+    def _migrations(self) -> list[_Visit]:
+        """But for those whose sequel history may have dropped."""
+        return [
+            visit
+            for visit in self._ended()
+            if visit.is_migration and (self._table == "vms" or not visit.last.row.vm)
+            if visit.leaving.told > self._state.moves.converted
+            if not dropped.is_outdated(self._claims, self._table, visit.last)
+        ]
+
+    def _sightings(self) -> list[_Visit]:
+        """Those that are neither a further migration nor, perhaps, an aborted one."""
+        return [
+            visit
+            for visit in self._visits
+            if visit.why == "deleted" or not (visit.is_migration or visit.power == "migrating-in")
+        ]
+
+    def _was_seen_after(self, left: _Visit) -> bool:
+        later = (each for each in self._sightings() if not (each.is_surely_before(left) or self._is_copy(each, left)))
+        return any(each.why != "retired" or self._last_heard(each) > left.leaving.after for each in later)
+
+    def _last_heard(self, visit: _Visit) -> int:
+        return max(visit.leaving.after, self._claims.provenance(self._table, visit.last).log_index)
+
+    def _is_copy(self, visit: _Visit, left: _Visit) -> bool:
+        """Nobody saw it come, and it stood beside the other at a roll call. But a round trip between two reports
+        looks the same, so once it has run and ended it is taken for the thing itself."""
+        origin = self._claims.provenance(self._table, visit.first)
+        power = visit.first.row[POWER] if self._table == "vms" else ""
+        stood_beside = origin.first and origin.log_index <= left.leaving.after and power != "migrating-in"
+        return stood_beside and (visit.why is None or power == visit.power == "stopped" != left.power)
+
+    def vanished(self) -> list[Leaving]:
+        """Its ends that may be unseen moves: it was not seen deleted since, and no host that has it saw it come."""
+        return [
+            left.leaving
+            for left in self._ended()
+            if left.why in NO_CAUSE
+            if not any(each.why == "deleted" and not each.is_surely_before(left) for each in self._visits)
+            if not any(each.why is None and not self._is_as_found(each) for each in self._visits)
+        ]
+
+    def _is_as_found(self, visit: _Visit) -> bool:
+        return self._claims.provenance(self._table, visit.first).first
+
+    def needed(self) -> list[Claim]:
+        """Of its rows, those that must stay for as long as any other does: a few for each host."""
+        sightings = self._sightings()
+        if any(visit.why is None and not self._is_as_found(visit) for visit in sightings):
+            return []
+        return list({(visit.last.source.id, visit.why): visit.last for visit in sightings}.values())
+
+    def grounds(self) -> list[Claim]:
+        """The rows without which it would no longer be `in_the_air` or `vanished`. Each host's last end will do."""
+        if not (left := {*self.in_the_air(), *self.vanished()}):
+            return []
+        ends = {(visit.last.source.id, visit.why): visit.last for visit in self._visits if visit.leaving in left}
+        return [*ends.values(), *(visit.first for visit in self._visits if self._is_as_found(visit))]
+
+
+def went_along(rows: list[Claim], departures: Callable[[Claim], list[Leaving]] = lambda _: []) -> list[Claim]:
+    """Of a port's, address's or attachment's rows, those that may have left with their parent.
+
+    One that was detached since did not. But while the parent has not arrived, another host can have detached it only
+    from a copy. `departures` gives those of a row's traveller from which it may not have arrived.
+    """
+    ended = [(claim, claim.ending) for claim in rows if claim.ending and claim.ending.why != "changed"]
+    detached = [(claim.source, ending) for claim, ending in ended if ending.why == "detached"]
+
+    def is_along(claim: Claim, index: int) -> bool:
+        if any(index <= off.log_index for by, off in detached if by is claim.source):
+            return False
+        if all(index > off.after for _, off in detached):
+            return True
+        return any(left.host == claim.source.host and left.after <= index for left in departures(claim))
+
+    return [claim for claim, ending in ended if is_along(claim, ending.log_index)]
