@@ -11,9 +11,10 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [moved-hosts](moved-hosts.md) | Which hosts exist, and where may a silent one be? |
 | [address-spaces](address-spaces.md) | What makes two addresses the same one? |
 | [made-up-ids](made-up-ids.md) | How are ids that a machine made up joined to the backup's, and what does a blank mean? |
-| [flights](flights.md) | When is a VM that is on no host gone, and how do reads avoid going back? |
+| [holds](holds.md) | How does a VM between two hosts stay known, with nothing counted? |
+| [flights](flights.md) | When is a VM that is on no host gone, and how do reads avoid going back? Its count is replaced by holds |
 | [unheard-witnesses](unheard-witnesses.md) | What if the host that would have a VM's trace has never answered? |
-| [copies-and-counts](copies-and-counts.md) | When may a VM that seems to have ended read `absent`? |
+| [copies-and-counts](copies-and-counts.md) | When may a VM that seems to have ended read `absent`? Replaced by holds |
 | [off-is-not-empty](off-is-not-empty.md) | What may `attest` free, and how is a proof of absence remembered? |
 | [whose-volume](whose-volume.md) | When may a volume be given out, shared or detached, if no machine can tell? |
 | [one-request-one-outcome](one-request-one-outcome.md) | What does a repeated request id mean? |

@@ -42,7 +42,6 @@ def test_each_cause_is_written_up():
     assert [cause for cause in SEEDS if not (Path(__file__).parents[2] / f"journal/bugs/{cause}.md").exists()] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/apply-calls-rules.md")
 def test_applying_a_log_calls_no_rule():
     """Bare facts, with no rule's cache beside them, come to the state that a whole replica has."""
     log = [entry for _, entry in sorted(chaos.run(0, "restores").promises.log.items())]

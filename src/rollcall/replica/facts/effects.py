@@ -120,7 +120,7 @@ class Renamed(Message, frozen=True):
 
 class Attested(Message, frozen=True):
     hosts: list[str]
-    waits: dict[str, Wait] = {}
+    waits: dict[str, Wait]
 
 
 class Readmitted(Message, frozen=True):
@@ -130,7 +130,7 @@ class Readmitted(Message, frozen=True):
 class Retired(Message, frozen=True):
     sources: dict[str, list[int]]  # By host. One that has no other is retired with them.
     uncabled: dict[str, bool]  # For `Map.retired_uncabled`.
-    waits: dict[str, Wait] = {}
+    waits: dict[str, Wait]
 
 
 class RacksRetired(Message, frozen=True):

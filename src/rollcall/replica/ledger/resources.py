@@ -2,6 +2,7 @@
 
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.moves import holds
 
 
 def record(facts: Facts, effect: effects.OfResources) -> None:
@@ -32,4 +33,4 @@ def record(facts: Facts, effect: effects.OfResources) -> None:
         case effects.Abandoned(table, name, index):
             abandoned = operator.abandoned if table == "vms" else operator.abandoned_ports
             abandoned[name], state.fleet.changed_index = max(index, abandoned.get(name, 0)), state.index
-            facts.claims.touch(table, (name,))
+            holds.give_up(facts, ("vms", name) if table == "vms" else ("ports", name), index)

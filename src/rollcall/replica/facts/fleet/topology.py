@@ -191,17 +191,17 @@ class Topology:
             before = self.map.reported_hosts.get(source.id)
             self._report_host(source, row)
             if row.attributes and _doubts(row) - _doubts(before):
-                self._note_doubt(source)
+                self.note_doubt(source)
         if summary.vms:
             self._use(source, summary.vms, summary.vcpus, summary.ram_mb)
         for vm in summary.unsure_vms:
             if tables := unsure_of(vm):
                 if any(table not in self.unsure_guests[vm.host] for table in tables):
-                    self._note_doubt(source)
+                    self.note_doubt(source)
                 self._doubt_vm(vm, 1)
         return self._report_subnets(source, bytes(summary.subnets))
 
-    def _note_doubt(self, source: Source) -> None:
+    def note_doubt(self, source: Source) -> None:
         self._state.news.doubts[self.host_of[source.id].rack] = self._state.index
 
     def take_back(self, source: Source, table: str, row: Row) -> None:

@@ -18,13 +18,16 @@ def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
     before, source.holding, held = source.holding, told, facts.state.moves.holds
     if told.is_unsure != before.is_unsure:
         facts.topology.redoubt(source.host)
+    if told.is_unsure > before.is_unsure or (restarted and told.holds):  # No row need show either.
+        facts.topology.note_doubt(source)
     going_on = set[Hold]() if restarted else set(before.holds).intersection(told.holds)
     for hold in before.holds:
         if hold not in going_on:
             _end(facts, source.id, hold)
     for hold in told.holds:
         if hold not in going_on and not _has_landed(facts, source.id, hold):
-            held.setdefault((hold.table, hold.id), []).append(Held(source.id, hold, 0 if restarted else source.round))
+            after = 0 if restarted else source.round
+            held.setdefault((hold.table, hold.id), []).append(Held(source.id, hold, after, facts.state.index))
             _touch(facts, (hold.table, hold.id))
     for landing in told.landings:
         for each in held.get((landing.table, landing.id), ()):
@@ -78,11 +81,12 @@ def note_arrivals(facts: Facts, host: str, report: Report) -> None:
                     stop_missing(facts, thing)
 
 
-def give_up(facts: Facts, thing: Traveller, only_missing: bool = False) -> None:
-    """On the operator's word that it will not arrive. That needs no roll call."""
-    if not only_missing:
-        facts.state.moves.holds.pop(thing, None)
-    facts.state.moves.missing.pop(thing, None)
+def give_up(facts: Facts, thing: Traveller, until: int) -> None:
+    """On the operator's word that it will not arrive from any departure up to this index. That needs no roll call."""
+    moves = facts.state.moves
+    if later := [each for each in moves.holds.pop(thing, ()) if each.told > until]:
+        moves.holds[thing] = later
+    moves.missing.pop(thing, None)
     _touch(facts, thing)
 
 

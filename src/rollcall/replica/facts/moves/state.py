@@ -11,6 +11,7 @@ class Held(msgspec.Struct, frozen=True, array_like=True):
     source: int
     hold: Hold
     after: int  # What went along ended after the call with this index.
+    told: int  # The index of the first report that had it.
 
 
 class Missing(msgspec.Struct, frozen=True, array_like=True):
