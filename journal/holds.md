@@ -1,1 +1,54 @@
-# Holds
+# How does a VM between two hosts stay known?
+
+## Problem
+
+A migrating VM can be on no host for a while. The store [counted](flights.md): each departure needed an arrival of its own, in an order that a search had to find.
+That gave wrong answers wherever a departure had no cause, was lost with a disk or a restore, or met a twin. It also left deleted VMs `moving` in eight known ways.
+Each mend added a mark to a stay, which had 15 fields by the end. [The oracle](oracle.md) found a wrong `absent` or a doubled address from these causes in about a fifth of its `restores` seeds.
+
+Several journal entries proved that no fix was possible, because two stories gave equal logs "and nothing bounds how long a flight lasts". So the source now states that bound.
+
+## Options
+
+| Option | Why, or why not |
+| --- | --- |
+| Go on counting | The equal logs stay equal |
+| The agent keeps a departure on disk until a store says that it has ended | Fails with the disk, and still needs the count |
+| The store times each departure | A restore loses the timer with the departure |
+| **The agent reports what left, for `gap_s`, as state** | Chosen. Repeats, order and restores do not matter, and an agent that cannot know says so |
+
+## Design
+
+[Rule 4](../docs/evidence.md#4-a-host-keeps-reporting-what-left-it) is the whole rule. Each report has all of its agent's holds, by name. Their rows
+travel as ordinary departures, which the agent's journal keeps until the hold ends, so the store needs no third role for a row.
+
+- **The end of a hold dates the rows that nobody claims** (`Ending.held`), so only they wait for a new roll call. Taking it for a new baseline of the host would be simpler, but every
+  `absent` in the cloud would then flicker. Keeping the VM `moving` until a whole roll call would let one dark rack hold up every other.
+- **The end of a doubt or a wait** does concern everything, so it asks the whole fleet again.
+- **`retire` and `attest` act at once, and the wait counts as one more silent host** in the same rack, or in all if the host's place was in doubt. Delaying the decision itself would need
+  a pending state that cold starts and returning hosts must both know of. The wait runs on the clock that the log carries, which an election or a restore can only slow.
+- **The net,** for a VM that migrated and was never seen again, is read from the rows. Nothing else is stored for it.
+- What 0.4.0 had in the air, by its own rule, and what a rebooted host lacks, are holds with no time limit.
+
+## The holes that were found on paper
+
+| [Hole](holes-in-the-next-rules.md) | Mend |
+| --- | --- |
+| 8, a visit between two scans | `gap_s` runs until a source shows the VM. A failed scan, or a poll that is 10 s late, makes the agent unsure |
+| 9, a journal that names the VM alone | A departure of a VM that the agent never saw, with no port, makes it unsure |
+| 10, an aborted copy cancels the hold | Only a landed arrival on another host does |
+| 11, a host that never reported | The fleet's largest gap, and 300 s until some hypervisor has said one |
+
+## What failed
+
+- **A copy that stood there from the first report never counted as "seen again".** But a round trip between two reports leaves the same rows, and 2 of the first 60 seeds then needed `abandon`.
+  Now such a copy counts once it has run and ended.
+- **A retired host's row counted as seen again,** however old its last word was. It must now have been heard after the call before the departure.
+- **Replicas disagreed** about a VM that was held before it had any row, since a lone new row is not judged. The fuzzer found it.
+- **A deleted copy freed the address** of a VM that had left an unsure host, where no registrar bound it. A deletion now speaks for nothing while a host is unsure of VMs.
+- Keeping the rows of every VM that had vanished would have let history grow without bound. A mutation that no longer failed showed it.
+
+## What it gives up
+
+Safety rests on `gap_s`. With a false one, a deleted twin now passes for the VM, where a migration id used to prevent that. An export to a host that the VM never reached is no longer a trace of a VM
+that was seen deleted or written off. And an agent's restart loses the departures that no store had saved, unless the machine has a journal, so the net misses those.

@@ -195,7 +195,8 @@ def test_a_restarted_agent_finds_the_stores_digest_in_the_machines_history():
     agent.machine.change(WEB, why="migrated")
     agent.restart()
     report = next_report(world)
-    assert left(report) == [("migrated", flat(WEB))] and not report.added and not agent.sent(Recall)
+    assert left(report) == [("deleted", flat(DB)), ("migrated", flat(WEB))]  # A journal with a gap may match too late.
+    assert not report.added and not agent.sent(Recall)
 
 
 def test_an_unknown_digest_is_recalled_and_only_the_difference_is_sent():

@@ -179,7 +179,7 @@ def short_history(monkeypatch):
     monkeypatch.setattr(history, "_STEP", 2)
 
 
-@found("trimming spares what a verdict needs")
+@found(None)
 def a_deletion_is_remembered_until_the_host_that_the_vm_left_has_spoken():
     sim = rebuilt([guest("v", "hv1"), guest("busy", "hv3")])
     sim.cut("hv1")

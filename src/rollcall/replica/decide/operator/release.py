@@ -28,7 +28,8 @@ def _release(world: World, name: str) -> Release | None:
         return None
     earlier = state.operator.releases.get(name, Release(0, NO_PROOF, 0))
     proof = max(earlier.proof, absences.last_proof(world, reach, "ips", name))
-    return Release(state.index, proof, max(min(earlier.round, earlier.index), min(reach.round, state.index)))
+    answered = proof.round if unsure.hides_departures(world) else min(reach.round, state.index)
+    return Release(state.index, proof, max(min(earlier.round, earlier.index), answered))
 
 
 def release_addresses(world: World, what: requests.Release, ruling: Ruling) -> Result | Chore:

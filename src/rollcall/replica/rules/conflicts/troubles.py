@@ -187,6 +187,8 @@ class Troubles:
         before = self.flying[table].pop(key, None)
         if traveller:
             self.flying[table][key] = traveller
+        if (table, key) in (before, traveller):  # It may be held before it has any row.
+            self._claims.watched_keys.switch(table, key[0], traveller == (table, key))
         return bool(before or traveller)
 
     def _flight(self, table: str, rows: list[Claim]) -> Name | None:

@@ -134,8 +134,9 @@ class Travels:
         return list({(visit.last.source.id, visit.why): visit.last for visit in sightings}.values())
 
     def grounds(self) -> list[Claim]:
-        """The rows without which it would no longer be `in_the_air` or `vanished`. Each host's last end will do."""
-        if not (left := {*self.in_the_air(), *self.vanished()}):
+        """The rows without which it would no longer be `in_the_air`, or `vanished` beside a copy."""
+        has_copy = any(visit.why is None for visit in self._visits)
+        if not (left := {*self.in_the_air(), *(self.vanished() if has_copy else ())}):
             return []
         ends = {(visit.last.source.id, visit.why): visit.last for visit in self._visits if visit.leaving in left}
         return [*ends.values(), *(visit.first for visit in self._visits if self._is_as_found(visit))]

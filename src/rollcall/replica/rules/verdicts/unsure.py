@@ -77,6 +77,11 @@ def may_have_lost_vms(world: World) -> list[str]:
     return [host for host, tables in world.topology.unsure.items() if "vms" in tables]
 
 
+def hides_departures(world: World) -> bool:
+    """Whether a VM may be in the air that nothing holds. What was seen deleted may then have been its copy."""
+    return bool(world.state.moves.waits or may_have_lost_vms(world))
+
+
 def hosts_resting_on(world: World, volume: str) -> list[str]:
     """Those where a VM has it as a base or a serial, with no attachment. Nothing tells where that VM may be going."""
     topology = world.topology

@@ -287,7 +287,7 @@ def _unclaimed_address(
     registrar = subnet and not bound and trusted_registrar(world, subnet)
     because = "its registrar has not bound it to a port"
     left = absences.last_left(world, key, rows)
-    if left and (world.state.moves.waits or unsure.may_have_lost_vms(world)):  # What was deleted may be a copy.
+    if left and unsure.hides_departures(world):
         loose = loose._replace(claim=left)
     if left or any(loose) or not registrar:
         reach = world.cover.reach(subnet)
