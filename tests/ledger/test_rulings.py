@@ -220,3 +220,10 @@ def test_the_last_rows_of_a_vm_are_not_dropped_if_it_is_told_of_first(is_back):
     desk.log_only(entry)
     desk.log_only(entry)
     assert len(desk.world.claims.find("vms", ("x",))) == 2 * is_back
+
+
+def test_a_ruling_that_is_lost_is_made_again_but_ever_more_seldom():
+    desk, planner = cloud(), Planner(Random(1), 0)
+    desk.log_only(entries.Decide("operator", requests.Decision(id="d", what=requests.RollCall())))
+    times = [now for now in range(16) if effects_in(planner.plan(desk.world, now))]
+    assert times == [0, 1, 2, 4, 8, 12]

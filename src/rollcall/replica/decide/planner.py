@@ -23,6 +23,7 @@ STRAGGLER_S = 1.0  # Agents that have not reported hold one up until none of the
 FEW_OWING = 0.01  # Of all hosts. Once it is only these, each further report holds it up no longer.
 REGULARS_GAPS = 3  # Between calls that follow only the end of some hosts' silence.
 PREPARE_S = 10.0  # A chore waits this long at most for what would make its first slice short.
+LONGEST_RETRY_S = 4.0  # Rulings may be as large as a whole plan, so a slow log gets them again ever more seldom.
 REMOVAL_GAP_S = 1.5  # The pace of roll calls that only confirm removals.
 CHORES_EVERY_S = 0.25
 VOUCH_S = 6.0  # After a cold start, provisions wait this long at most for the agents that were reachable before it.
@@ -65,6 +66,7 @@ class Planner:
         self._settled_at = self._waited_at = -inf
         self._rulings, self._sweeper = Rulings(), history.Sweeper()
         self._judged, self._judged_at, self._prepared_at, self._horizon = -1, now, now, 0
+        self._retry_s = RETRY_S
         self._doubts: dict[tuple[str, str, str], int] = {}
 
     def plan(self, world: World, now: float) -> list[entries.Planned]:
@@ -97,13 +99,15 @@ class Planner:
         """One such entry is on its way at a time, since it voids all that were judged before it was applied.
 
         Without `calls`, provisions wait."""
-        if world.state.news.barrier <= self._judged and now < self._judged_at + RETRY_S:
+        is_awaited = world.state.news.barrier <= self._judged
+        if is_awaited and now < self._judged_at + self._retry_s:
             return []
         rulings = self._rulings.routine(world) + (self._placement.plan(world, now, calls) if calls else [])
         if last := self._rulings.last(world) or self._next_slice(world, now) or self._sweep(world):
             rulings.append(last)
         if not (rulings or proving.is_due(world)):
             return []
+        self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S) if is_awaited else RETRY_S
         self._judged, self._judged_at = world.state.index, now
         return [together(world, rulings)]
 
