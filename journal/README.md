@@ -40,6 +40,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [memory-under-churn](memory-under-churn.md) | Why did memory rise in an hour of churn? |
 | [changing-rules](changing-rules.md) | How can a release change a rule that old log entries were judged by? **Replaced** by [migration](migration.md) |
 | [migration](migration.md) | How does an old release's data open under new rules? |
+| [effects](effects.md) | How can a release change a rule without changing what a stored log means? |
 | [last-converter](last-converter.md) | How can the old rules be frozen for good, and all replicas agree on the result? |
 | [numpy-or-polars](numpy-or-polars.md) | Would Polars do the ledger's work better? |
 | [peers](peers.md) | How does the store compare with PostgreSQL and etcd? |
