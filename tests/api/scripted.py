@@ -116,6 +116,8 @@ class Scripted:
                 raise chunk
             yield chunk
 
+    snapshot = export
+
     def got(self, method):
         return [arguments for name, arguments in self.calls if name == method]
 
