@@ -13,7 +13,6 @@ import statistics
 import sys
 import tempfile
 import time
-import uuid
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
@@ -50,7 +49,7 @@ def uneven(things):
 
 
 def new_vm(subnet):
-    return requests.Provision(request=(vm := str(uuid.uuid4())), vm=vm, vcpus=1, ram_mb=1, subnet=subnet)
+    return requests.Provision(vcpus=1, ram_mb=1, subnet=subnet)
 
 
 async def send(path, kind, per_s, keys, ending):

@@ -71,7 +71,7 @@ def test_a_dead_machine_and_then_a_power_cut_need_no_operator(cluster):
 
 def test_a_restore_goes_back_but_keeps_the_members_the_revocations_and_the_highest_generation(cluster):
     """Replica 0 has lost its disk, 1 was removed, 2 and 3 know the present, and the spare is not restored at all."""
-    saved = cluster.json("snapshot save saved")
+    saved, era = cluster.json("snapshot save saved"), cluster.json("status")["era"]
     assert not (cluster.folder / "saved").stat().st_mode & 0o077
     cluster.run("snapshot save saved", code=2)
     assert cluster.json("snapshot save other --config site/clients/read/client.toml", code=4)["message"]
@@ -95,7 +95,7 @@ def test_a_restore_goes_back_but_keeps_the_members_the_revocations_and_the_highe
     status = cluster.json("status")
     assert (status["phase"], status["generation"]) == ("rolled-back", saved["generation"])
     assert status["highest_generation"] == before["generation"] > saved["generation"]
-    assert cluster.json("replicas wait")["removed"] == [1]
+    assert status["era"] not in (era, before["era"]) and cluster.json("replicas wait")["removed"] == [1]
     cluster.run("hosts --config site/clients/read/client.toml", code=4)
     audit = " ".join(record["what"] for record in cluster.json("audit --kind decision"))
     assert "large" in audit and "later" not in audit and f"snapshot of log position {saved['index']}" in audit

@@ -27,9 +27,9 @@ def test_one_replica_that_is_restored_beside_a_running_quorum_costs_no_entry(pla
     (machine := leader_last(cluster)[place]).kill()
     restore(cluster, machine, entry)
     machine.start()
-    # A restored snapshot has a stamp of its own. Until that log is set aside, the stores alone compare the entries.
+    # A restored snapshot has a stamp of its own. Until it has rejoined, the stores alone compare the entries.
     cluster.clock.after_each_step = lambda: None
-    assert cluster.clock.run(10, lambda: machine.folder.times_set_aside == 2)
+    assert cluster.clock.run(10, lambda: machine.node.member.current)
     cluster.clock.after_each_step = cluster._check
     assert cluster.clock.run(10, cluster.serving) and cluster.commit(machine)
     assert b"restored" not in cluster.data
