@@ -137,6 +137,7 @@ class Fleet:
         self.outages: list[Span] = []  # The store may have had no quorum.
         self.stalls: set[Span] = set()  # The outages in which disks hung.
         self._play_replica_faults()
+        self.restarts: list[float] = []  # For each rollback: the restored store answers nothing before this.
         self.rollbacks = self._find_rollbacks()
 
     def host(self, name: str) -> Host:
@@ -331,6 +332,7 @@ class Fleet:
                 if bad == BAD_DISKS:
                     end = min((act.done for act in self.advances if act.done > event["at"]), default=NEVER)
                     spans.append((killed_at, end + LAG_S))
+                    self.restarts.append(event["at"])
         return spans
 
     def _play_replica_faults(self) -> None:

@@ -73,10 +73,10 @@ class Reads:
             _in_order(history, self._check_index)
 
     def _histories(self, answers: list[Record]) -> list[list[Record]]:
-        """A store that was rolled back whole begins again."""
+        """A store that was rolled back whole begins again. Answers that were on their way at the kill are the old one's."""
         parts: dict[int, list[Record]] = defaultdict(list)
         for answer in answers:
-            parts[sum(start <= answer["done"] for start, _ in self.fleet.rollbacks)].append(answer)
+            parts[sum(start <= answer["done"] for start in self.fleet.restarts)].append(answer)
         return list(parts.values())
 
     def _check_one(self, request: Record) -> None:
