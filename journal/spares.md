@@ -58,7 +58,7 @@ event loops. They now wait a second for it, once, and go on with what they have.
 | --- | --- | --- |
 | `python -m tests.log.spares 0 60` | 276 changes of voters, 324 cold starts, 679 old, empty or damaged disks, 202 lost folders | No entry lost |
 | `python -m tests.sim.mass members 0 60` | 35 promotions, 6 votes moved back, 34 changes by an operator, 73 snapshots restored, 124 bad disks | No breach |
-| `rollcall drill --scale 0.1 --script members:reads=50,provisions=5`, seed 1 with three replicas and seed 2 with five | 26,187 requests | Every promise kept, by the mended checker |
+| `rollcall drill --scale 0.1 --script members:reads=50,provisions=5`, seed 1 with three replicas and seed 2 with five; seed 3 at scale 0.5 | 39,302 requests | Every promise kept, by the mended checker |
 
 The first version of the log's faults brought a lost zone back too soon: 100 seeds passed, but with only 138 changes of voters.
 
