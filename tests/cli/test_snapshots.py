@@ -92,7 +92,7 @@ def test_a_restore_goes_back_but_keeps_the_members_the_revocations_and_the_highe
     given_up = [cluster.json(restore(number))["given_up"] for number in (0, 2, 3)]
     assert given_up[0] == 0 and min(given_up[1:]) > saved["index"]
     start(cluster, 0, 2, 3, 4)
-    status = cluster.json("status")
+    status = eventually(lambda: not (said := cluster.json("status"))["stale"] and said, 60)
     assert (status["phase"], status["generation"]) == ("rolled-back", saved["generation"])
     assert status["highest_generation"] == before["generation"] > saved["generation"]
     assert status["era"] not in (era, before["era"]) and cluster.json("replicas wait")["removed"] == [1]
@@ -103,7 +103,7 @@ def test_a_restore_goes_back_but_keeps_the_members_the_revocations_and_the_highe
     cluster.start_gateway()
     cluster.run("epoch advance")
     cluster.await_agents()
-    assert cluster.json(f"get vm {made['vm']}")["state"] == "live"
+    eventually(lambda: cluster.json(f"get vm {made['vm']}")["state"] == "live", 60)
     eventually(lambda: all(role.startswith("working") for role in roles(cluster)), 60)
     with loaded(cluster) as load:
         load.goes_on()

@@ -3,6 +3,8 @@
 import pytest
 
 from rollcall.replica.log.begin_at import begin_at
+from rollcall.replica.log.core.messages import term_of
+from tests.log.fakes import FakeFolder
 from tests.log.members import Cluster
 from tests.log.test_members import leader_last
 
@@ -56,3 +58,13 @@ def test_voters_that_were_missed_go_back_too_or_the_store_waits_until_they_are_r
         assert not any(machine.store.status.serving for machine in cluster.machines)
     assert cluster.commit(cluster.machines[-1]) and cluster.entries[entry.index].data == b"restored"
     assert cluster.clock.run(5, lambda: all(m.store.index == len(cluster.entries) for m in cluster.machines))
+
+
+def test_a_replica_that_had_lost_its_log_ranks_below_those_that_knew_the_present():
+    cluster, entry = saved_and_gone_on(3, 5)
+    cluster.machines[0].folder = FakeFolder()
+    for machine in cluster.machines:
+        machine.kill()
+        restore(cluster, machine, entry)
+    empty, *others = (term_of(machine.open().open().entries[-1][0]) for machine in cluster.machines)
+    assert empty < min(others)

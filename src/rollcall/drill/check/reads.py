@@ -73,7 +73,7 @@ class Reads:
             _in_order(history, self._check_index)
 
     def _histories(self, answers: list[Record]) -> list[list[Record]]:
-        """A store that was rolled back whole begins again. Answers that were on their way at the kill are the old one's."""
+        """A store that was rolled back whole begins again. Answers on their way at the kill are the old one's."""
         parts: dict[int, list[Record]] = defaultdict(list)
         for answer in answers:
             parts[sum(start <= answer["done"] for start in self.fleet.restarts)].append(answer)

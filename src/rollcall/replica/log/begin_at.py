@@ -20,7 +20,7 @@ def begin_at(
     log's, so that this log wins a cold start over one that was not restored."""
     old, (term, index), crc = stored.state, at, checksum(saved)
     last = stored.entries[-1][0] if stored.entries else stored.snapshot.stamp if stored.snapshot else 0
-    next_term = 1 + max(term, term_of(last))
+    next_term = max(term, term_of(last)) + (2 if last else 1)  # One with no log knows least of the present.
     state = State(cluster, old.replica, old.size, max(next_term, old.term + 1), changed=old.changed)
     jobs = deque[Job](
         [
