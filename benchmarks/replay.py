@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest
 
 from rollcall.model import blocks, requests, views
-from rollcall.model.protocol import gateway, log
+from rollcall.model.protocol import gateway, leases, log
 from rollcall.model.protocol.agent import Report
 from rollcall.model.signed import Generation, contents
 from rollcall.model.tables import KEY_WIDTH
@@ -70,17 +70,18 @@ class Calm:
         self._missing: set[int] = set()
 
     def apply_to(self, log_entries: list[log.Entry]) -> list[log.Entry]:
-        calm = [replace(each, data=self._calmed(each.data)) if each.kind == "data" else each for each in log_entries]
+        calm = [replace(each, data=self._calmed(each)) for each in log_entries]
         for content in self._ending(len(calm)):
             self._at += 0.01
             calm.append(log.Entry(len(calm) + 1, calm[-1].term, "data", entries.encode(content, self._at)))
         return calm
 
-    def _calmed(self, data: bytes) -> bytes:
-        self._at, content = entries.decode(data)
+    def _calmed(self, entry: log.Entry) -> bytes:
+        if entry.kind != "data":
+            holders = leases.decode(entry.data)
+            return leases.encode(replace(holders, stale={})) if holders else entry.data
+        self._at, content = entries.decode(entry.data)
         match content.entry if isinstance(content, entries.ByClient) else content:
-            case gateway.Renew() as renewal:
-                content = replace(renewal, behind=())
             case gateway.Batch(name, sequence, items):
                 self._batches[name] += sequence == self._batches[name] + 1
                 for item in items:

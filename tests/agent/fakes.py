@@ -1,6 +1,5 @@
 """A machine that obeys whatever gets through, and a store just large enough to speak the gateway protocol."""
 
-from collections import Counter
 from dataclasses import dataclass, field
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -9,6 +8,8 @@ from rollcall.model import blocks
 from rollcall.model.machine import Blind, Change, Scan
 from rollcall.model.protocol.agent import Held, Hello, Position, Report
 from rollcall.model.protocol.gateway import (
+    EVERY_CONNECTION,
+    STALE_AFTER_S,
     Answered,
     Attach,
     Batch,
@@ -115,6 +116,7 @@ class Connection:
     orders: list = field(default_factory=list)
     ended: str = ""
     barred: bool = False
+    quiet: bool = False
 
 
 class Store:
@@ -130,7 +132,7 @@ class Store:
         self.rows, self.digests, self.heard = {}, {}, {}
         self.items, self.batches, self.fetches = [], [], 0
         self.round = 0
-        self._counts = Counter()  # Of each gateway's items.
+        self.clock, self.dates = 0.0, {}  # By gateway.
         self._changed = []
 
     def elect(self, nonce=None):
@@ -171,6 +173,15 @@ class Store:
         reports = [report for report in self.logged(Report) if report.round >= round]
         return len(reports) + sum(len(item.connections) for item in self.logged(Answered) if item.round >= round)
 
+    def tick(self, clock):
+        self.clock = clock
+        for each in self.connections.values():
+            dates = self.dates.get(each.gateway, ())
+            own = [date for date, numbers in dates if {each.number, EVERY_CONNECTION}.intersection(numbers)]
+            if not each.quiet and min(own, default=clock) + STALE_AFTER_S <= clock:
+                self._apply(each.gateway, Quiet(each.number, True))
+                self._changed.append(each)
+
     def handle(self, message):
         match message:
             case Attach() if message.gateway in self.gateways:
@@ -178,9 +189,10 @@ class Store:
             case Renew():
                 self.index += 1  # As the leader's list of leases does.
                 self.gateways.setdefault(message.gateway, [0, 0])
-                self.items += (Quiet(n, True) for n, item in message.behind if item > self._counts[message.gateway])
-                position = Position(self.index, self.nonce(self.index))
-                return [Renewed(message.number, position, self.terms[-1][0], False, self.gateways[message.gateway][1])]
+                self.dates[message.gateway] = message.dates if message.nonce == self.nonce(self.index) else ()
+                self.tick(self.clock)
+                position, taken = Position(self.index, self.nonce(self.index)), self.gateways[message.gateway][1]
+                return [Renewed(message.number, position, self.terms[-1][0], False, taken, self.clock)]
             case Probe():
                 self.index += 1
                 self.gateways[message.gateway][0] = message.number
@@ -188,7 +200,6 @@ class Store:
                 self.index += 1
                 self.gateways[message.gateway][1] += 1
                 self.batches.append(message)
-                self._counts[message.gateway] += len(message.items)
                 for item in message.items:
                     self._apply(message.gateway, item)
             case Fetch():
@@ -213,6 +224,8 @@ class Store:
             case Opened():
                 self.connections[gateway, item.connection] = Connection(item.connection, gateway, item.hello)
                 self.grant(item.hello.host)
+            case Quiet(number, quiet) if each := self.connections.get((gateway, number)):
+                each.quiet = quiet
             case Closed():
                 self.connections.pop((gateway, item.connection), None)
             case Said(number, Report() as report) if each := self.connections.get((gateway, number)):
@@ -248,6 +261,7 @@ class Store:
                 each.ended,
                 each.barred,
                 heard=self.heard.get((each.hello.host, each.hello.boot)),
+                quiet=each.quiet,
             )
             for each in connections
             if each.gateway == gateway

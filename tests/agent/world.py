@@ -71,6 +71,8 @@ class AgentNode:
             self.core.tick(self.world.now)
             if self.machine.stale():
                 self.core.machine_changed(self.world.now)
+        if not self.machine.stale():
+            self.core.machine_unchanged(0, self.world.now)
 
     def pump(self):
         effects = self.core.take_effects()
@@ -216,6 +218,8 @@ class World:
         self.settle()
         for _ in range(round(seconds / TICK_S)):
             self.time += TICK_S
+            for store in dict.fromkeys(self.stores.values()):
+                store.tick(self.time)
             for node in self.gateways.values():
                 if not node.paused:
                     node.core.tick(self.time)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from rollcall.agent.core import effects
 from rollcall.agent.core.core import AgentCore
 from rollcall.agent.core.memory import Memory
+from rollcall.agent.machines.machine import DUE_SHARE
 from rollcall.drill.machine import effect as change_of
 from rollcall.model.machine import UNCERTAIN, Scan
 from rollcall.model.places import Place
@@ -30,7 +31,7 @@ class Agent(Process):
         self.place = Place(kernel=self.name, folder="credentials", hardware=self.name)
         self.disk, self.copies = OLD_MEMORY, [OLD_MEMORY]
         self.disk_full, self.disk_s, self.scan_s, self.act_s = False, 0.004, 0.004, 0.02
-        self.polls_from = 0.0  # A change that raises no event is not noticed before this time.
+        self.poll_s = 0  # If set, its machine keeps no watch, and only a scan this often shows a change.
         self.probe = ""  # Or: fails, hangs, empty.
         self.actuator = ""  # Or: fails, or unsure (it raises, before or after doing the work).
         self.core, self.ends, self.zombies = None, {}, {}
@@ -84,14 +85,18 @@ class Agent(Process):
         if message is None:
             del self.ends[end.tag]
             self.core.disconnected(end.tag, self.now)
-        elif isinstance(message, wire.Ping) and self.core.rest(end.tag, message, self.now):
-            if pong := self.intercept(wire.Pong(self.steady, message.sent)):
+        elif isinstance(message, wire.Ping) and self._rests(end.tag, message):
+            if pong := self.intercept(self.core.pong(end.tag, self.now)):
                 end.send(pong)
             self._wake_at = inf  # As in the driver, the ping stands for a tick.
-            self._poll()
         else:
             self.core.received(end.tag, message, self.now)
         self._perform()
+
+    def _rests(self, link, ping):
+        self._poll()
+        self._perform()
+        return self.core.rest(link, ping, self.now)
 
     def flush(self):
         self._perform()
@@ -106,8 +111,15 @@ class Agent(Process):
             self._poll()
 
     def _poll(self):
-        if self.probe or self._lost or (self.clock.now >= self.polls_from and self._told < len(self.box.journal)):
+        scans, unnoticed_s = self.box.scans, DUE_SHARE * self.poll_s
+        if self.poll_s and scans:
+            is_due = self.clock.now >= scans[-1][0] + unnoticed_s
+        else:
+            is_due = self._told < len(self.box.journal)
+        if self.probe or self._lost or is_due:
             self.core.machine_changed(self.now)
+        else:
+            self.core.machine_unchanged(unnoticed_s, self.now)
 
     def _machine_changed(self):
         """Some changes raise an event at once; the others wait for the next poll."""

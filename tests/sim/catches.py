@@ -2,9 +2,19 @@
 
 # The profile, and the first seed that did.
 CATCHES = {
+    "a date grows stale": ("delays", 0),
+    "a change that waits at its agent holds the date back": ("delays", 1),
+    "a date is that of a scan": ("delays", 1),
+    "a late list is no younger": ("delays", 0),
+    "a new leader inherits dates": ("hiccups", 1),
+    "an unsaved report holds the date back": ("delays", 7),
+    "a late renewal is no younger": ("delays", 8),
+    "a scan's date is told at once": ("hiccups", 7),
+    "a lagging host is dated apart": ("hiccups", 18),
+    "a new leader waits for dates of its own": ("hiccups", 32),
     "baseline-after-grant": ("medium", 1),
     "only-a-whole-scan": ("medium", 12),
-    "gateway-lease": ("stalls", 1),
+    "gateway-lease": ("delays", 0),
     "reads-honour-an-expiry": ("stalls", 1),
     "reads-honour-a-warning": ("stalls", 37),
     "warnings-pass-the-bulk": ("stalls", 5),

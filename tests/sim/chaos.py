@@ -19,7 +19,7 @@ from tests.sim.members import Reshuffles
 from tests.sim.profiles import PROFILES
 from tests.sim.restores import Episodes, copy_of_store, roll_back
 from tests.sim.simulation import Simulation
-from tests.sim.stalls import Stalls
+from tests.sim.stalls import Delays, Hiccups, Stalls
 from tests.sim.truth import vm_rows
 
 
@@ -79,7 +79,8 @@ class Chaos:
         with ExitStack() as stack:
             for limit in self.limits:
                 stack.enter_context(patch.object(*limit))
-            story = {"restores": Episodes, "stalls": Stalls, "members": Reshuffles}.get(self.profile.story)
+            stories = {"stalls": Stalls, "delays": Delays, "hiccups": Hiccups}
+            story = {"restores": Episodes, "members": Reshuffles, **stories}.get(self.profile.story)
             (story(self) if story else self).play()
             self._recover()
         return self.sim

@@ -9,7 +9,6 @@ from tests.sim.owed import Violation
 
 # Those of `Grounds` that are known issues. The others are what the fourth rule means to cost.
 DOUBTS = {"never seen again": "evidence-lost"}
-LATEST_S = 14  # How old an answer gets when a gateway fails before it has said that a host is behind.
 
 
 class Known:
@@ -27,14 +26,6 @@ class Known:
     def cause(self, breach):
         """Empty if it is no known issue."""
         return getattr(self, f"_of_{breach.promise}", lambda _: "")(breach)
-
-    def _of_stale(self, breach):
-        stalled = self.sim.stalled
-        if "gateway" not in stalled or breach.age > LATEST_S:
-            return ""
-        if "host" in stalled:
-            return "named-host-shows-late" if "leader" in stalled else "change-shows-late"
-        return "batches" in stalled and "unsaved-change-shows-late"
 
     def needs_a_human(self, name, reading):
         """Whether today's rules leave this doubt to the operator. If it is a known issue, that is recorded."""

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from rollcall.agent.core import core as agent_core
 from rollcall.agent.core import fence, holds, orders, session
-from rollcall.gateway.core import lease, outbox, peer
+from rollcall.gateway.core import dating, lease, outbox, peer
 from rollcall.model.machine import Scan
+from rollcall.model.protocol import leases as holders
 from rollcall.model.views import Problem
 from rollcall.replica.control import inbox, node
 from rollcall.replica.decide import history as ledger_history
@@ -22,7 +23,7 @@ from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.facts.rows import changes
 from rollcall.replica.ledger import reports
-from rollcall.replica.log.core import history, leader, leases, member, quorum
+from rollcall.replica.log.core import dates, history, leader, leases, member, quorum
 from rollcall.replica.log.core.messages import Standing
 from rollcall.replica.rules.addresses import spaces
 from rollcall.replica.rules.conflicts import latest
@@ -84,10 +85,10 @@ MUTATIONS = {
     "baseline-after-grant": [_after(session.Session, "__init__", _reuse_last_scan)],
     "difference-names-its-base": [(reports, "save", _on_any_base)],
     "only-a-whole-scan": [(agent_core.AgentCore, "scan_failed", _as_empty)],
-    "gateway-lease": [(leases.Leases, "tick", lambda _: None)],
+    "gateway-lease": [(leases.Leases, "tick", lambda _: None), (dates, "STALE_AFTER_S", 10**6)],
     "reads-honour-an-expiry": [_after(leases.Leases, "tick", lambda self: setattr(self, "awaited", 0))],
-    "reads-honour-a-warning": [_after(leases.Leases, "renew", lambda self, _: setattr(self, "awaited", 0))],
-    "warnings-pass-the-bulk": [(outbox.Outbox, "warn", lambda *_: None)],
+    "reads-honour-a-warning": [_after(leases.Leases, "_list", lambda self, _: setattr(self, "awaited", 0))],
+    "warnings-pass-the-bulk": [(outbox.Outbox, "withdraw", lambda *_: None)],
     "lease-needs-a-quorum": [_after(leader.Leader, "ask_read", _confirm_alone)],
     "lease-waits-for-the-feed": [(lease.Lease, "on_renewed", _whatever_the_feed)],
     "renewals-advance-the-position": [(leases, "LIST_EVERY_S", 10**6)],
@@ -228,7 +229,35 @@ HOLDS = {
     "a roll call follows a hold": [(held, "_let_go", held._touch)],
     "a roll call follows a doubt or a wait": [(waits, "note_end", lambda state: None)],
 }
-ALL = MUTATIONS | RULES | FIXES | HOLDS | RESTORES
+
+
+def _dated_on_arrival(self, renewal, nonce, original=leases.Leases.renew):
+    latest = max((date for date, _ in renewal.dates), default=0)
+    shifted = dates.shifted(renewal.dates, max(self._member.clock - dating.LAGS_AFTER_S - latest, 0))
+    return original(self, replace(renewal, dates=shifted), nonce)
+
+
+def _listed_on_arrival(self, original=leases.Leases.take_over):
+    if last := holders.decode(self._member.last_list):
+        clocks = {self._member.boot: self._member.listed_by or self._member.clock}
+        self._member.last_list = holders.encode(replace(last, clocks=clocks))
+    original(self)
+
+
+# The rules for the age of answers. The first six keep it under 10 s, and the rest keep sound hosts reachable.
+DATES = {
+    "a date grows stale": [(dates, "STALE_AFTER_S", 10**6)],
+    "a date is that of a scan": [(session.Session, "as_of", lambda self, inventory, seen_at, now: now)],
+    "a change that waits at its agent holds the date back": [(session.Session, "as_of", lambda *given: given[2])],
+    "an unsaved report holds the date back": [(peer.Visit, "date", property(lambda self: self.as_of))],
+    "a late renewal is no younger": [(leases.Leases, "renew", _dated_on_arrival)],
+    "a late list is no younger": [(leases.Leases, "take_over", _listed_on_arrival)],
+    "a new leader inherits dates": [(leases, "inherited", lambda *_: {holders.UNNAMED: dates.Dated(dates.UNKNOWN)})],
+    "a new leader waits for dates of its own": [(leases, "PATIENCE_S", 0)],
+    "a lagging host is dated apart": [(dating, "LAGS_AFTER_S", 10**6)],
+    "a scan's date is told at once": [(agent_core, "UNASKED_AFTER_S", 10**6)],
+}
+ALL = DATES | MUTATIONS | RULES | FIXES | HOLDS | RESTORES
 
 
 @contextmanager

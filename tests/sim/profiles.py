@@ -80,7 +80,7 @@ class Profile:
     kinds: dict[str, float] = field(default_factory=KINDS.copy)
     only: tuple[str, ...] = ()  # The faults to draw from, if not all.
     gap_s: float = 0  # How much longer a cold migration may take.
-    story: str = "faults"  # Or restores, stalls or members.
+    story: str = "faults"  # Or restores, members, or one of those in `stalls`.
     episodes: int = 0  # Of restores.
 
 
@@ -117,4 +117,6 @@ PROFILES = {
     ),
     "members": Profile(10, 14, 3, 12, 8, 2, (3,), (3, 3, 5), 3, thorough=True, only=BESIDE_MEMBERS, story="members"),
     "stalls": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="stalls"),
+    "delays": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="delays"),
+    "hiccups": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="hiccups"),
 }

@@ -42,7 +42,6 @@ class Simulation:
         self.promises, self.plane = Promises(self), Plane(self)
         self.known, self.breaches = Known(self), {}  # The first of each known cause.
         self.excuses, self.needless = doubts.Excuses(self), Needless(self)
-        self.stalled = set()  # Of "host", "gateway", "leader" and "batches", those that `Stalls` has struck.
         self.clients, self.operator = Clients(self), Operator(self)
         self.replicas = []
         self.replicas += [Replica(self, number, replicas, TUNING) for number in range(replicas)]

@@ -2,43 +2,53 @@
 
 import pytest
 
-from rollcall.agent.machines.settings import Machine
 from rollcall.gateway.core import core
 from tests.sim.estates import guest
 from tests.sim.stage import rebuilt
+from tests.sim.stalls import poll_everywhere, scan_now
 
-PROMISED_S = 10 + 1  # And the time that a commit takes.
-POLL_S = Machine(kind="hypervisor", sources=[]).poll_s  # The VM may have ended unseen so long before the cut.
+PROMISED_S = 10
 
 
-def seconds_live_after_the_cut(hangs_after_s):
-    sim = rebuilt([guest("v", "hv1")])
-    (gateway,) = (end.other.owner for end in sim.agents["hv1"].ends.values())
+def last_scan(sim):
+    """The VM may have ended just after it."""
+    return sim.agents["hv1"].box.scans[-1][0]
+
+
+def seconds_stale_after_a_cut(hangs_after_s):
+    sim, gateway = just_after_an_answer()
     sim.cut("hv1")
-    cut_at = sim.clock.now
+    changed_at = last_scan(sim)
     if hangs_after_s:
         sim.clock.run(hangs_after_s)
         gateway.paused_until = sim.clock.now + 30
     sim.wait("the host to read unreachable", lambda: not sim.read("vm", "v").startswith("live"))
-    return sim.clock.now - cut_at
+    return sim.clock.now - changed_at
 
 
 def test_a_change_shows_in_time_when_its_host_is_cut_off():
-    assert POLL_S + seconds_live_after_the_cut(0) <= PROMISED_S
+    assert seconds_stale_after_a_cut(0) <= PROMISED_S
 
 
 def test_and_when_its_gateway_then_hangs():
-    assert POLL_S + max(seconds_live_after_the_cut(tenths / 10) for tenths in range(20, 40, 2)) <= PROMISED_S
+    assert max(seconds_stale_after_a_cut(tenths / 10) for tenths in range(20, 40, 2)) <= PROMISED_S
 
 
 def just_after_an_answer(**shape):
     sim = rebuilt([guest("v", "hv1"), guest("w", "hv2")], **shape)
+    poll_everywhere(sim)
     sim.clock.run(3)
     (gateway,) = (end.other.owner for end in sim.agents["hv1"].ends.values())
-    (peer,) = (peer for peer in gateway.core.peers.values() if peer.host == "hv1")
-    asked_at = peer.asked_at
-    sim.wait("an answer to a ping", lambda: peer.asked_at != asked_at, step=0.01)
+    wait_for_an_answer(sim, gateway)
+    while sim.clock.now < last_scan(sim) + 1.5:  # The last one before a scan has the oldest date.
+        wait_for_an_answer(sim, gateway)
     return sim, gateway
+
+
+def wait_for_an_answer(sim, gateway):
+    (peer,) = (peer for peer in gateway.core.peers.values() if peer.host == "hv1")
+    heard_at = peer.heard_at
+    sim.wait("an answer to a ping", lambda: peer.heard_at != heard_at, step=0.01)
 
 
 def hang_after_renewing(sim, gateway, seconds):
@@ -52,11 +62,11 @@ def hang_after_renewing(sim, gateway, seconds):
 def seconds_stale(renews_after_s, hangs_for_s):
     sim, gateway = just_after_an_answer()
     sim.cut("hv1")
-    cut_at = sim.clock.now
+    changed_at = last_scan(sim)
     sim.clock.run(renews_after_s)
     hang_after_renewing(sim, gateway, hangs_for_s)
     sim.wait("the host to read unreachable", lambda: not sim.read("vm", "v").startswith("live"))
-    return POLL_S + sim.clock.now - cut_at
+    return sim.clock.now - changed_at
 
 
 @pytest.mark.parametrize("renews_after_s", [0.5, 1.4, 1.7, 3, 4.5])
@@ -75,15 +85,28 @@ def test_in_a_crowd_once_the_host_has_missed_a_ping(monkeypatch, renews_after_s)
     assert seconds_stale(renews_after_s, 30) <= PROMISED_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/change-shows-late.md")
 def test_in_a_crowd_before_the_host_has_missed_a_ping(monkeypatch):
     monkeypatch.setattr(core, "CROWD", 1)
     assert seconds_stale(2.3, 30) <= PROMISED_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/change-shows-late.md")
 def test_when_the_gateway_hangs_before_that_and_wakes_within_its_lease():
     assert seconds_stale(0.5, 5.5) <= PROMISED_S
+
+
+@pytest.mark.parametrize("dies_after_s", [4, 5.5, 6.9])
+def test_when_a_report_is_held_up_and_its_gateway_then_dies(dies_after_s):
+    """See journal/bugs/unsaved-change-shows-late.md."""
+    sim, gateway = just_after_an_answer(gateways=1)
+    for replica in sim.replicas:
+        replica.bulk_stalled_until = sim.clock.now + 30
+    scan_now(sim.agents["hv1"])
+    sim.plane.delete("v", sim.agents["hv1"].box)
+    changed_at = sim.clock.now
+    sim.clock.run(dies_after_s)
+    gateway.kill(silently=True)
+    sim.wait("the host to read unreachable", lambda: not sim.read("vm", "v").startswith("live"))
+    assert sim.clock.now - changed_at <= PROMISED_S
 
 
 def test_a_host_that_the_leader_has_called_quiet_comes_back_with_its_session():
@@ -91,8 +114,9 @@ def test_a_host_that_the_leader_has_called_quiet_comes_back_with_its_session():
     session = sim.agents["hv1"].core.lines[0].session
     sim.agents["hv1"].paused_until = sim.clock.now + 3.5
     sim.clock.run(3)
-    hang_after_renewing(sim, gateway, 4.6)
-    sim.clock.run(4.4)
+    hang_after_renewing(sim, gateway, 5.2)
+    sim.clock.run(last_scan(sim) + PROMISED_S - sim.clock.now)
+    assert gateway.paused_until > sim.clock.now
     assert sim.read("vm", "v").startswith("unknown") and sim.read("vm", "w") == "live hv2"
     sim.wait("the host to be back", lambda: sim.read("vm", "v") == "live hv1", 3)
     assert sim.agents["hv1"].core.lines[0].session is session

@@ -15,9 +15,6 @@ from tests.sim import chaos
 # Seeds that have shown it. A change to the product shifts the timing of every seed, so others are tried too.
 SEEDS = {
     "evidence-lost": ("restores", 4),
-    "change-shows-late": ("stalls", 24),
-    "named-host-shows-late": ("stalls", 0),
-    "unsaved-change-shows-late": ("stalls", 58, 86, 51),
 }
 TRIES = 150
 

@@ -4,64 +4,68 @@ import pytest
 
 from rollcall.gateway.core.effects import ProbeStore, Submit
 from rollcall.model.protocol.gateway import LEASE_S, Renew
-from tests.sim.test_change_shows_late import POLL_S, PROMISED_S, hang_after_renewing, just_after_an_answer, stays_live
+from tests.sim.test_change_shows_late import (
+    PROMISED_S,
+    hang_after_renewing,
+    just_after_an_answer,
+    last_scan,
+    stays_live,
+    wait_for_an_answer,
+)
 
 DIES_AFTER_S, DELIVERS_AFTER_S = 3.35, 5.95  # From the host's last message.
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/named-host-shows-late.md")
 
 
 def hang(sim):
     sim.agents["hv1"].paused_until = sim.clock.now + 60
-    return sim.clock.now
+    return last_scan(sim)
 
 
-def seconds_stale(sim, hung_at):
+def seconds_stale(sim, changed_at):
     """Until the end of the last read that said `live`. It reads on, since a host could come back."""
     last = sim.clock.now
-    while sim.clock.now < hung_at + 17:
+    while sim.clock.now < changed_at + 20:
         last = sim.clock.now if sim.read("vm", "v").startswith("live") else last
         sim.clock.run(0.05)
-    return POLL_S + last - hung_at
+    return last - changed_at
 
 
-@pytest.mark.parametrize("victim", ["follower", pytest.param("leader", marks=OPEN)])
+@pytest.mark.parametrize("victim", ["follower", "leader"])
 def test_the_gateway_dies_with_a_replica(victim):
     sim, gateway = just_after_an_answer(gateways=1)
-    hung_at, leader = hang(sim), sim.leader()
+    changed_at, leader = hang(sim), sim.leader()
     sim.clock.run(DIES_AFTER_S)
     gateway.kill()
     (leader if victim == "leader" else next(each for each in sim.replicas if each is not leader)).kill()
-    assert seconds_stale(sim, hung_at) <= PROMISED_S
+    assert seconds_stale(sim, changed_at) <= PROMISED_S
 
 
 @pytest.mark.parametrize("delivers", [False, True])
 def test_the_gateway_leaves_a_stalled_link_and_dies(delivers):
     sim, gateway = just_after_an_answer(gateways=1)
-    (peer,) = (peer for peer in gateway.core.peers.values() if peer.host == "hv1")
-    link, asked_at = (gateway.name, gateway.uplinks[0].other.owner.name), peer.asked_at
+    link = (gateway.name, gateway.uplinks[0].other.owner.name)
     sim.network.cut.add(link)
-    sim.wait("the next answer", lambda: peer.asked_at != asked_at, step=0.01)
-    hung_at = hang(sim)
+    wait_for_an_answer(sim, gateway)
+    changed_at = hang(sim)
     sim.clock.run(DIES_AFTER_S)
     gateway.kill()
     sim.clock.run(DELIVERS_AFTER_S - DIES_AFTER_S)
     if delivers:
         sim.network.cut.remove(link)
-    assert seconds_stale(sim, hung_at) <= PROMISED_S
+    assert seconds_stale(sim, changed_at) <= PROMISED_S
 
 
-@OPEN
 def test_the_gateway_dies_before_it_has_left_the_stalled_link():
     """Nothing has overtaken its last renewal."""
     sim, gateway = just_after_an_answer(gateways=1)
-    hung_at, link = hang(sim), (gateway.name, gateway.uplinks[0].other.owner.name)
+    changed_at, link = hang(sim), (gateway.name, gateway.uplinks[0].other.owner.name)
     sim.clock.run(DIES_AFTER_S - 1.3)
     sim.network.cut.add(link)
     sim.clock.run(1.3)
     gateway.kill()
     sim.clock.run(DELIVERS_AFTER_S - DIES_AFTER_S)
     sim.network.cut.remove(link)
-    assert seconds_stale(sim, hung_at) <= PROMISED_S
+    assert seconds_stale(sim, changed_at) <= PROMISED_S
 
 
 def test_a_host_that_answers_again_outlasts_an_election_and_a_stall_of_its_gateway():
@@ -107,13 +111,3 @@ def test_an_overtaken_renewal_does_not_prolong_a_dead_gateways_lease(kind):
     deliver(sim, old)
     sim.clock.run(LEASE_S + 1 - 4)
     assert sim.read("vm", "v").startswith("unknown")
-
-
-def test_a_renewal_with_no_number_still_counts():
-    """As the probes of earlier releases' gateways have none."""
-    sim, gateway = just_after_an_answer(gateways=1)
-    renew = Renew(gateway.core.uplink.id, 0, gateway.core.uplink.position)
-    gateway.paused_until = sim.clock.now + 30
-    sim.clock.run(4)
-    deliver(sim, renew)
-    stays_live(sim, 5)

@@ -92,6 +92,7 @@ class Agent:
         self._effects: deque[Effect] = deque()
         self._performing = False
         self._deferred: list[Callable[[], None]] | None = None  # Inputs, while another thread has the state machine.
+        self._ages_s: dict[int, float] = {}  # By link: of its date, when that thread took it.
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = inf
         self._polled_at = -inf
@@ -168,7 +169,8 @@ class Agent:
         if self._deferred is not None:
             self._defers(partial(self.on_message, connection, message), connection)
             if isinstance(message, Ping):
-                self._observer.sent(connection.link, pong := Pong(_now().steady, message.sent))
+                as_of = message.sent and message.sent - self._ages_s.get(connection.link, inf)
+                self._observer.sent(connection.link, pong := Pong(_now().steady, as_of))
                 connection.send(pong)
             return
         self._observer.received(connection.link, message)
@@ -189,16 +191,16 @@ class Agent:
 
     def _rests(self, connection: Connection, ping: Ping) -> bool:
         """All that an idle agent does. It wakes to cold caches, so each line that it runs is slow."""
+        if self._poll(_now()):  # First, so that the answer's date is the latest.
+            self._perform()
         now = _now()
         if self._connections.get(connection.link) is not connection or not self._core.rest(connection.link, ping, now):
             return False
-        self._observer.sent(connection.link, pong := Pong(now.steady, ping.sent))
+        self._observer.sent(connection.link, pong := self._core.pong(connection.link, now))
         connection.send(pong)
         if self._timer:
             self._timer.cancel()
         self._timer_at, self._timer = now.steady + REST_S, self._loop.call_later(REST_S + _TIMER_SLACK_S, self._tick)
-        if self._poll(now):
-            self._perform()
         return True
 
     def on_part(self, connection: Connection) -> None:
@@ -249,6 +251,8 @@ class Agent:
             stale = True
         if stale:
             self._core.machine_changed(now)
+        else:
+            self._core.machine_unchanged(getattr(self._collector, "unnoticed_s", 0.0), now)
         return stale
 
     def _perform(self) -> None:
@@ -344,7 +348,9 @@ class Agent:
         elif self._probes and count(result.whole or {}) >= HEAVY_ROWS:
             # On the loop this would take seconds, and a host that is merely busy would read as silent.
             self._deferred = []
-            self._probes.run(self._loop, partial(self._core.scanned, result, _now()), self._loaded)
+            now = _now()
+            self._ages_s = {link: now.steady - self._core.as_of(line, now) for link, line in self._core.lines.items()}
+            self._probes.run(self._loop, partial(self._core.scanned, result, now), self._loaded)
             return
         else:
             self._core.scanned(result, _now())

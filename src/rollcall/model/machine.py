@@ -76,7 +76,10 @@ class Collector(Protocol):
     blocking: bool
 
     def stale(self) -> bool:
-        """Whether a scan is due. Asked about once a second, so it must be cheap, and it never blocks."""
+        """Whether a scan is due. Asked about once a second, so it must be cheap, and it never blocks.
+
+        A collector that may say no for some time after a change gives that time as `unnoticed_s`.
+        """
 
     def scan(self) -> Scan:
         """Read the machine now, or raise `Blind`."""

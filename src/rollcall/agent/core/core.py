@@ -24,6 +24,7 @@ TICK_S = 1.0
 TICK_SLACK_S = 0.1  # So that a ping comes first, if one is coming, and the driver can tick then.
 REST_S = TICK_S + TICK_SLACK_S
 TIDY_EVERY_S = 10.0  # While it rests, only this often is a tick a whole one.
+UNASKED_AFTER_S = 2.2  # A scan that moves the date further than a crowd's pings would is told at once.
 SCAN_DEADLINE_S = 5.0
 ACT_DEADLINE_S = 30.0
 SAVE_DEADLINE_S = 15.0
@@ -53,7 +54,9 @@ class AgentCore:
         self._scan_at = now.steady
         self._scans = 0
         self._needs_whole = True
-        self._busy = False  # With a `Look` or an `Act`.
+        self._busy = False  # With a `Look` or an `Act`,
+        self._busy_since = now.steady  # since then.
+        self._seen_at = now.steady  # The inventory holds every change before then.
         self._hung_at, self._hung_reason = inf, ""
         self._saving: int | None = None
         self._save_at = now.steady + SAVE_EVERY_S * random.uniform(0.5, 1.0)
@@ -114,7 +117,7 @@ class AgentCore:
     def rest(self, link: int, ping: wire.Ping, now: Now) -> bool:
         """A short cut for `received` and `tick`, when nothing else is due before the next tick.
 
-        If it says True there are no effects: send a `Pong`, and tick in `REST_S`.
+        If it says True there are no effects: send `pong`, and tick in `REST_S`.
         """
         line = self.lines[link]
         if ping.stamp > now.steady or not self._is_idle(line, now.steady):
@@ -124,6 +127,23 @@ class AgentCore:
         if (session := line.session) and session.number == ping.session and session.obeys:
             self._renew(session, ping, now)
         return True
+
+    def pong(self, link: int, now: Now) -> wire.Pong:
+        line = self.lines[link]
+        line.answered_as_of = self.as_of(line, now)
+        return wire.Pong(now.steady, line.gateways_clock.least_at(line.answered_as_of))
+
+    def as_of(self, line: Line, now: Now) -> float:
+        """A scan or an action adds nothing to a date's age. Each has a deadline of its own, and then it is blind."""
+        seen_at = self._seen_at + (now.steady - self._busy_since if self._busy else 0.0)
+        if line.session:
+            return line.session.as_of(self.inventory, seen_at, now.steady)
+        return now.steady if line.hello_at == inf else -inf  # Until its `Hello`, the last session seems to stand.
+
+    def machine_unchanged(self, unnoticed_s: float, now: Now) -> None:
+        """The collector says that no scan is due, as it may for so long after a change."""
+        if not self._busy:
+            self._seen_at = max(self._seen_at, now.steady - unnoticed_s)
 
     def machine_changed(self, now: Now) -> None:
         """The collector says that a scan is due."""
@@ -186,7 +206,7 @@ class AgentCore:
 
     def scanned(self, scan: Scan, now: Now) -> None:
         late = self._hung_at == inf
-        self._busy, self._hung_at = False, inf
+        self._busy, self._hung_at, self._seen_at = False, inf, now.steady
         # Even a scan that proves nothing is applied: the collector's next one may be a difference from it.
         self.inventory.apply(scan, now.steady)
         self._commands.watch(scan)
@@ -201,6 +221,10 @@ class AgentCore:
         else:
             self._saw(scan, now)
         self._proceed(now)
+        for line in self.lines.values():
+            if line.session and not line.doubted and self.as_of(line, now) > line.answered_as_of + UNASKED_AFTER_S:
+                self._send(line, self.pong(line.number, now))
+                line.answered_as_of = inf  # Once for each ping, or one that cannot hear would never fall silent.
 
     def scan_failed(self, reason: str, now: Now) -> None:
         self._busy, self._hung_at, self._needs_whole = False, inf, True
@@ -211,6 +235,7 @@ class AgentCore:
     def acted(self, now: Now, error: str = "", *, certain: bool = True) -> None:
         """`certain` is false if the actuator raised anything but `ActionFailed`."""
         self._busy, self._hung_at, self._scan_at = False, inf, now.steady
+        self._seen_at += now.steady - self._busy_since
         self._commands.acted(error, certain)
         self._proceed(now)
 
@@ -228,7 +253,7 @@ class AgentCore:
 
     def _ping(self, line: Line, ping: wire.Ping, now: Now) -> None:
         line.pinged(ping, now.steady)
-        self._send(line, wire.Pong(now.steady, ping.sent))
+        self._send(line, self.pong(line.number, now))
         session = line.session
         if not (session and session.obeys and session.number == ping.session):
             return
@@ -384,6 +409,7 @@ class AgentCore:
             self._commands.scan_begins()
             for line in self.lines.values():
                 if line.session:
+                    self.as_of(line, now)  # It stays at this if the scan finds news that must wait.
                     line.session.scan_begins()
             self._occupy(Look(), self.scan_deadline_s, "the scan", now)
 
@@ -399,7 +425,7 @@ class AgentCore:
             self._effects.append(Save(fence.memory, self._commands.creating))
 
     def _occupy(self, effect: Effect, deadline_s: float, name: str, now: Now) -> None:
-        self._busy, self._hung_at = True, now.steady + deadline_s
+        self._busy, self._busy_since, self._hung_at = True, now.steady, now.steady + deadline_s
         self._hung_reason = f"{name} has taken over {deadline_s:g} s"
         self._effects.append(effect)
 

@@ -10,6 +10,7 @@ from random import Random
 from rollcall.agent.core.effects import Dial
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.session import Session
+from rollcall.model.clocks import RemoteClock
 from rollcall.model.protocol.agent import PING_EVERY_S, REDIAL_AFTER_S, Ping
 
 # Refused dials are cheap for everyone, so their pause stays short. A handshake that is abandoned wastes the time of a
@@ -32,6 +33,8 @@ class Line:
         self.is_up = self.is_dialling = False
         self.peer = ""
         self.spoke = False  # The gateway has said something on this connection.
+        self.gateways_clock = RemoteClock()
+        self.answered_as_of = inf  # The date in its answer to the last ping, until a later one has followed that.
         self.dial_at = now
         self.silent_at = inf
         self.doubted = False  # It has been silent, and another is being sought.
@@ -82,6 +85,7 @@ class Line:
         self.is_up, self.is_dialling, self.doubted, self.spoke = True, False, False, False
         self.peer, self._up_at, self._skipped_at, self.leave_at = peer, now, -inf, inf
         self._home, self._failures = self._address, 0
+        self.gateways_clock, self.answered_as_of = RemoteClock(), inf
         # A TLS client finishes first, so the gateway's half of the handshake may still be queued.
         self.silent_at = now + max(REDIAL_AFTER_S, self._patience_s)
 
@@ -91,6 +95,8 @@ class Line:
         self.silent_at = max(now, self._skipped_at) + REDIAL_AFTER_S
 
     def pinged(self, ping: Ping, now: float) -> None:
+        if ping.sent is not None:
+            self.gateways_clock.note(ping.sent, now)
         self._skipped_at = now + PING_EVERY_S * ping.skips_next
         self.spread_s = min(max(ping.crowd / DIALS_PER_S, 0.0), LONGEST_SPREAD_S)
         self.heard(now)

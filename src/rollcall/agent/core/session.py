@@ -64,6 +64,7 @@ class Session:
         self._scanned_round: int | None = None
         self._answered = 0
         self._waited_for = 0
+        self._as_of = -inf
 
     @property
     def obeys(self) -> bool:
@@ -91,6 +92,17 @@ class Session:
 
     def scan_ended(self) -> None:
         self._scanned_round = self._called_before_scan
+
+    def as_of(self, inventory: Inventory, seen_at: float, now: float) -> float:
+        """Its reports so far hold every change before this time. The inventory holds those before `seen_at`."""
+        if self._scanned_round is None:
+            return now  # Its baseline has yet to be scanned.
+        if not (self.sequence and self._has_untold(inventory)):
+            self._as_of = seen_at
+        return self._as_of
+
+    def _has_untold(self, inventory: Inventory) -> bool:
+        return inventory.version != (self.unsaved or self).version or inventory.legacy != self._legacy
 
     def is_telling(self, command: str) -> bool:
         sent = self.unsaved.report.outcomes if self.unsaved else ()
@@ -120,8 +132,7 @@ class Session:
     def next_message(self, inventory: Inventory, audit: Audit, now: float) -> FromAgent | None:
         """What the latest scan gives reason to say. It says each thing once."""
         if self.unsaved:
-            changed = inventory.version != self.unsaved.version or inventory.legacy != self._legacy
-            if changed and self._waited_for < self.sequence:
+            if self._has_untold(inventory) and self._waited_for < self.sequence:
                 self._waited_for = self.sequence
                 return Waiting(self.number, self.sequence)
             return None

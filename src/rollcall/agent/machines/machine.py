@@ -18,6 +18,8 @@ from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 _LISTS = ("held", "aliases", "known_as", "unsure", "unfiltered", "omits")
 _MAX_CHANGES = 100_000
 _PAUSE_S = 10.0  # A poll that comes this late may have missed a VM's whole visit.
+DUE_SHARE = 0.8  # Of `poll_s`. The agent asks only once a second, so a scan that was due on time would begin late.
+LONGEST_COUNTED_POLL_S = 3.0  # An operator who sets a longer `poll_s` adds the rest to the age of answers.
 # What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
 _PLANNED = {
     "hypervisor": ("delete", "detach", "stop", "unassign", "unplug"),
@@ -38,6 +40,7 @@ class Machine:
         self._changes: list[Change] = []  # A source tells each once, and another source may then fail the scan.
         self._lost_events = False
         self._due_at = self._acted_at = 0.0
+        self.unnoticed_s = DUE_SHARE * min(described.poll_s, LONGEST_COUNTED_POLL_S)
         self._migrating: list[str] = []
         self._readings: dict[Source, Reading] = {}  # Of the last whole scan.
         self._is_first_scan = True
@@ -71,7 +74,7 @@ class Machine:
             raise
         finally:
             ended = time.monotonic()
-            self._due_at = ended + max(self._described.poll_s, ended - began)  # A slow system gets its rest.
+            self._due_at = ended + max(DUE_SHARE * self._described.poll_s, ended - began)  # A slow system rests.
         self._readings = dict(zip(self._sources, readings, strict=True))
         self._migrating = [vm for reading in readings for vm in _managed_migrations(reading.tables)]
         legacy = sorted({*active, *(name for reading in readings for name in reading.legacy)})

@@ -5,7 +5,6 @@ next turn of the loop: whatever arrives meanwhile shares a batch.
 """
 
 from collections import Counter, deque
-from math import inf
 from random import Random
 
 import msgspec
@@ -33,8 +32,8 @@ WORK_BYTES = 512 << 10  # Of reports checked in one turn. Heartbeats and renewal
 CROWD = 64  # With this many agents it skips every other ping. Some of them still learn the log's position each second.
 MAX_FETCHES = 16
 FETCH_AGAIN_AFTER_S = 5.0
-DOUBT_AFTER_S = 0.5  # With a ping unanswered.
-VOUCH_S = 7.0  # From an agent's last message, should this gateway fail. Its last scan may be 3 s older than that.
+SLOW_AFTER_S = 7.0  # An agent whose answers are this old is pinged three times a second, unless there is a crowd.
+RETURN_WITHIN_S = 9.25  # A quiet host is taken back only with a younger date, or it would be stale again at once.
 
 _TOO_FAST = "it sends faster than the rate limit allows"
 _POINTS: dict[type, int] = {wire.Hello: HELLO_POINTS}
@@ -47,9 +46,8 @@ class GatewayCore:
         self._effects: list[Effect] = [Accept(True)]
         self.accepting, self._operator = True, operator
         self.uplink = Uplink(stores, random, self._effects, now)
-        self.uplink.doubts = self._doubts
+        self.uplink.dates = self._dates
         self.peers: dict[int, Peer] = {}
-        self._unanswered: dict[int, float] = {}  # By peer: since when it has owed an answer to a ping, by `_clock`.
         self.troubles: Counter[str] = Counter()  # What has befallen agents, until the driver has logged and cleared it.
         self._by_connection: dict[int, Peer] = {}
         self._connections = 0
@@ -62,7 +60,6 @@ class GatewayCore:
         self._wheel: deque[dict[int, Peer]] = deque({} for _ in range(_SPOKES))  # Spreads pings over the second.
         self._spokes = list(self._wheel)
         self._ticked_at = self._turned_at = now
-        self._resumed_at = now  # After a long pause of its own, in which it sent no ping.
         self._clock = 0.0  # Time during which the gateway was listening.
 
     def take_effects(self) -> list[Effect]:
@@ -89,8 +86,6 @@ class GatewayCore:
     def tick(self, now: float) -> None:
         gap, self._ticked_at = now - self._ticked_at, now
         self._clock += min(gap, PAUSE_S)
-        if gap > wire.QUIET_AFTER_S / 2:
-            self._resumed_at = now
         self.uplink.excuse(max(gap - PAUSE_S, 0.0))
         self._check_lease(now)
         self.uplink.tick(now)
@@ -103,6 +98,8 @@ class GatewayCore:
             for peer in list(self._wheel[0].values()):
                 peer.skips &= gap <= PAUSE_S  # Or it may leave before the next ping.
                 self._look_after(peer, now)
+            if not self.uplink.crowd:
+                self._ping_the_slow(now)
         for late in self._slots.granted_before(now - DROP_AFTER_S):
             self._drop(self.peers[late], "it did not use its slot")
         self._fetching = {peer: at for peer, at in self._fetching.items() if at + FETCH_AGAIN_AFTER_S > self._clock}
@@ -140,14 +137,13 @@ class GatewayCore:
             self._log(known, store.Turned(known.host, _TOO_FAST))
             self._drop(known, _TOO_FAST)
             return
-        known.heard_at, known.vouched_until = self._clock, inf
-        if isinstance(message, wire.Pong) and message.echo is not None:
-            known.asked_at = message.echo
+        known.heard_at = self._clock
+        if isinstance(message, wire.Pong) and known.visit and message.as_of is not None:
+            known.visit.as_of = min(max(known.visit.as_of, message.as_of), now)
         if known.quiet and not (self._is_behind(known) or self._is_late(known, now)):
             self._set_quiet(known, False)
             known.call(self._round)
         if isinstance(message, wire.Pong):
-            self._unanswered.pop(peer, None)
             self._pong(known, message, now)
             return
         try:
@@ -190,8 +186,9 @@ class GatewayCore:
 
     def _pong(self, peer: Peer, pong: wire.Pong, now: float) -> None:
         # After a silence the last stamp gave no lease, and the agent should not wait a second for one that does.
-        overdue = peer.note_stamp(pong.stamp, now) > wire.QUIET_AFTER_S
-        if overdue and peer.visit and peer.visit.session:
+        before = peer.clock.shown
+        peer.clock.note(pong.stamp, now)
+        if peer.clock.shown > before + wire.QUIET_AFTER_S and peer.visit and peer.visit.session:
             peer.ping(now, skips=peer.skips)
 
     def _dispatch(self, peer: Peer, message: wire.FromAgent, now: float) -> None:
@@ -210,7 +207,7 @@ class GatewayCore:
             case wire.Offer() if message.session == visit.session != 0 and visit.received == visit.saved:
                 if not 0 < message.size <= wire.MAX_REPORT_BYTES:
                     raise BadInput(f"a report of {message.size} bytes is over the limit of {wire.MAX_REPORT_BYTES}")
-                visit.offered_at, visit.has_news = self._clock, visit.saved > 0
+                visit.note_report(visit.saved > 0, self._clock)
                 self._door.answered(peer.id)
                 self._slots.ask(peer.id, message.size)
                 self._grant(now)
@@ -224,10 +221,9 @@ class GatewayCore:
             case wire.Blinded() | wire.Declined() | wire.Proof():
                 check_message(message)
                 said = self._judged(message, visit) if isinstance(message, wire.Declined) else message
-                mark = self._log(peer, store.Said(visit.connection, said))
-                if isinstance(message, wire.Blinded) and visit.session:
-                    visit.blinded_mark = mark
-                    visit.offered_at = visit.offered_at if self._owes_news(peer, visit) else self._clock
+                self._log(peer, store.Said(visit.connection, said))
+                if isinstance(message, wire.Blinded):
+                    self._withdraw(visit)
                 declined = isinstance(message, wire.Declined) and message.session == visit.session
                 if declined or isinstance(message, wire.Blinded):
                     visit.session = 0
@@ -271,9 +267,10 @@ class GatewayCore:
         if size := self._slots.release(peer.id):
             self._effects.append(Limit(peer.id, wire.SLOT_BYTES))
         else:
-            size, visit.offered_at = len(msgspec.msgpack.encode(report)), self._clock
+            size = len(msgspec.msgpack.encode(report))
             changes = report.base != report.digest or report.departures
-            visit.has_news = visit.saved > 0 and bool(changes or report.outcomes or report.legacy != visit.legacy)
+            has_news = bool(changes or report.outcomes or report.legacy != visit.legacy)
+            visit.note_report(has_news and visit.saved > 0, self._clock)
         visit.legacy = report.legacy
         self._door.answered(peer.id)
         if not self._backlog.defers(peer.id, arrival := Arrival(report, size, check_report(report, peer.host))):
@@ -362,7 +359,8 @@ class GatewayCore:
         elif standing.ended:
             self._reset(peer)
         elif visit := peer.visit:
-            if standing.quiet and visit.quiet_mark <= self.uplink.outbox.applied:
+            if standing.quiet and not peer.quiet and visit.quiet_mark <= self.uplink.outbox.applied:
+                self.troubles["stale"] += 1
                 peer.quiet = True  # So its next message takes that back.
             if standing.session != visit.session:
                 self._abandon_report(peer)
@@ -384,7 +382,7 @@ class GatewayCore:
         if silence_s > DROP_AFTER_S:
             self._drop(peer, f"it has been silent for {DROP_AFTER_S:g} s")
             return
-        silent = silence_s > wire.QUIET_AFTER_S or self._is_late(peer, now)
+        silent = silence_s > wire.QUIET_AFTER_S
         if not peer.quiet and (silent or self._is_behind(peer)):
             self.troubles["silent" if silent else "unsaved"] += 1
             self._set_quiet(peer, True)
@@ -392,27 +390,21 @@ class GatewayCore:
             peer.skip_ping(now)
         else:
             peer.ping(now, skips=self.uplink.crowd > 0 and not (peer.visit and peer.visit.orders))
-            self._unanswered.setdefault(peer.id, self._clock)
         if peer.visit and peer.visit.orders:
             peer.command(now, sent_before=now - REPEAT_AFTER_S)
 
-    def _doubts(self, now: float) -> store.Doubts:
-        """The leader goes on counting these silences if no other renewal comes, or a whole lease would add to them."""
-        doubts: dict[float, list[int]] = {}
-        for id, since in self._unanswered.items():
-            peer = self.peers[id]
-            if self._clock <= since + DOUBT_AFTER_S or not (peer.visit and peer.visit.received):
-                continue
-            # A pause of the gateway's own puts off nothing that it has said before.
-            peer.vouched_until = min(peer.vouched_until, now + peer.heard_at + VOUCH_S - self._clock)
-            left_s = round(max(peer.vouched_until - now, 0.0), 1)
-            if left_s < store.LEASE_S and not (peer.quiet and self.uplink.outbox.has_told(peer.visit.quiet_mark)):
-                doubts.setdefault(left_s, []).append(peer.visit.connection)
-        return tuple((left_s, tuple(connections)) for left_s, connections in doubts.items())
+    def _ping_the_slow(self, now: float) -> None:
+        """The wait for the next ping adds to a date's age, and they have little time to spare."""
+        for peer in (*self._wheel[_SPOKES // 3].values(), *self._wheel[2 * _SPOKES // 3].values()):
+            if not peer.quiet and peer.visit and peer.visit.session and now > peer.visit.as_of + SLOW_AFTER_S:
+                peer.ping(now)
+
+    def _dates(self) -> dict[int, float]:
+        visits = (peer.visit for peer in self._by_connection.values() if not peer.quiet)
+        return {visit.connection: visit.date for visit in visits if visit and visit.session}
 
     def _is_late(self, peer: Peer, now: float) -> bool:
-        """Its messages keep coming, but so late that a change would take too long to show."""
-        return peer.asked_at is not None and now - max(peer.asked_at, self._resumed_at) > wire.LATE_AFTER_S
+        return peer.visit is not None and now > peer.visit.date + RETURN_WITHIN_S
 
     def _owes_news(self, peer: Peer, visit: Visit) -> bool:
         return bool(visit.session and visit.has_news) and (visit.received > visit.saved or self._slots.expects(peer.id))
@@ -426,15 +418,20 @@ class GatewayCore:
         if not (visit := peer.visit) or self._clock <= visit.offered_at + wire.QUIET_AFTER_S:
             return False
         vouched = visit.saved or (visit.received and self.uplink.store_lags(self._ticked_at))
-        unsaved = self._owes_news(peer, visit) or visit.blinded_mark > self.uplink.outbox.applied
-        return bool(vouched) and unsaved
+        return bool(vouched) and self._owes_news(peer, visit)
 
     def _set_quiet(self, peer: Peer, quiet: bool) -> None:
         peer.quiet = quiet
         if peer.visit:
             peer.visit.quiet_mark = self._log(peer, store.Quiet(peer.visit.connection, quiet))
-            if quiet and peer.visit.received:
-                self.uplink.outbox.warn(peer.visit.connection, self._ticked_at)
+            if quiet:
+                self._withdraw(peer.visit)
+            elif peer.visit.session:
+                self.uplink.outbox.reinstate(peer.visit.connection)
+
+    def _withdraw(self, visit: Visit) -> None:
+        if visit.received:
+            self.uplink.outbox.withdraw(visit.connection, visit.date, self._ticked_at)
 
     def _check_lease(self, now: float) -> None:
         """Agents are dropped once no leader has confirmed a renewal for a lease period. A slow store never does that.
@@ -485,13 +482,11 @@ class GatewayCore:
     def _remove(self, peer: Peer) -> None:
         self._close_visit(peer)
         del self.peers[peer.id], self._spokes[peer.id % _SPOKES][peer.id]
-        self._unanswered.pop(peer.id, None)
 
     def _close_visit(self, peer: Peer) -> None:
         if peer.visit:
             self._log(peer, store.Closed(peer.visit.connection))
-            if peer.visit.received:
-                self.uplink.outbox.warn(peer.visit.connection, self._ticked_at)
+            self._withdraw(peer.visit)
         self._forget_visit(peer)
 
     def _forget_visit(self, peer: Peer) -> None:

@@ -2,6 +2,7 @@
 
 from collections import deque
 from dataclasses import dataclass
+from math import inf
 
 from rollcall.model.protocol.gateway import Answered, Batch, Item
 
@@ -11,18 +12,25 @@ ITEM_BYTES = 128  # What any item is taken to weigh, beside its report.
 PARTIAL_WINDOW = 2
 # Behind bulk it waits only for its next tick: its store may be merging far behind the leader's, which awaits the rest.
 TICKED_WINDOW = 64
-# A provision or a warning may wait behind all that is on its way, so a gateway's window is a time at its own rate.
+# A provision may wait behind all that is on its way, so a gateway's window is a time at its own rate.
 # Under about a second, the stores stand idle: see journal/the-storm-on-many-machines.md.
 WINDOW_S = 1.2
 LEAST_SHARED_BYTES, MOST_SHARED_BYTES = 24 << 20, 96 << 20  # By all gateways.
 LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES = BATCH_BYTES, 8 << 20
-WARN_AFTER_S = 0.3
+HELD_UP_AFTER_S = 0.3
 
 
 @dataclass(frozen=True, slots=True)
 class _Sent:
     batch: Batch
     size: int
+
+
+@dataclass(frozen=True, slots=True)
+class _Withdrawal:
+    mark: int
+    at: float
+    date: float
 
 
 class Outbox:
@@ -40,8 +48,7 @@ class Outbox:
         self.sent_bytes = 0
         self.window_bytes = LEAST_WINDOW_BYTES
         self._ticked = False  # Since the last batch.
-        self._warnings: dict[int, tuple[int, float]] = {}  # By mark: a connection, and when. Until that is applied.
-        self._warned = 0  # The leader has those up to this mark.
+        self._withdrawn: dict[int, _Withdrawal] = {}  # By connection, until that is applied.
 
     @property
     def in_flight(self) -> list[Batch]:
@@ -83,25 +90,16 @@ class Outbox:
         self.added += 1
         return self.added
 
-    def warn(self, connection: int, now: float) -> None:
-        """The item just added means that the store must stop vouching for this connection's host."""
-        self._warnings[self.added] = (connection, now)
+    def withdraw(self, connection: int, date: float, now: float) -> None:
+        """The item just added makes this connection's host unreachable. Until it is applied, the date still counts."""
+        self._withdrawn[connection] = _Withdrawal(self.added, now, date)
 
-    def warnings(self, now: float) -> tuple[tuple[int, int], ...]:
-        """Renewals pass the queue and the window, so they carry the warnings that are held up there."""
-        held_up = (mark for mark, (_, at) in self._warnings.items() if mark > self._warned and now >= at + WARN_AFTER_S)
-        return tuple((self._warnings[mark][0], mark) for mark in held_up)
+    def reinstate(self, connection: int) -> None:
+        self._withdrawn.pop(connection, None)
 
-    def has_told(self, mark: int) -> bool:
-        """Whether the leader has this item, or the warning that goes with it."""
-        return mark <= max(self.applied, self._warned)
-
-    def note_warned(self, mark: int) -> None:
-        self._warned = max(self._warned, mark)
-
-    def forget_warned(self) -> None:
-        """A new leader may lack what the last one was told."""
-        self._warned = 0
+    def withdrawn(self, now: float) -> dict[int, float]:
+        """With their dates. Renewals pass the queue, so one that is held up there is dated as stale at once."""
+        return {n: each.date if now < each.at + HELD_UP_AFTER_S else -inf for n, each in self._withdrawn.items()}
 
     def next_batch(self) -> Batch:
         rounds: dict[int, list[int]] = {}
@@ -132,5 +130,5 @@ class Outbox:
             self.applied += len(sent.batch.items)
             self.size -= sent.size
             self.sent_bytes -= sent.size
-        self._warnings = {mark: warning for mark, warning in self._warnings.items() if mark > self.applied}
+        self._withdrawn = {number: each for number, each in self._withdrawn.items() if each.mark > self.applied}
         return self.applied > before

@@ -7,12 +7,23 @@ from math import inf
 from rollcall.gateway.core.effects import Effect, Tell
 from rollcall.gateway.core.receipts import with_receipt
 from rollcall.gateway.core.uplink import Uplink
-from rollcall.model.protocol.agent import Call, Challenge, Command, Order, Ping, Report, Saved, ToAgent, Welcome
+from rollcall.model.clocks import RemoteClock
+from rollcall.model.protocol.agent import (
+    PING_EVERY_S,
+    Call,
+    Challenge,
+    Command,
+    Order,
+    Ping,
+    Report,
+    Saved,
+    ToAgent,
+    Welcome,
+)
 from rollcall.model.protocol.gateway import Standing
 from rollcall.model.signed import Generation, contents
 
 LEASE_SHARE = 0.95  # Of what is left of the gateway's lease. The rest allows for clocks that run at different rates.
-CLOCK_SHARE = 0.95  # Of the time since a stamp arrived, for the same reason.
 REPEAT_AFTER_S = 0.5
 COMMAND_LEASE_S = 1.0  # With less left, as after an election, a ping goes ahead of a command.
 
@@ -40,10 +51,11 @@ class Visit:
     session: int = 0  # The same, until the agent declines it or goes blind.
     received: int = 0  # Sequences of reports in that session.
     saved: int = 0
-    offered_at: float = 0.0  # When the gateway first heard of the report, or the blindness, that is not yet saved.
+    as_of: float = -inf  # The reports received hold every change before then,
+    saved_as_of: float = inf  # and those saved, while one with changes is not.
+    offered_at: float = 0.0  # When the gateway first heard of the report that is not yet saved.
     has_news: bool = False  # That report, or what waits behind it, changes what the store has of this host.
     legacy: list[str] = field(default_factory=list)
-    blinded_mark: int = 0
     quiet_mark: int = 0  # Of the last `Quiet`, whichever it said.
     called: int = 0
     own_round: int = 0
@@ -52,13 +64,22 @@ class Visit:
     orders: list[Order] = field(default_factory=list)
     commanded_at: dict[str, float] = field(default_factory=dict)
 
+    @property
+    def date(self) -> float:
+        """The store holds every change on this host before then."""
+        return min(self.as_of, self.saved_as_of) if self.session else self.as_of
+
+    def note_report(self, has_news: bool, clock: float) -> None:
+        self.offered_at, self.has_news = clock, has_news
+        if has_news:
+            self.saved_as_of = self.date
+
 
 class Peer:
     __slots__ = (
         "_effects",
-        "_stamped_at",
         "_uplink",
-        "asked_at",
+        "clock",
         "heard_at",
         "host",
         "id",
@@ -68,22 +89,17 @@ class Peer:
         "quiet",
         "serial",
         "skips",
-        "stamp",
         "visit",
-        "vouched_until",
     )
 
     def __init__(self, id: int, host: str, serial: str, uplink: Uplink, effects: list[Effect], clock: float) -> None:
         self.id, self.host, self.serial = id, host, serial
         self.heard_at = clock
-        self.asked_at: float | None = None  # When the ping that it last answered was sent. What it said before is in.
-        self.vouched_until = inf  # As the leader was told, if it has missed a ping and said nothing since.
         self.quiet = False
         self.owes_pong = False
         self.skips = False
         self.leased_until = -inf
-        self.stamp: float | None = None
-        self._stamped_at = 0.0
+        self.clock = RemoteClock()
         self.visit: Visit | None = None
         self.marks: list[int] = []  # Of its items that may not be applied yet.
         self._uplink, self._effects = uplink, effects
@@ -91,38 +107,36 @@ class Peer:
     def tell(self, message: ToAgent) -> None:
         self._effects.append(Tell(self.id, message))
 
-    def note_stamp(self, stamp: float, now: float) -> float:
-        """Keep the least that the agent's clock can show by now, and return how far that has moved.
-
-        If this stamp came late, the earlier ones tell more. So an agent that turns slow keeps its lease.
-        """
-        before = -inf if self.stamp is None else self.stamp
-        self.stamp, self._stamped_at = max(stamp, before + (now - self._stamped_at) * CLOCK_SHARE), now
-        return self.stamp - before
-
     def ping(self, now: float, *, skips: bool = False) -> None:
         """With `skips`, it is told that the next is left out. Congestion changes nothing, or it would feed itself."""
         uplink, visit = self._uplink, self.visit
         self.owes_pong, self.skips = True, skips
         lease_s = (uplink.lease_until - now) * LEASE_SHARE
-        if visit and visit.session and self.stamp is not None and uplink.registered and lease_s > 0:
-            self.leased_until = self._stamped_at + lease_s
+        if visit and visit.session and self.clock.shown > -inf and uplink.registered and lease_s > 0:
+            stamped_at = min(now, self.clock.read_at + PING_EVERY_S)  # So the lease of a mute agent runs out.
+            stamp, self.leased_until = self.clock.least_at(stamped_at), stamped_at + lease_s
             position = with_receipt(uplink.lease.position, visit.generation, uplink.secret)
-            ping = Ping(visit.session, self.stamp, lease_s, uplink.term, position, skips, uplink.crowd, now)
+            ping = Ping(visit.session, stamp, lease_s, uplink.term, position, skips, uplink.crowd, now)
         else:
             ping = Ping(0, 0.0, 0.0, uplink.term, uplink.position, skips, uplink.crowd, now)
         self._effects.append(Tell(self.id, ping))
 
+    def _top_up_lease(self, now: float) -> None:
+        if self.leased_until < now + COMMAND_LEASE_S:
+            self.ping(now, skips=self.skips)
+
     def skip_ping(self, now: float) -> None:
         self.skips = False
-        if self.stamp is not None and not (self.owes_pong or self.quiet):
-            self.note_stamp(self.stamp, now)  # So the next lease is as long as if it had been asked.
+        if not (self.owes_pong or self.quiet):
+            self.clock.note(-inf, now)  # So the next lease is as long as if it had been asked.
 
     def update(self, visit: Visit, standing: Standing, round: int, now: float) -> None:
         uplink = self._uplink
         if standing.session > visit.welcomed:
             visit.welcomed = visit.session = standing.session
             visit.received = visit.saved = visit.called = 0
+            # Its baseline will be from a later scan. But a quiet agent must first show that it is prompt again.
+            visit.as_of, visit.saved_as_of = visit.as_of if self.quiet else now, inf
             visit.recalled, visit.proof = False, standing.proof
             visit.generation = contents(uplink.generation, Generation).number if uplink.generation else 0
             visit.commanded_at.clear()
@@ -148,7 +162,9 @@ class Peer:
             visit.session = 0
             return
         if standing.saved > visit.saved:
-            visit.saved = standing.saved
+            visit.saved, visit.saved_as_of = standing.saved, inf
+            if standing.orders:  # This may be the leave that a create waits for.
+                self._top_up_lease(now)
             self.tell(Saved(visit.session, visit.saved))
         visit.own_round, visit.orders = standing.round, standing.orders
         visit.commanded_at = {order.id: visit.commanded_at.get(order.id, -inf) for order in visit.orders}
@@ -171,8 +187,7 @@ class Peer:
         for order in visit.orders:
             if visit.commanded_at[order.id] <= sent_before:
                 visit.commanded_at[order.id] = now
-                if self.leased_until < now + COMMAND_LEASE_S:
-                    self.ping(now, skips=self.skips)
+                self._top_up_lease(now)
                 generation = contents(uplink.generation, Generation).number
                 position = with_receipt(uplink.position, visit.generation, uplink.secret)
                 self.tell(Command(visit.session, generation, uplink.term, position, order))

@@ -9,13 +9,14 @@ from math import inf
 from random import Random
 from typing import NamedTuple
 
+from rollcall.gateway.core.dating import dates_for
 from rollcall.gateway.core.effects import DialStore, Effect, ProbeStore, Submit
 from rollcall.gateway.core.lease import Lease
 from rollcall.gateway.core.outbox import Outbox
 from rollcall.gateway.core.reach import Reach
 from rollcall.gateway.core.throughput import Throughput
 from rollcall.model.protocol.agent import QUIET_AFTER_S, Position
-from rollcall.model.protocol.gateway import LEASE_S, RENEW_EVERY_S, Attach, Batch, Doubts, Feed, Probe, Renew, Renewed
+from rollcall.model.protocol.gateway import LEASE_S, RENEW_EVERY_S, Attach, Batch, Feed, Probe, Renew, Renewed
 from rollcall.model.signed import Signed
 
 MOVE_AFTER_S, LONGEST_MOVE_AFTER_S = 1.5, 2.5  # With no confirmation. The longer one once every store has been tried.
@@ -24,6 +25,7 @@ STUCK_AFTER_S = 10.0  # With confirmations, but no feed.
 UNAPPLIED_AFTER_S = 30.0  # With feeds that are up to date, but no batch or probe applied.
 REDIAL_PAUSE_S = 0.05
 EAGER_RENEW_S = 0.2  # While anything is overdue, so that a new leader or a slow store is noticed at once.
+AGEING_AFTER_S = 5.5  # It is as eager while the leader has a date this old.
 PROBE_AFTER_S = 0.5
 HOME_EVERY_S = 3.0
 SLOW_LINK_S = 1.0  # For a batch to reach a sound replica.
@@ -42,7 +44,7 @@ class Uplink:
     def __init__(self, stores: list[str], random: Random, effects: list[Effect], now: float) -> None:
         self.connected = False
         self.crowd = 0  # How many agents depend on it, if they are many.
-        self.doubts: Callable[[float], Doubts] = lambda now: ()  # For each renewal.
+        self.dates: Callable[[], dict[int, float]] = dict  # By connection, of those that may be reachable.
         self._stores, self._random, self._effects = stores, random, effects
         self._store = 0
         self._moves = 0  # Since the last confirmation at a sound store.
@@ -69,6 +71,7 @@ class Uplink:
         self._doubt: _Doubt | None = None
         self._in_transit: list[tuple[int, float]] = []  # Batches that the front may not have yet, and since when.
         self._probed = 0
+        self._oldest = inf  # Of the dates in the last renewal.
         self._applied_at = self._probed_at = now
         self._holding = False  # Batches are likely to have been lost, and later ones would be void.
         self.reach = Reach(self._stores, self._effects)
@@ -133,11 +136,10 @@ class Uplink:
 
     def on_renewed(self, renewed: Renewed, now: float) -> None:
         nonce = self.lease.nonce
-        if not (sent := self.lease.on_renewed(renewed, now)):
+        if (sent_at := self.lease.on_renewed(renewed, now)) is None:
             return
-        if nonce and nonce != self.lease.nonce:
-            self.outbox.forget_warned()
-        self.outbox.note_warned(sent.warned)
+        if nonce and nonce != self.lease.nonce:  # Only now can it give dates by this leader's clock.
+            self._renew(now)
         if self._leaderless:  # Proposals are dropped while there is no leader.
             self._suspect_loss(now)
         self._was_congested = False
@@ -146,7 +148,7 @@ class Uplink:
             self._home_is_slow = renewed.slow
         if not renewed.slow:
             self._moves = 0
-            self._watch_link(renewed.taken, sent.at, now)
+            self._watch_link(renewed.taken, sent_at, now)
         elif self._moves < len(self._stores) - 1:
             self._move(now, "it is much slower than the others")
         elif now > self._dialled_at + STUCK_AFTER_S:  # It can use no other, but that may have changed.
@@ -165,7 +167,6 @@ class Uplink:
         self.outbox.share(feed.gateways, self._throughput.bytes_per_s)
         if new_term:
             self._suspect_loss(now)
-            self.outbox.forget_warned()
             self._renew(now)
         elif self._doubt and (feed.sequence >= self._doubt.sequence or feed.probed >= self._doubt.probe):
             if feed.sequence < self._doubt.sequence:
@@ -226,23 +227,27 @@ class Uplink:
     def _keep_up(self, now: float) -> None:
         overdue = self.outbox.sent_bytes and now >= self._applied_at + PROBE_AFTER_S
         unconfirmed = self.lease.waiting_since < inf or not self.lease.matches_feed
-        eager = overdue or unconfirmed or self._leaderless or self.outbox.warnings(now)
+        ageing = now > min([self._oldest, *self.outbox.withdrawn(now).values()]) + AGEING_AFTER_S
+        eager = overdue or unconfirmed or self._leaderless or ageing
         if now - self.lease.sent_at >= (EAGER_RENEW_S if eager else RENEW_EVERY_S):
             self._renew(now)
         if (overdue or self._holding) and now >= self._probed_at + PROBE_AFTER_S:
             self._probe(now)
         if self._store and self._home_at <= now:
-            self._numbers, self._home_at = self._numbers + 1, now + HOME_EVERY_S
-            renew = Renew(self.id, self._numbers, self.position, doubts=self.doubts(now))
-            self._effects.append(ProbeStore(self._stores[0], renew))
+            self._home_at = now + HOME_EVERY_S
+            self._effects.append(ProbeStore(self._stores[0], self._renewal(now, logged=False)))
 
     def _renew(self, now: float) -> None:
         """The ledger sees the first ones, which register the gateway, and any to a leader that no feed has shown."""
-        self._numbers += 1
-        behind = self.outbox.warnings(now)
-        self.lease.on_sent(self._numbers, max((mark for _, mark in behind), default=0), now)
-        renew = Renew(self.id, self._numbers, self.position, not self.lease.matches_feed, behind, self.doubts(now))
+        renew = self._renewal(now, logged=not self.lease.matches_feed)
+        self.lease.on_sent(renew.number, now)
         self._effects.append(Submit(renew))
+
+    def _renewal(self, now: float, *, logged: bool) -> Renew:
+        connections = self.dates() | self.outbox.withdrawn(now)
+        self._numbers, self._oldest = self._numbers + 1, min(connections.values(), default=inf)
+        dates = dates_for(self.lease.leaders_clock, connections, now)
+        return Renew(self.id, self._numbers, self.position, logged, dates, self.lease.nonce)
 
     def _suspect_loss(self, now: float) -> None:
         """What was sent may still be on its way through the log, which copies would only slow."""

@@ -11,7 +11,6 @@ from rollcall.model.travellers import Travels
 
 PING_EVERY_S = 1.0
 QUIET_AFTER_S = 4.0  # A gateway that hears nothing for this long reports the agent unreachable.
-LATE_AFTER_S = 9.25  # So does one that has no answer to any ping of this last while, whatever else it hears.
 REDIAL_AFTER_S = 3.0  # An agent that hears nothing for this long looks for another gateway.
 SLOT_BYTES = 64 << 10  # A larger report needs a slot.
 MAX_REPORT_BYTES = 96 << 20
@@ -131,8 +130,10 @@ class Waiting(Message, frozen=True):
 
 
 class Pong(Message, frozen=True):
+    """Answers a ping. It may also follow a scan unasked, with a later date."""
+
     stamp: float  # The agent's monotonic clock.
-    echo: float | None = None  # `sent` of the ping that it answers.
+    as_of: float | None = None  # By the clock of `Ping.sent`. Its reports so far hold every change before then.
 
 
 class Blinded(Message, frozen=True):
@@ -184,7 +185,7 @@ class Ping(Message, frozen=True):
     """Sent every second or two on every link, and at once when a lease is needed."""
 
     session: int  # 0 if it renews nothing.
-    stamp: float  # The least that the agent's clock showed when its latest `Pong` arrived.
+    stamp: float  # The least that the agent's clock showed when this was sent.
     lease_s: float  # Obey until `stamp + lease_s`. Never longer than what is left of the gateway's own lease.
     term: int
     position: Position

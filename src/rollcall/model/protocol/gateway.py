@@ -19,11 +19,14 @@ from rollcall.model.protocol.agent import (
     Report,
     Revoking,
 )
+from rollcall.model.protocol.log import Dates
 from rollcall.model.signed import Signed
 from rollcall.model.views import Expiry
 
 LEASE_S = 6.0  # Counted by the gateway from when it sent the renewal, and by the leader from when that arrived.
 RENEW_EVERY_S = 1.0
+STALE_AFTER_S = 9.7  # A host whose date is this old reads unreachable. The rest of 10 s is for clocks' rates.
+EVERY_CONNECTION = 0  # Among dates: no connection is older, unless it is named.
 MAX_FRAME_BYTES = 128 << 20
 STORE_SOCKET = "feeds.sock"  # In the data folder, for the front.
 
@@ -69,7 +72,6 @@ class Turned(Message, frozen=True):
 
 
 Item = Opened | Closed | Quiet | Said | Answered | Turned
-Doubts = tuple[tuple[float, tuple[int, ...]], ...]
 
 
 class Attach(Message, frozen=True):
@@ -84,16 +86,14 @@ class Expiring(Message, frozen=True):
 
 
 class Renew(Message, frozen=True):
-    """The ledger sees only those that say `logged` or `behind`. The first registers the gateway, and brings a feed."""
+    """The ledger sees only those that say `logged`. The first registers the gateway, and brings a feed."""
 
     gateway: str
     number: int
     seen: Position  # From the latest feed under this id. A store whose history lacks it expires the gateway.
     logged: bool = False
-    # Connections for which the store must stop vouching, each with the number of the item that will say so in turn.
-    behind: tuple[tuple[int, int], ...] = ()
-    # Connections that have missed a ping, by the seconds after which they count as quiet if no other renewal has come.
-    doubts: Doubts = ()
+    dates: Dates = ()  # By the clock of the leader
+    nonce: bytes = b""  # that last confirmed one.
 
 
 class Probe(Message, frozen=True):
@@ -128,7 +128,7 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     ended: str = ""  # Why the store has dropped this connection. Sent once: reset the agent.
     barred: bool = False  # With `ended`: its certificate is revoked, so close the link.
     heard: int | None = None  # For `Welcome`.
-    quiet: bool = False  # One of `Renew.doubts` can make it so without the gateway's knowledge.
+    quiet: bool = False  # A date that grows too old can make it so without the gateway's knowledge.
 
 
 class Feed(Message, frozen=True):
@@ -159,6 +159,7 @@ class Renewed(Message, frozen=True):
     since: int  # No entry of that term after this index has ended the lease.
     slow: bool = False  # This replica is far behind the others.
     taken: int = 0  # The last of this gateway's batches that has reached the front.
+    clock: float = 0.0  # The leader's.
 
 
 class Pending(Message, frozen=True):

@@ -1,13 +1,15 @@
-"""The one entry that the log writes for the ledger: who holds a lease. It is of kind `member`, and comes each second.
+"""The one entry that the log writes for the ledger: who holds a lease, and which of their connections are stale.
 
-Format 1 is a prefix, then MessagePack of `Holders`.
+It is of kind `member`, and comes each second. Format 1 is a prefix, then MessagePack of `Holders`.
 """
 
 import msgspec
 
 from rollcall.model.protocol.gateway import LEASE_S
+from rollcall.model.protocol.log import Dates
 
 RUN_OUT_S = LEASE_S + 0.25  # The margin is for clocks that run at different rates.
+UNNAMED = ""  # Stands for every gateway that `Holders.dates` does not name.
 _PREFIX = b"leases 1\n"
 
 
@@ -20,6 +22,10 @@ class Holders(msgspec.Struct, frozen=True, array_like=True):
     # From the log's last list until this leader's election. It counts only against those that were silent in that list:
     # the others may have renewed since without an entry.
     gap_s: float = 0.0
+    stale: dict[str, list[int]] = {}  # By gateway: the connections whose hosts are unreachable from here on.
+    # For the next leader. Dates count from when this list was made, so none is above 0.
+    dates: dict[str, Dates] = {}
+    clocks: dict[int, float] = {}  # By boot: the least that each replica's clock showed then.
 
 
 def encode(holders: Holders) -> bytes:

@@ -20,6 +20,9 @@ if TYPE_CHECKING:
 else:
     Opaque = memoryview
 
+# Connections, by a time before which every change on their hosts is committed.
+Dates = tuple[tuple[float, tuple[int, ...]], ...]
+
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     index: int
@@ -63,10 +66,9 @@ class Renewal(msgspec.Struct, frozen=True, array_like=True):
     name: str
     at: float  # Unix time.
     data: bytes = b""  # A small entry, for the leader to add as it counts the renewal.
-    awaited: bool = False  # Later reads wait for that entry.
-    # Entries for the leader to add after so many seconds, unless another renewal has come. Reads wait for them too.
-    fallbacks: tuple[tuple[float, bytes], ...] = ()
     number: int = 0  # Rises in the order in which the holder sent them. 0: that order is not known.
+    dates: Dates = ()  # By the clock of the leader
+    nonce: bytes = b""  # whose term has this nonce. Any other passes over them.
 
 
 class RenewLease(Message, frozen=True):
@@ -148,6 +150,7 @@ class LeaseRenewed(Message, frozen=True):
     nonce: bytes  # in the term whose first entry is this.
     since: int  # No entry of that term after this index has ended the lease.
     slow: bool  # This replica's store is far behind the others'.
+    clock: float = 0.0  # The leader's.
 
 
 class MembersAre(Message, frozen=True):

@@ -11,7 +11,6 @@ from rollcall.model.protocol.agent import Position
 from rollcall.replica.facts import entries
 
 MOST_UNANSWERED = 64  # Renewals of one link. The older ones have run out anyway.
-NO_ITEM = (1 << 63) - 1  # For `Renew.behind`, when no item will say the same.
 
 
 class Front:
@@ -49,7 +48,8 @@ class Front:
             for earlier in [id for id in self._renewals[link] if id < message.id]:
                 del self._renewals[link][earlier], self._links[earlier]
             taken = max((sequence for name, sequence in self._taken.values() if name == renew.gateway), default=0)
-            renewed = gateway.Renewed(renew.number, position, message.since, message.slow or self._slow, taken)
+            slow = message.slow or self._slow
+            renewed = gateway.Renewed(renew.number, position, message.since, slow, taken, message.clock)
             self.to_gateways.append((link, renewed))
         elif isinstance(message, log.LogStatus):
             self._slow = message.slow
@@ -70,12 +70,6 @@ class Front:
             return
         if len(renewals) > 1:
             self.to_gateways.append((link, gateway.Pending()))
-        data = entries.encode(replace(renew, doubts=()), wall) if renew.logged or renew.behind else b""
-        fallbacks = tuple((after_s, _silencing(renew, silent, wall + after_s)) for after_s, silent in renew.doubts)
-        renewal = log.Renewal(renew.gateway, wall, data, bool(renew.behind), fallbacks, renew.number)
+        data = entries.encode(replace(renew, dates=(), nonce=b""), wall) if renew.logged else b""
+        renewal = log.Renewal(renew.gateway, wall, data, renew.number, renew.dates, renew.nonce)
         self.to_leader.append(log.RenewLease(self._asked, renewal))
-
-
-def _silencing(renew: gateway.Renew, connections: tuple[int, ...], at: float) -> bytes:
-    behind = tuple((connection, NO_ITEM) for connection in connections)
-    return entries.encode(replace(renew, behind=behind, doubts=()), at)

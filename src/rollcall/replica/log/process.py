@@ -131,6 +131,7 @@ class _Driver:
         """Everything that arrives in one turn of the loop shares one flush: that is the group commit."""
         if not self._flush_due:
             self._flush_due = True
+            self._node.member.clock = self._loop.time()  # After a stall, a read may come before the next tick.
             self._loop.call_soon(self._guarded, self._flush)
         self._guarded(handler, *arguments)
 

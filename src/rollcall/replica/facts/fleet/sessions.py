@@ -5,8 +5,8 @@ from collections.abc import Iterable
 
 from rollcall.model.places import Place
 from rollcall.model.protocol.agent import Blinded, Declined, Position
-from rollcall.model.protocol.gateway import Opened, Renew, Standing
-from rollcall.model.protocol.leases import RUN_OUT_S, Holders
+from rollcall.model.protocol.gateway import EVERY_CONNECTION, Opened, Renew, Standing
+from rollcall.model.protocol.leases import RUN_OUT_S, UNNAMED, Holders
 from rollcall.model.signed import MAX_HEARD_GENERATION
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
@@ -38,10 +38,7 @@ def renew(facts: Facts, renewal: Renew) -> None:
     if renewal.gateway in state.fleet.expired or not known or nonce_at(state, renewal.seen.index) != renewal.seen.nonce:
         expire(facts, renewal.gateway)
         return
-    gateway = state.fleet.gateways.setdefault(renewal.gateway, Gateway())
-    for number, item in renewal.behind:
-        if item > gateway.items and (connection := gateway.connections.get(number)):
-            set_quiet(facts, connection, True)
+    state.fleet.gateways.setdefault(renewal.gateway, Gateway())
 
 
 def keep_leases(facts: Facts, holders: Holders) -> None:
@@ -52,6 +49,16 @@ def keep_leases(facts: Facts, holders: Holders) -> None:
         gateway.silent_s = holders.silent_s.get(name, gateway.silent_s + more_s)
         if gateway.silent_s > RUN_OUT_S or (holders.names is not None and name not in holders.names):
             expire(facts, name)
+        elif stale := holders.stale.get(name if name in holders.dates else UNNAMED):
+            _silence(facts, gateway, list(gateway.connections) if EVERY_CONNECTION in stale else stale)
+
+
+def _silence(facts: Facts, gateway: Gateway, numbers: list[int]) -> None:
+    """Also one whose baseline is not saved yet, since that may be on its way."""
+    for connection in filter(None, map(gateway.connections.get, numbers)):
+        source = facts.state.fleet.sources.get(connection.source)
+        if source and source.session and not connection.quiet:
+            set_quiet(facts, connection, True)
 
 
 def expire(facts: Facts, name: str) -> None:

@@ -94,8 +94,8 @@ class Leader:
             self._reads.append(_Read(self._round + 1, asker, question.token, 0, None, question))
 
     def ask_read(self, asker: int, token: int, renewal: Renewal | None = None) -> None:
-        since = self.leases.renew(renewal) if renewal else None
-        if len(self._reads) < _MOST_READS:
+        since = self.leases.renew(renewal, self._nonce) if renewal else None
+        if (renewal or self.leases.admits_a_read()) and len(self._reads) < _MOST_READS:
             self._reads.append(_Read(self._round + 1, asker, token, self.leases.awaited, since))
 
     def heartbeat(self) -> None:
@@ -229,13 +229,13 @@ class Leader:
                 self.changes.asked.append((read.asker, read.change))
             elif read.since is not None:
                 slow = read.asker in self.pace.slow or read.asker not in member.configuration.voting
-                self._answer(read, (self._nonce, read.since, slow))
+                self._answer(read, (self._nonce, read.since, slow, member.clock))
             elif len(self._confirmed) < _MOST_READS:
                 self._confirmed.append(read)
         while self._confirmed and self._confirmed[0].awaited <= member.commit:
             self._answer(self._confirmed.popleft(), None)
 
-    def _answer(self, read: _Read, lease: tuple[bytes, int, bool] | None) -> None:
+    def _answer(self, read: _Read, lease: tuple[bytes, int, bool, float] | None) -> None:
         answer = ReadAt(read.token, max(self.member.released, 0 if lease else read.awaited), lease)
         if read.asker == self.member.id:
             self.own_reads.append(answer)

@@ -85,6 +85,7 @@ class Member:
         self.hours_ahead: dict[int, int] = {}  # Its clock, against this one's.
         # By `clock`, the log's last list of leases is no newer. Set at the next tick, since the last may be long ago.
         self.listed_by: float | None = None
+        self.last_list = b""  # That this process has written. A new leader inherits its dates.
         self.store = StoreProgress()
         self.store_works = False  # As in `Hello`.
         self.last_boot_seen_at = 0.0
@@ -151,7 +152,7 @@ class Member:
             if record.ref:
                 self.pool.written(index, record.ref, record.data, self.now)
             elif record.kind == "member" and leases.is_list(record.data):
-                self.listed_by = None
+                self.listed_by, self.last_list = None, bytes(record.data)
 
     def save(self, then: Callable[[], None] = lambda: None, **changes: Any) -> None:
         def saved(_: None) -> None:
@@ -210,6 +211,7 @@ class Member:
             self.override_gives_up if override else (),
             self.configuration.version,
             self.recorded,
+            self.clock,
         )
 
     def present(self) -> dict[int, Standing]:

@@ -91,6 +91,7 @@ class Hello(_Body, frozen=True):
     gives_up: tuple[Lineage, ...] = ()  # The logs that the sender's override was told to set aside.
     configured: Version = (0, 0)  # Of its configuration,
     recorded: Version = (0, 0)  # and of the last one that it has saved.
+    clock: float = float("-inf")  # Its steady one.
 
     @property
     def lineage(self) -> Lineage:
@@ -239,7 +240,7 @@ class AskRead(_Body, frozen=True):
 class ReadAt(_Body, frozen=True):
     token: int
     index: int
-    lease: tuple[bytes, int, bool] | None = None  # For a renewal: the rest of `LeaseRenewed`.
+    lease: tuple[bytes, int, bool, float] | None = None  # For a renewal: the rest of `LeaseRenewed`.
 
 
 Spreading = Have | Want | Payload | Served
