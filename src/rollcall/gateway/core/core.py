@@ -18,6 +18,7 @@ from rollcall.gateway.core.effects import Accept, Drop, Effect, Limit, Submit
 from rollcall.gateway.core.peer import REPEAT_AFTER_S, Arrival, Peer, Visit
 from rollcall.gateway.core.rates import BYTES_PER_POINT, HELLO_POINTS, MESSAGE_POINTS, Rates
 from rollcall.gateway.core.slots import Slots
+from rollcall.gateway.core.stragglers import Stragglers
 from rollcall.gateway.core.uplink import Uplink
 from rollcall.model.errors import BadInput
 from rollcall.model.protocol import agent as wire
@@ -53,7 +54,7 @@ class GatewayCore:
         self._connections = 0
         self._round = 0
         self._slots, self._backlog, self._door = Slots(), Backlog(), Door(now)
-        self._rates = Rates(now)
+        self._rates, self._stragglers = Rates(now), Stragglers()
         self._arrivals: dict[int, Arrival] = {}  # By peer, in turn.
         self._recalls: dict[int, store.Fetch] = {}  # By peer, oldest first. Only the first few are asked for.
         self._fetching: dict[int, float] = {}  # Those few, and when.
@@ -91,6 +92,7 @@ class GatewayCore:
         self.uplink.tick(now)
         self.uplink.crowd = len(self.peers) * (len(self.peers) >= CROWD)
         self._rates.tick(now)
+        self._stragglers.tick(now)
         self._turned_at = max(self._turned_at, now - wire.PING_EVERY_S)
         while self._turned_at + TICK_S <= now + 1e-6:
             self._turned_at += TICK_S
@@ -133,6 +135,8 @@ class GatewayCore:
             return
         if known.owes_pong and isinstance(message, wire.Pong):
             known.owes_pong = False  # The gateway asked for it, so it costs no points.
+            if not known.quiet:
+                self._stragglers.note(peer, known.pinged_at, now)
         elif not self._rates.admit(known.host, _POINTS.get(type(message), MESSAGE_POINTS), now):
             self._log(known, store.Turned(known.host, _TOO_FAST))
             self._drop(known, _TOO_FAST)
@@ -382,7 +386,7 @@ class GatewayCore:
         if silence_s > DROP_AFTER_S:
             self._drop(peer, f"it has been silent for {DROP_AFTER_S:g} s")
             return
-        silent = silence_s > wire.QUIET_AFTER_S
+        silent = silence_s > wire.QUIET_AFTER_S and not self._stragglers.are_many(len(self.peers))
         if not peer.quiet and (silent or self._is_behind(peer)):
             self.troubles["silent" if silent else "unsaved"] += 1
             self._set_quiet(peer, True)

@@ -86,6 +86,7 @@ class Peer:
         "leased_until",
         "marks",
         "owes_pong",
+        "pinged_at",
         "quiet",
         "serial",
         "skips",
@@ -97,6 +98,7 @@ class Peer:
         self.heard_at = clock
         self.quiet = False
         self.owes_pong = False
+        self.pinged_at = 0.0  # Since when it has owed one.
         self.skips = False
         self.leased_until = -inf
         self.clock = RemoteClock()
@@ -110,6 +112,7 @@ class Peer:
     def ping(self, now: float, *, skips: bool = False) -> None:
         """With `skips`, it is told that the next is left out. Congestion changes nothing, or it would feed itself."""
         uplink, visit = self._uplink, self.visit
+        self.pinged_at = self.pinged_at if self.owes_pong else now
         self.owes_pong, self.skips = True, skips
         lease_s = (uplink.lease_until - now) * LEASE_SHARE
         if visit and visit.session and self.clock.shown > -inf and uplink.registered and lease_s > 0:
