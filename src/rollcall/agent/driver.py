@@ -114,17 +114,20 @@ class Agent:
         if self._threads in (self._savers, self._probes):
             self._threads.keep_spare()
         rehearse()
-        self.add_link(self._gateways(), self._first_route)
+        self._core.lines[self.add_link(self._gateways(), self._first_route)].former = self._former_gateways()
 
     def _gateways(self) -> list[str]:
         return self._directory.follow(self._config.gateways, "agents")
+
+    def _former_gateways(self) -> list[str]:
+        return self._directory.former(self._config.gateways, "agents")
 
     def on_documents(self, connection: Connection, documents: list[Signed]) -> None:
         """An agent whose gateways have machines of their own has no use for the replicas' addresses."""
         if self._defers(partial(self.on_documents, connection, documents)):
             return
         if connection.peer.role == "replica" and self._directory.learn(documents) and (line := self._core.lines.get(0)):
-            line.follow(self._gateways())
+            line.follow(self._gateways(), self._former_gateways())
 
     def add_link(self, addresses: list[str], route: Route | None = None) -> int:
         _check_addresses(addresses)

@@ -104,6 +104,10 @@ class BaseClient(ABC):
             self.config = msgspec.structs.replace(self.config, servers=servers)
             self.preferred = self.preferred if self.preferred in servers else servers[0]
 
+    @property
+    def former_servers(self) -> list[str]:
+        return self.directory.former(self._configured or (), "api")
+
     @abstractmethod
     def call(self, call: Call[Any]) -> Any: ...
 

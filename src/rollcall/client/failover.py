@@ -89,6 +89,8 @@ class Failover(Generic[T]):
         self._pause_s = FIRST_PAUSE_S
         self._troubles: dict[str, str] = {}
         self._distrusted: dict[str, bool] = {}  # Whether because it has expired.
+        self._unreached: set[str] = set()
+        self._last_resort: list[str] = []  # Former addresses, once no present one has been reached.
         self._maybe_received = False
         self._broken: set[str] = set()
         self._answers: list[T] = []  # The best so far, if any.
@@ -165,7 +167,7 @@ class Failover(Generic[T]):
         return self.deadline if self._queued else min(self.deadline, self._ready_at)
 
     def over(self, now: float) -> bool:
-        all_tried = self._troubles.keys() >= set(self._client.config.servers)
+        all_tried = self._troubles.keys() >= {*self._client.config.servers, *self._last_resort}
         settle = self._call.one_pass and all_tried
         return self.final or self._error is not None or settle or now >= self.deadline
 
@@ -180,12 +182,19 @@ class Failover(Generic[T]):
         self._pause_s = min(1.3 * self._pause_s, LONGEST_PAUSE_S)
         if isinstance(result, Failure):
             self._failed(server, result)
+            self._widen_search(server, now)
         elif not self._answered(server, result, now):
             self._declined(server, result, now)
         if self._call.point and not (self.final or self._error):
             self._client.lags.failed(server, now)
         if self._ready_at > now:
             self.rest()
+
+    def _widen_search(self, unreached: str, now: float) -> None:
+        self._unreached.add(unreached)
+        if not self._last_resort and self._unreached.issuperset(self._client.config.servers):
+            self._last_resort = [server for server in self._client.former_servers if server not in self._pending]
+            self._idle = dict.fromkeys(self._last_resort, now) | self._idle
 
     def _probed(self, server: str, working: bool, now: float) -> None:
         if server not in self._pending:

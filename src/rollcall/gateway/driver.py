@@ -54,6 +54,7 @@ class Gateway:
         """Returns once it listens."""
         self._loop = asyncio.get_running_loop()
         self.core = GatewayCore(self._store_addresses(), self._operator, Random(), now())
+        self.core.uplink.former = self._former_addresses()
         try:
             self._agents = Agents(
                 self._config.listen_agents, self._server_context, self._documents, self.core, self._input
@@ -77,6 +78,9 @@ class Gateway:
     def _store_addresses(self) -> list[str]:
         return self._directory.follow(self._config.stores, "store")
 
+    def _former_addresses(self) -> list[str]:
+        return self._directory.former(self._config.stores, "store")
+
     def _documents(self) -> list[Signed]:
         return self._revocations.documents + self._directory.documents
 
@@ -94,7 +98,7 @@ class Gateway:
 
     def _pass_on(self, is_new: bool) -> None:
         if is_new:
-            self._input(self.core.uplink.follow, self._store_addresses(), now())
+            self._input(self.core.uplink.follow, self._store_addresses(), self._former_addresses(), now())
             self._agents.tell_documents()
 
     def _input(self, step: Callable[..., None], *arguments: object) -> None:

@@ -11,7 +11,7 @@ from rollcall.agent.core.effects import Dial
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.session import Session
 from rollcall.model.clocks import RemoteClock
-from rollcall.model.protocol.agent import PING_EVERY_S, REDIAL_AFTER_S, Ping
+from rollcall.model.protocol.agent import LAST_RESORT_AFTER_S, PING_EVERY_S, REDIAL_AFTER_S, Ping
 
 # Refused dials are cheap for everyone, so their pause stays short. A handshake that is abandoned wastes the time of a
 # gateway that may just be busy, so each one doubles the patience for the next.
@@ -30,6 +30,7 @@ class Line:
     def __init__(self, number: int, addresses: list[str], random: Random, now: float) -> None:
         self.number = number
         self.addresses = random.sample(addresses, len(addresses))
+        self.former: list[str] = []  # Configured addresses that replicas have left.
         self.is_up = self.is_dialling = False
         self.peer = ""
         self.spoke = False  # The gateway has said something on this connection.
@@ -51,7 +52,7 @@ class Line:
         self._dials = self._failures = 0
         self._address = self._home = ""  # Of the last dial, and of the last that worked.
         self._up_at = inf
-        self._dialled_at = self._turned_at = now
+        self._dialled_at = self._turned_at = self._failing_since = now
         self._skipped_at = -inf  # When the ping that the gateway leaves out would have come.
         self._pause_s, self._patience_s = FIRST_PAUSE_S, FIRST_PATIENCE_S
         self._hello_pause_s, self._fault_pause_s = 0.0, FAULT_PAUSE_S
@@ -60,20 +61,22 @@ class Line:
     def wake_at(self) -> float:
         return min(self.dial_at, self.silent_at, self.hello_at, self.leave_at)
 
-    def follow(self, addresses: list[str]) -> None:
+    def follow(self, addresses: list[str], former: list[str]) -> None:
         """The cluster's members have changed. A connection that is up stays."""
-        self.addresses = self._random.sample(addresses, len(addresses))
+        self.addresses, self.former = self._random.sample(addresses, len(addresses)), former
         self._home = self._home if self._home in addresses else ""
 
     def dial(self, now: float) -> Dial:
         self.is_dialling, self.dial_at, self._dialled_at = True, inf, now
+        self._failing_since = self._failing_since if self._failures else now
         # When all restart, most dials are for its own gateway. Otherwise the first to be up would get every agent.
         restarting = self._failures >= len(self.addresses) and self._pause_s < LONGEST_PAUSE_S
         if restarting and self._home and now < self._turned_at + STAY_S:
             self._address = self._home
         else:
             self._dials, self._turned_at = self._dials + 1, now
-            self._address = self.addresses[self._dials % len(self.addresses)]
+            addresses = self.addresses + self.former * (now > self._failing_since + LAST_RESORT_AFTER_S)
+            self._address = addresses[self._dials % len(addresses)]
         patience_s = self._patience_s + PATIENCE_PER_SPREAD * self.spread_s
         return Dial(self.number, self._address, patience_s * self._random.uniform(1.0, 1.25))
 

@@ -14,6 +14,8 @@ from rollcall.common.net.documents import Documents
 from rollcall.model.replicas import Addresses
 from rollcall.model.signed import Admission, Removal, Signed
 
+Service = Literal["api", "agents", "store"]
+
 
 class Directory(Documents):
     folder_name, kinds, digest_header = "directory", (Admission, Removal), "Rollcall-Directory-Digest"
@@ -39,9 +41,14 @@ class Directory(Documents):
         """How many replicas there are, if the cluster began with so many."""
         return len({*range(first), *self.admitted}.difference(self.removed))
 
-    def follow(self, configured: Sequence[str], service: Literal["api", "agents", "store"]) -> list[str]:
+    def follow(self, configured: Sequence[str], service: Service) -> list[str]:
         """The addresses in a config file, without the removed replicas' and with the new ones'."""
         added = [getattr(each, service) for number, each in sorted(self.admitted.items()) if number not in self.removed]
         gone = {getattr(each, service) for each in self.removed.values()}.difference(added)
         kept = [address for address in configured if address not in gone]
         return kept + [address for address in added if address and address not in kept] or list(configured)
+
+    def former(self, configured: Sequence[str], service: Service) -> list[str]:
+        """Those that `follow` leaves out. They are a last resort, since replicas may have moved back unheard."""
+        present = self.follow(configured, service)
+        return [address for address in configured if address not in present]

@@ -15,7 +15,7 @@ from rollcall.gateway.core.lease import Lease
 from rollcall.gateway.core.outbox import Outbox
 from rollcall.gateway.core.reach import Reach
 from rollcall.gateway.core.throughput import Throughput
-from rollcall.model.protocol.agent import QUIET_AFTER_S, Position
+from rollcall.model.protocol.agent import LAST_RESORT_AFTER_S, QUIET_AFTER_S, Position
 from rollcall.model.protocol.gateway import LEASE_S, RENEW_EVERY_S, Attach, Batch, Feed, Probe, Renew, Renewed
 from rollcall.model.signed import Signed
 
@@ -46,7 +46,9 @@ class Uplink:
         self.crowd = 0  # How many agents depend on it, if they are many.
         self.dates: Callable[[], dict[int, float]] = dict  # By connection, of those that may be reachable.
         self._stores, self._random, self._effects = stores, random, effects
-        self._store = 0
+        self.former: list[str] = []  # Configured addresses that replicas have left.
+        self._store = 0  # Its place among the stores, and then those.
+        self._found_at = now
         self._moves = 0  # Since the last confirmation at a sound store.
         self._dial_at = self._home_at = inf
         self._dial_reason = ""
@@ -82,6 +84,10 @@ class Uplink:
         return self.lease.until
 
     @property
+    def _address(self) -> str:
+        return [*self._stores, *self.former][self._store]
+
+    @property
     def can_send(self) -> bool:
         return self.connected and self.registered and not self._holding and self.outbox.can_send
 
@@ -101,9 +107,9 @@ class Uplink:
         outnumbered = self._leaderless and 2 * len(self.reach.silent) > len(self._stores)
         return outnumbered and now >= self.reach.stalled_since + CUT_OFF_AFTER_S
 
-    def follow(self, stores: list[str], now: float) -> None:
+    def follow(self, stores: list[str], former: list[str], now: float) -> None:
         """The cluster's members have changed."""
-        in_use, self._stores = self._stores[self._store], stores
+        in_use, self._stores, self.former = self._address, stores, former
         self.reach = Reach(stores, self._effects)
         self._store = stores.index(in_use) if in_use in stores else 0
         if in_use not in stores:
@@ -117,7 +123,7 @@ class Uplink:
 
     def on_lost(self, now: float) -> None:
         self.connected, self.lease.waiting_since = False, inf
-        self._choose_next()
+        self._choose_next(now)
         self._dial_at, self._dial_reason = now + REDIAL_PAUSE_S * (self._moves > 1), "the connection failed"
 
     def on_no_quorum(self) -> None:
@@ -142,7 +148,7 @@ class Uplink:
             self._renew(now)
         if self._leaderless:  # Proposals are dropped while there is no leader.
             self._suspect_loss(now)
-        self._was_congested = False
+        self._was_congested, self._found_at = False, now
         self._leaderless, self.reach = False, Reach(self._stores, self._effects)
         if not self._store:
             self._home_is_slow = renewed.slow
@@ -262,16 +268,17 @@ class Uplink:
         self._effects.append(Submit(Probe(self.id, self._numbers)))
 
     def _move(self, now: float, reason: str) -> None:
-        self._choose_next()
+        self._choose_next(now)
         self._dial(now, reason)
 
-    def _choose_next(self) -> None:
-        in_turn = [(self._store + step + 1) % len(self._stores) for step in range(len(self._stores))]
-        self._store = next((store for store in in_turn if self._stores[store] not in self.reach.silent), in_turn[0])
+    def _choose_next(self, now: float) -> None:
+        stores = self._stores + self.former * (now > self._found_at + LAST_RESORT_AFTER_S)
+        in_turn = [(self._store + step + 1) % len(stores) for step in range(len(stores))]
+        self._store = next((store for store in in_turn if stores[store] not in self.reach.silent), in_turn[0])
         self._moves += 1
 
     def _dial(self, now: float, reason: str) -> None:
         self.connected, self._dial_at = False, inf
         self.lease.waiting_since = self._dialled_at = self._fed_at = self._applied_at = now
         self._home_at, self._pending_at = now + HOME_EVERY_S, -inf
-        self._effects.append(DialStore(self._stores[self._store], reason))
+        self._effects.append(DialStore(self._address, reason))

@@ -12,6 +12,7 @@ from rollcall.model.travellers import Travels
 PING_EVERY_S = 1.0
 QUIET_AFTER_S = 4.0  # A gateway that hears nothing for this long reports the agent unreachable.
 REDIAL_AFTER_S = 3.0  # An agent that hears nothing for this long looks for another gateway.
+LAST_RESORT_AFTER_S = 10.0  # With no server found. Then addresses that replicas have left are tried too.
 SLOT_BYTES = 64 << 10  # A larger report needs a slot.
 MAX_REPORT_BYTES = 96 << 20
 MAX_HOLDS = 4096
