@@ -94,7 +94,7 @@ an idle store, or an address that bypasses its registrar from the start. Most ar
 ## What it found
 
 - [A flight that lost its address](bugs/flight-without-its-address.md), which needs no restore. It is fixed.
-- [A third way for a change to show late](bugs/unsaved-change-shows-late.md). It is open.
+- [A third way for a change to show late](bugs/unsaved-change-shows-late.md). It is fixed.
 - [An unnoticed restore](bugs/unnoticed-restore.md) credits a request with another's VM, whatever its labels. The manual had only that it may give things out.
 
 It does not reach [credited-despite-a-volume](bugs/credited-despite-a-volume.md), since each request's VM has a name of its own. Nor does it model the agent's file of departures, so a

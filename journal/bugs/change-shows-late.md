@@ -10,7 +10,7 @@ A host that was cut off both ways just before its next scan gave 11.4 s in one t
 
 **Cause.** Three waits added up: `poll_s` (3 s) until the scan, `QUIET_AFTER_S` (4 s) from the agent's last message, and the lease (6.25 s) from the gateway's last renewal.
 
-**Fix, for a host that has missed a ping.** Each renewal names the hosts that have owed an answer for 0.5 s, and how much is left of 7 s since their last message (`Renew.doubts`).
+**A first fix, for a host that has missed a ping.** Each renewal names the hosts that have owed an answer for 0.5 s, and how much is left of 7 s since their last message (`Renew.doubts`).
 If no other renewal comes by then, the leader logs them as quiet, and reads wait for that entry. It is the entry that `Renew.behind` already uses, so stored logs mean what they did.
 The gateway learns of it from `Standing.quiet`, and takes it back when the host speaks. Agents are unchanged. A gateway or store without the new fields behaves as before.
 
@@ -19,7 +19,7 @@ On real processes, the finder's case now gives 10.0 s, with the gateway paused o
 **Cost.** A host that had missed a ping, and answers just as its gateway's renewals stop, reads unreachable 7 s after its earlier message. Before, it had the whole lease.
 Hosts that answer their pings are never named. A busy store delays no renewal, and a new leader inherits no doubts.
 
-**Still open: the gateway fails before the host has missed a ping.** A developer (a model) found these in the simulator.
+**What that left: the gateway fails before the host has missed a ping.** A developer (a model) found these in the simulator.
 
 | The gateway | A change reads as before for |
 | --- | --- |
@@ -31,4 +31,6 @@ Hosts that answer their pings are never named. A busy store delays no renewal, a
 Until it misses a ping, such a host looks like every healthy one. Naming all hosts would make healthy ones unreachable after 5 s without a renewal, and counting a gateway's own
 pause would do so whenever its machine stalls. Neither was built. Two fixes are left to try for the first two rows: a `poll_s` of 1.25 s, or a message from the agent after each scan.
 
-**Test.** `tests/sim/test_change_shows_late.py`, on a simulated clock. The finder's case gave 12.8 s there. The second and third rows are expected failures.
+**Fix.** [Dated signs of life](../dated-signs-of-life.md) ended every row, and replaced the first fix.
+
+**Test.** `tests/sim/test_change_shows_late.py`, on a simulated clock. The finder's case gave 12.8 s there.

@@ -1,6 +1,6 @@
 # One that was away never finds replicas that moved back to their former addresses
 
-Found by an independent tester (a model), whose part was the record through changes of members. Open.
+Found by an independent tester (a model), whose part was the record through changes of members.
 
 **How it shows.** Three real replicas move to spare addresses, and an agent follows. It is stopped, and they move back with `replace
 --port`. The agent starts again. Its agent.toml names the three right addresses, but it dials only the spare ones, and its host stays `silent`.
@@ -12,8 +12,8 @@ addresses are there already. By the code, deleting `credentials/directory` would
 **Cause.** `Directory.follow` drops each configured address from which a replica was once removed, unless it has heard of a later
 admission there.
 
-**Why it is open.** The fix is to keep such addresses as a last resort. But clients, agents and gateways each treat their list as equals:
-an agent dials it in random order, and a gateway counts it to tell whether it is cut off from most replicas. Each needs a second rank
-first, or every ordinary removal would slow their failover for good. The manual now says to delete `credentials/directory`.
+**Fix.** Those addresses are a last resort (`Directory.former`). As equals they would have slowed every failover after an ordinary removal.
+A client's call tries them once it has failed to reach every present replica. An agent or gateway does after 10 s without a server, which is longer
+than a restart of every replica takes. A gateway does not count them when it judges whether it is cut off.
 
-**Test.** tests/outsider/test_moved_back_to_a_former_address.py, which passes without the trigger (`ROLLCALL_CONTROL=1`).
+**Test.** tests/outsider/test_moved_back_to_a_former_address.py, on real processes, and tests/agent/test_moved_back.py.

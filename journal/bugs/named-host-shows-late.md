@@ -14,7 +14,7 @@ Settings are the defaults, and reads at another replica are answered throughout,
 
 Provisions do not rest on this, since they ask the hosts first.
 
-**The promise.** A change shows within 10 s, or its host reads unreachable. [Leases](../../docs/leases.md) says that a host which has missed a ping
+**The promise.** A change shows within 10 s, or its host reads unreachable. The manual said that a host which has missed a ping
 reads unreachable 7 s after its last message.
 
 **Causes.**
@@ -33,7 +33,7 @@ On real processes, the last row gave 15.1 s without the fix, and 9.8, 9.7 and 9.
 
 **Cost.** One more field between replicas. A lease runs from the arrival of the newest renewal, not of the last to arrive.
 
-**Still open: the election.** A developer (a model) tried the best case of a fix in the simulator: the new leader was handed the old one's deadlines, at no cost.
+**What that left: the election.** A developer (a model) tried the best case of a fix in the simulator: the new leader was handed the old one's deadlines, at no cost.
 The second story is a healthy host that answers just after it was named, while the leader dies and the gateway stalls for 4 s.
 
 | The new leader | A dead host's change reads as before for | The healthy host |
@@ -45,8 +45,10 @@ The second story is a healthy host that answers just after it was named, while t
 Until the gateway renews, the new leader cannot tell the two stories apart. So keeping the deadlines makes healthy hosts unreachable sooner when an overloaded
 machine causes an election and a stall together. It was not built. If that cost is accepted, the deadlines could travel in `Holders`.
 
-**Still open: a late renewal that nothing has overtaken.** The gateway's link stalls, it dies 1.3 s later without having moved, and the link delivers 2.6 s after that.
+**And a late renewal that nothing has overtaken.** The gateway's link stalls, it dies 1.3 s later without having moved, and the link delivers 2.6 s after that.
 The change reads as before for 13.1 s in the simulator. A new leader, which knows no numbers, takes an overtaken renewal in the same way. No fix was tried.
 The leader could date renewals by the gateway's steady clock, but that would shorten leases on a congested link.
 
-**Test.** `tests/sim/test_named_host_shows_late.py`, on a simulated clock. The two open cases are strict expected failures.
+**Fix.** [Dated signs of life](../dated-signs-of-life.md) ended both. A number of 0 no longer counts, since no gateway that sent one can connect.
+
+**Test.** `tests/sim/test_named_host_shows_late.py`, on a simulated clock.
