@@ -144,7 +144,7 @@ class Uplink:
         nonce = self.lease.nonce
         if (sent_at := self.lease.on_renewed(renewed, now)) is None:
             return
-        if nonce and nonce != self.lease.nonce:  # Only now can it give dates by this leader's clock.
+        if nonce != self.lease.nonce:  # Only now can it give dates by this leader's clock.
             self._renew(now)
         if self._leaderless:  # Proposals are dropped while there is no leader.
             self._suspect_loss(now)
