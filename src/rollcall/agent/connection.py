@@ -15,7 +15,7 @@ from rollcall.common.net import tcp, tls
 from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.versions import AGENTS
-from rollcall.model.protocol.agent import MAX_REPORT_BYTES, FromAgent, Revoking, ToAgent, ToAgentLink
+from rollcall.model.protocol.agent import MAX_REPORT_BYTES, FromAgentLink, Prolonged, Revoking, ToAgent, ToAgentLink
 from rollcall.model.signed import Signed
 
 CONNECT_TIMEOUT_S = 1.5  # For TCP alone. Trying again sooner than the kernel would finds a healed network quickly.
@@ -45,6 +45,7 @@ class Listener(Protocol):
     def on_open(self, connection: "Connection") -> None: ...
     def on_message(self, connection: "Connection", message: ToAgent) -> None: ...
     def on_documents(self, connection: "Connection", documents: list[Signed]) -> None: ...
+    def on_prolonged(self, connection: "Connection", prolonged: Prolonged) -> None: ...
     def on_part(self, connection: "Connection") -> None: ...
     def on_close(self, connection: "Connection", reason: str, stalled: bool) -> None: ...
 
@@ -65,7 +66,7 @@ class Connection:
         self._wire.on_part = partial(route.inbound, self._deliver_part)
         self._dialling = asyncio.get_running_loop().create_task(self._dial(context, timeout_s))
 
-    def send(self, message: FromAgent) -> None:
+    def send(self, message: FromAgentLink) -> None:
         self._route.outbound(partial(self._write, message))
 
     def close(self) -> None:
@@ -88,7 +89,7 @@ class Connection:
             self._wire.close()
             self._fail(str(error) or "timed out", stalled=plain is not None and isinstance(error, TimeoutError))
 
-    def _write(self, message: FromAgent) -> None:
+    def _write(self, message: FromAgentLink) -> None:
         self._wire.send(message)
         if self._wire.open and self._wire.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self._wire.close("the gateway does not read")
@@ -118,7 +119,11 @@ class Connection:
             self._listener.revocations.learn(message.documents)
             if not self._hangs_up_if_revoked():
                 self._listener.on_documents(self, message.documents)
-        elif not (self._closed or self._hangs_up_if_revoked()):
+        elif self._closed or self._hangs_up_if_revoked():
+            pass
+        elif isinstance(message, Prolonged):
+            self._listener.on_prolonged(self, message)
+        else:
             self._listener.on_message(self, message)
 
     def _deliver_part(self) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import ssl
 import threading
 import time
 from collections import deque
@@ -29,7 +30,7 @@ from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import UNCERTAIN, ActionFailed, Actuator, Blind, Change, Collector, Scan
-from rollcall.model.protocol.agent import Declined, FromAgent, Order, Ping, Pong, Reset, ToAgent
+from rollcall.model.protocol.agent import Declined, FromAgent, Kept, Order, Ping, Pong, Prolonged, Reset, ToAgent
 from rollcall.model.signed import Signed
 
 __all__ = ["Agent", "Observer", "Route", "Savers"]
@@ -90,7 +91,7 @@ class Agent:
         self._peers: dict[int, tls.Identity] = {}
         self._troubles: dict[object, str] = {}
         self._effects: deque[Effect] = deque()
-        self._performing = False
+        self._performing = self._is_renewing = False
         self._deferred: list[Callable[[], None]] | None = None  # Inputs, while another thread has the state machine.
         self._ages_s: dict[int, float] = {}  # By link: of its date, when that thread took it.
         self._timer: asyncio.TimerHandle | None = None
@@ -128,6 +129,27 @@ class Agent:
             return
         if connection.peer.role == "replica" and self._directory.learn(documents) and (line := self._core.lines.get(0)):
             line.follow(self._gateways(), self._former_gateways())
+
+    def on_prolonged(self, connection: Connection, prolonged: Prolonged) -> None:
+        def keep() -> ssl.SSLContext:
+            from rollcall.common.net import prolonging  # Large, and needed once in four years.
+
+            with self._disk:
+                if not self._killed.is_set():
+                    prolonging.keep(self._config.credentials, prolonged.certificate, prolonged.issuer)
+            return tls.context(self._config.credentials, server=False)
+
+        def kept(result: ssl.SSLContext | Exception) -> None:
+            self._is_renewing = False
+            if isinstance(result, Exception):
+                log.error("cannot keep a renewed certificate", host=self._config.host, error=str(result))
+            else:
+                self._context = result
+                connection.send(Kept())
+
+        if not self._is_renewing:
+            self._is_renewing = True
+            self._run(keep, kept, on=self._savers)
 
     def add_link(self, addresses: list[str], route: Route | None = None) -> int:
         _check_addresses(addresses)

@@ -17,13 +17,27 @@ from rollcall.common.net.versions import AGENTS
 from rollcall.gateway.core.core import GatewayCore
 from rollcall.gateway.core.effects import Accept, Drop, Effect, Limit, Tell
 from rollcall.gateway.outlet import Outlet
-from rollcall.model.protocol.agent import SLOT_BYTES, Command, FromAgent, Ping, Pong, Reset, Revoking, ToAgent, Waiting
+from rollcall.model.protocol.agent import (
+    SLOT_BYTES,
+    Command,
+    FromAgentLink,
+    Kept,
+    Ping,
+    Pong,
+    Reset,
+    Revoking,
+    ToAgent,
+    Waiting,
+)
+from rollcall.model.protocol.gateway import Certified, Certify
 from rollcall.model.signed import Signed
 from rollcall.model.views import Expiry
 
 MAX_UNSENT_BYTES = 256 << 20  # To all agents together. Beyond it, those with the most unread are dropped.
 CALM_AFTER_S = 0.05  # With no message but heartbeats, either way. Only then does it nap.
 NAP_S = 0.002
+RENEW_WITHIN_S = 365 * 86_400  # Of a certificate's end. So a host may be off for that long.
+RENEW_AGAIN_AFTER_S, LONGEST_RENEW_AGAIN_AFTER_S = 10.0, 86_400.0
 BACKLOG = 1024  # Some two seconds of handshakes. Agents beyond it find their way to other gateways.
 
 log = structlog.get_logger()
@@ -34,10 +48,12 @@ def now() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
-class _AgentLink(Link[FromAgent]):
+class _AgentLink(Link[FromAgentLink]):
     peer = 0
     host = ""
     has_news = False  # Which waits for a `Saved`.
+    renew_at, renew_pause_s = 0.0, RENEW_AGAIN_AFTER_S
+    renewed_until = 0.0  # The end of the certificate that it was last handed.
 
 
 class Agents:
@@ -104,6 +120,26 @@ class Agents:
         first = min(self._links.values(), key=attrgetter("expires_at"), default=None)
         return [Expiry(role="agent", name=first.host, at=first.expires_at)] if first else []
 
+    def next_to_renew(self) -> Certify | None:
+        """One at a time, since a fleet that was enrolled together falls due together."""
+        at, due_by = now(), time.time() + RENEW_WITHIN_S
+        due = (link for link in self._links.values() if link.expires_at < due_by and link.renew_at <= at)
+        if (link := min(due, key=attrgetter("renew_at", "expires_at"), default=None)) is None or not link.open:
+            return None
+        link.renew_at, link.renew_pause_s = (
+            at + link.renew_pause_s,
+            min(2 * link.renew_pause_s, LONGEST_RENEW_AGAIN_AFTER_S),
+        )
+        try:
+            return Certify(link.peer, link.transport.get_extra_info("socket").getpeercert(binary_form=True))
+        except OSError:  # The agent has just gone.
+            return None
+
+    def hand_over(self, certified: Certified) -> None:
+        if link := self._links.get(certified.peer):
+            link.renewed_until = certified.prolonged.expires_at
+            link.send(certified.prolonged)
+
     def tell_documents(self) -> None:
         message = Revoking(self._documents())
         for link in list(self._links.values()):
@@ -155,28 +191,31 @@ class Agents:
             self._links[worst].close("it does not read what it is sent")
 
     def _new_link(self) -> _AgentLink:
-        link = _AgentLink(FromAgent, SLOT_BYTES, self._on_message, self._on_open, self._on_close, AGENTS)
+        link = _AgentLink(FromAgentLink, SLOT_BYTES, self._on_message, self._on_open, self._on_close, AGENTS)
         link.peer = next(self._numbers)
         return link
 
-    def _on_open(self, opened: Link[FromAgent]) -> None:
+    def _on_open(self, opened: Link[FromAgentLink]) -> None:
         link, who = cast(_AgentLink, opened), tls.peer(opened.transport)
         self._links[link.peer], link.host = link, who.name
         if documents := self._documents():
             self._outlet.add(link.peer, frame(Revoking(documents), AGENTS))
         self._enter(self._core.agent_connected, link.peer, *who, now())
 
-    def _on_message(self, source: Link[FromAgent], message: FromAgent) -> None:
+    def _on_message(self, source: Link[FromAgentLink], message: FromAgentLink) -> None:
         at, link = now(), cast(_AgentLink, source)
         self._outlet.heard()
         if type(message) is Pong:
             self._pong_at = at
+        elif isinstance(message, Kept):  # The key is the same, so a new handshake would prove nothing more.
+            link.expires_at = max(link.expires_at, link.renewed_until)
+            return
         else:
             self._busy_at, link.has_news = at, type(message) is Waiting
             self._urgent += [link.peer] * link.has_news
         self._enter(self._core.from_agent, link.peer, message, at)
 
-    def _on_close(self, closed: Link[FromAgent]) -> None:
+    def _on_close(self, closed: Link[FromAgentLink]) -> None:
         link = cast(_AgentLink, closed)
         if self._links.pop(link.peer, None):
             if link.error:

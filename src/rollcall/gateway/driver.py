@@ -43,6 +43,7 @@ class Gateway:
             probed=lambda: self._input(self.core.probed, now()),
             knock_answered=lambda address: self._input(self.core.knock_answered, address),
             told=self._learn,
+            certified=lambda certified: self._agents.hand_over(certified),
         )
         self._stores = Stores(tls.context(config.credentials, server=False), self._revocations, events)
         self._turn_due = False
@@ -124,6 +125,8 @@ class Gateway:
         if self.core.uplink.connected and now() >= self._expiries_at + EXPIRIES_EVERY_S:
             self._expiries_at = now()
             self._stores.perform(Submit(Expiring(self._agents.first_to_expire())))
+            if request := self._agents.next_to_renew():
+                self._stores.perform(Submit(request))
 
     def _turn(self) -> None:
         self._input(self._work)

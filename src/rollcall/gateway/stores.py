@@ -15,7 +15,7 @@ from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.versions import GATEWAYS
 from rollcall.gateway.core.effects import DialStore, Effect, Knock, ProbeStore, Submit
 from rollcall.model.protocol.agent import Revoking
-from rollcall.model.protocol.gateway import MAX_FRAME_BYTES, Renew, Renewed, ToGateway
+from rollcall.model.protocol.gateway import MAX_FRAME_BYTES, Certified, Renew, Renewed, ToGateway
 from rollcall.model.signed import Signed
 
 PROBE_TIMEOUT_S = 1.0
@@ -32,6 +32,7 @@ class Events:
     probed: Callable[[], None]
     knock_answered: Callable[[str], None]
     told: Callable[[list[Signed]], None]
+    certified: Callable[[Certified], None]
 
 
 class Stores:
@@ -132,6 +133,8 @@ class Stores:
         if isinstance(message, Revoking):
             self._events.told(message.documents)
             self._screen(link)
+        elif isinstance(message, Certified):
+            self._events.certified(message)
         elif link in self._links:
             self._attached = True
             self._events.message(message)

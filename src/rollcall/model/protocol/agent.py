@@ -257,6 +257,19 @@ class Revoking(Message, frozen=True):
     documents: list[Signed]
 
 
+class Prolonged(Message, frozen=True):
+    """This agent's certificate with a later end. Neither core sees it, nor the answer."""
+
+    certificate: bytes  # In DER,
+    issuer: bytes  # as is the agents' authority's.
+    expires_at: float
+
+
+class Kept(Message, frozen=True):
+    """That certificate is on its disk."""
+
+
 FromAgent = Hello | Report | Answer | Waiting | Pong | Blinded | Declined | Offer | Recall | Proof
 ToAgent = Welcome | Ping | Saved | Call | Slot | Held | Challenge | Reset | Command
-ToAgentLink = ToAgent | Revoking
+FromAgentLink = FromAgent | Kept
+ToAgentLink = ToAgent | Revoking | Prolonged

@@ -15,6 +15,7 @@ from rollcall.model.protocol.agent import (
     Message,
     Order,
     Position,
+    Prolonged,
     Proof,
     Report,
     Revoking,
@@ -83,6 +84,18 @@ class Expiring(Message, frozen=True):
     """Every few seconds: the agent's certificate that ends first. The front adds the gateway's. It is not logged."""
 
     certificates: list[Expiry]
+
+
+class Certify(Message, frozen=True):
+    """Asks to renew the certificate that an agent showed in its handshake. A refusal gets no answer."""
+
+    peer: int
+    certificate: bytes  # In DER.
+
+
+class Certified(Message, frozen=True):
+    peer: int
+    prolonged: Prolonged
 
 
 class Renew(Message, frozen=True):
@@ -178,7 +191,7 @@ class Revoked(Message, frozen=True):
     serials: list[str]
 
 
-FromGateway = Attach | Renew | Batch | Probe | Fetch | Expiring
-ToGateway = Feed | Fetched | Renewed | Pending | NoQuorum | Revoking
-ToStore = Attach | Fetch | Expiring
+FromGateway = Attach | Renew | Batch | Probe | Fetch | Expiring | Certify
+ToGateway = Feed | Fetched | Renewed | Pending | NoQuorum | Revoking | Certified
+ToStore = Attach | Fetch | Expiring | Certify
 FromFront = ToStore | Watch

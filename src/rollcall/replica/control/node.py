@@ -118,7 +118,7 @@ class Node:
             self._links[link] = _Attached(message.gateway, message.after)
         elif isinstance(message, gateway.Expiring):
             self._note_expiries(link, message.certificates)
-        else:
+        elif isinstance(message, gateway.Fetch):
             self._fetch(link, message)
 
     def on_gateway_closed(self, link: int) -> None:

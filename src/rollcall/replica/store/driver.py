@@ -86,7 +86,7 @@ class Driver:
         self._scratch = config.data / "scratch"
         self._log: Link[log.ToStore] = Link(log.ToStore, 1 << 30, self._from_log, on_close=self._log_closed)
         self._inlet = Inlet(self._log, self._from_log)
-        self._feeds = Feeds(self.node, self._from_front)
+        self._feeds = Feeds(self.node, self._from_front, config.credentials)
         self._inbox, self._credit = Inbox(), Credit()
         self._told, self._indexing, self._giving_way = log.Applied(0), False, False
         self.steps, self._log_watch = StepWatch(), LogWatch(self.node)

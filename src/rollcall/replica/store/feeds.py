@@ -10,6 +10,7 @@ from rollcall.common.net.versions import GATEWAYS
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.control.node import Node
 from rollcall.replica.log.admin import socket_address
+from rollcall.replica.store.certifier import Certifier
 
 BACKLOG = 4096
 
@@ -17,8 +18,8 @@ BACKLOG = 4096
 class Feeds:
     """`step` runs a call of the node, and has the driver advance it soon."""
 
-    def __init__(self, node: Node, step: Callable[..., None]) -> None:
-        self._node, self._step = node, step
+    def __init__(self, node: Node, step: Callable[..., None], credentials: Path) -> None:
+        self._node, self._step, self._certifier = node, step, Certifier(credentials)
         self._links: dict[int, Link[gateway.FromFront]] = {}
         self._watchers: dict[int, int] = {}  # By link: how many revocations it has been told of.
         self._signed: dict[int, int] = {}  # The same for gateways, which get only the signed ones.
@@ -55,6 +56,9 @@ class Feeds:
         self._links[id(link)] = link
         if isinstance(message, gateway.Watch):
             self._watchers[id(link)] = -1
+        elif isinstance(message, gateway.Certify):
+            if prolonged := self._certifier.prolong(self._node.world, message.certificate):
+                link.send(gateway.Certified(message.peer, prolonged))
         else:
             self._step(self._node.on_gateway, id(link), message)
 
