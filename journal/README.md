@@ -56,6 +56,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | **Agents, gateways and clients** | |
 | [fencing-and-leases](fencing-and-leases.md) | How does an agent refuse an old controller? |
 | [lease-lane](lease-lane.md) | How is a lease renewed when the store is busy? |
+| [dated-signs-of-life](dated-signs-of-life.md) | How is no answer over 10 s old, whatever stalls? |
 | [gateways](gateways.md) | Gateways, or agents that dial the store? |
 | [cut-off-gateways](cut-off-gateways.md) | When should a gateway that is cut off let its agents go? |
 | [lagging-stores](lagging-stores.md) | How did one slow store make the others give stale reads? **Partly replaced** by [lease-lane](lease-lane.md) and [pacing](pacing.md) |
@@ -66,6 +67,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [order-to-settled](order-to-settled.md) | Where does a rebuild's time go outside the store? |
 | [ordering-before-the-backup](ordering-before-the-backup.md) | Can the fleet be fenced while the backup is still being read? |
 | [certificates](certificates.md) | Which keys and authorities, and what does a handshake cost? |
+| [renewing-certificates](renewing-certificates.md) | How does an agent renew its certificate, but never a revoked one? |
 | [wrong-clocks](wrong-clocks.md) | May a wrong clock or certificate stop a cold start, and who is told? |
 | [api-processes](api-processes.md) | What does serving HTTP outside the store gain and cost? |
 | [client-failover](client-failover.md) | How does a client get past a replica that hangs? **Partly replaced** by [api-processes](api-processes.md) |

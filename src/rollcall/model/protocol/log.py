@@ -65,8 +65,8 @@ class AskIndex(Message, frozen=True):
 class Renewal(msgspec.Struct, frozen=True, array_like=True):
     name: str
     at: float  # Unix time.
-    data: bytes = b""  # A small entry, for the leader to add as it counts the renewal.
-    number: int = 0  # Rises in the order in which the holder sent them. 0: that order is not known.
+    data: bytes  # A small entry, if any, for the leader to add as it counts the renewal.
+    number: int  # Rises from 1, in the order in which the holder sent them.
     dates: Dates = ()  # By the clock of the leader
     nonce: bytes = b""  # whose term has this nonce. Any other passes over them.
 
