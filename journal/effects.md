@@ -79,6 +79,7 @@ add a kind of entry instead. No test yet pins them, since no release has written
 | --- | --- |
 | `sessions` | Whether a process is a restart or a clone, when a lease has run out, and whether a refusal shows a rollback |
 | `displaced` | Whether a baseline may be another machine's |
+| `holds`, `waits` | Whether an arrival ends a hold, and when a wait is over |
 | `joins` | Which of the backup's ids a made-up one stands for |
 | `claims`, `cards`, `second_hand` | Whether an address's row is a claim, a binding or a hold |
 | `changes`, `dropped` | Whether a departure was told before, and whether a row may be outdated |

@@ -1,8 +1,8 @@
-# Applying the log calls the rules
+# Applying the log called the rules
 
-The log holds questions, such as a request or a choice of address, and each replica answers them again as it applies them. So a change to a rule changes what a stored log means,
-and each release needs a frozen copy of the last one's rules to read it. No answer is wrong for this.
+The log held questions, such as a request or a choice of address, and each replica answered them again as it applied them. So a change to a rule changed what a stored log meant,
+and each release needed a frozen copy of the last one's rules to read it. No answer was wrong for this.
 
-**Ended.** The leader judges, and logs the effect. `apply` only records it. The last call went with the count of flights, which [holds](../holds.md) replaced.
+**What ended it.** The leader judges, and logs [the effect](../effects.md). `apply` only records it.
 
-**Test.** `tests/sim/test_known.py`. It applies one seed's log, and lists the functions of `replica/rules` that ran.
+**Test.** `tests/sim/test_known.py` applies one seed's log to bare facts. No function of `replica/rules` or `replica/decide` may run, and the state must be a whole replica's.
