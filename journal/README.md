@@ -22,6 +22,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [cost-of-each-rule](cost-of-each-rule.md) | What does each rule cost in availability on Larkspur? |
 | **The ledger** | |
 | [owners](owners.md) | Who owns the ledger's state, and what did deleting its flags show? |
+| [eras](eras.md) | How does a request keep one outcome through a restore that nobody notices? |
 | [holes-in-the-next-rules](holes-in-the-next-rules.md) | What is wrong with the planned rules, before they are built? |
 | [columnar-ledger](columnar-ledger.md) | How are millions of rows merged in seconds, and where did the time go? **Partly replaced** by [native-kernel](native-kernel.md) |
 | [native-kernel](native-kernel.md) | What is worth writing in C, and why did threads help only then? **Partly replaced** by [row-index](row-index.md) |

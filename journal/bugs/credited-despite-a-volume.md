@@ -1,5 +1,8 @@
 # A request is credited with a lost request's VM that differs only in its volume
 
+**Ended by [eras](../eras.md).** The port's id shows which request made a VM.
+The tests are in `tests/ledger/test_eras.py`. What follows describes the earlier rules.
+
 **Found by** an independent tester (a model), part: the fixes to whom a VM is credited.
 
 **How it shows.** A request makes a VM with a volume, and is lost in a restore. The epoch is advanced. Before the VM's host has reported, a second request names that VM id

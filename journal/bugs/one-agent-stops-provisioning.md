@@ -1,5 +1,8 @@
 # One agent could stop all provisioning by claiming to remember a later history
 
+**Ended by [eras](../eras.md).** Every claim needs its receipt. A restore that no agent can prove is safe now, since the upgrade begins an era.
+The tests are in `tests/outsider/test_upgraded_store_asks_for_proof.py`. What follows describes the earlier rules.
+
 **Found by** a model that listed the manual's limits.
 
 **How it showed.** An agent declined its session with `continuity`, or named a later generation. The store took itself for rolled back, and

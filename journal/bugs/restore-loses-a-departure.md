@@ -1,5 +1,8 @@
 # After a restore, a VM between hosts reads `absent`, or is made twice
 
+**Ended by [eras](../eras.md).** An id of an ended era makes nothing. A chosen id waits until no host can have its port.
+The tests are in `tests/ledger/test_eras.py`. What follows describes the earlier rules.
+
 **Found by** an independent tester (a model), part: clients' records under load and faults.
 
 **How it shows.** Copy the store. A VM leaves its host by migration, with a cause and an id, and the store saves that. The host's agent restarts, with its disk.

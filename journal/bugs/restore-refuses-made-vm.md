@@ -1,5 +1,8 @@
 # After a restore, a request that made a VM is `refused`
 
+**Ended by [eras](../eras.md).** An id of an ended era is never granted. A chosen id may still be, and the promise now says so.
+The tests are in `tests/ledger/test_eras.py`. What follows describes the earlier rules.
+
 **Found by** an independent tester (a model), part: the operator's tools.
 
 **How it shows.** Copy the store, provision with `--request order-77`, restore the copy and run `epoch advance`. The same command

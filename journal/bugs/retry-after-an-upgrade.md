@@ -1,5 +1,8 @@
 # A failed create cannot be tried again after an upgrade
 
+**Ended by [eras](../eras.md).** The retry has a port of its own, and the old binding is a leftover.
+The tests are in `tests/ledger/test_eras.py`. What follows describes the earlier rules.
+
 **Found by** an independent tester (a model), part: the newest fixes to the ledger. It was seen twice on real processes.
 
 **How it shows.** On commit 031e453 a create fails and leaves its binding, and a snapshot is taken. After the upgrade, a new request for that VM id is `uncertain`, with

@@ -1,5 +1,8 @@
 # After a mere power cut, a second request for an open one's VM id is `uncertain` for good
 
+**Ended by [eras](../eras.md).** A rival of the present era is refused at once.
+The tests are in `tests/ledger/test_eras.py`. What follows describes the earlier rules.
+
 **Found by** an independent tester (a model), part: clients' records under load and faults, seed 51003.
 
 **How it shows.** A request is open when every replica stops. They come back with their disks, every agent reports, and nobody advances the epoch. A new request

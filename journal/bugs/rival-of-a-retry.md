@@ -1,5 +1,8 @@
 # The rival of a retry stays `uncertain`, in a store that has lost nothing
 
+**Ended by [eras](../eras.md).** No binding is a sign of a lost history.
+The tests are in `tests/ledger/test_eras.py`. What follows describes the earlier rules.
+
 **Found by** an independent tester (a model) of the newest fixes to the ledger, on real processes.
 
 **How it shows.** A create fails, and leaves its binding. The VM id is tried again, on another address. While that request is open, a third has the same VM id and other

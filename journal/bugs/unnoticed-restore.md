@@ -1,6 +1,9 @@
 # A restore that no agent notices passes for a power cut
 
-**Found by** the simulator, in about 4 of 100 `restores` seeds. The manual had it as a limit. It is open.
+**Ended by [eras](../eras.md).** No rule waits for a sign of a restore any more.
+The tests are in `tests/ledger/test_eras.py`. What follows describes the earlier rules.
+
+**Found by** the simulator, in about 4 of 100 `restores` seeds. The manual had it as a limit.
 
 **How it shows.** The store is restored, and no agent objects, because each has lost its disk or has restarted before it synced its position. Until the epoch is advanced:
 
@@ -13,5 +16,3 @@
 **Cause.** Every rule for restores waits for a sign that there was one. Without it, open requests go on as after a power cut.
 
 **What would end it.** To treat every cold start as a possible restore, so that [no request acts outside its era](requests-outlive-their-era.md).
-
-**Test.** `tests/sim/test_known.py`, expected to fail.

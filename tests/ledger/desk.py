@@ -151,9 +151,11 @@ class Desk:
     def send(self, *items):
         self.commit(gateway.Batch("g", self.state.fleet.gateways["g"].sequence + 1, list(items)))
 
-    def connect(self, host, boot="", name=""):
+    def connect(self, host, boot="", name="", remembers=1):
         number = self.connections[name or host] = next(self._numbers)
-        self.send(gateway.Opened(number, agent.Hello(host, boot or f"boot-{host}", number, 0, 0), f"serial-{host}"))
+        self.send(
+            gateway.Opened(number, agent.Hello(host, boot or f"boot-{host}", number, 0, remembers), f"serial-{host}")
+        )
 
     def source(self, name):
         state = self.state

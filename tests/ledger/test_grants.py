@@ -79,6 +79,8 @@ def decline(desk, host, code, generation):
 
 def advance(desk):
     desk.decide(requests.Epoch(generation=sign(Generation(200, desk.world.state.store, 0), KEY)))
+    if desk.state.gaps.list_in_doubt:
+        desk.decide(requests.Roster())
     for host in desk.connections:
         desk.report(host)
 

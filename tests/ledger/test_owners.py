@@ -11,13 +11,13 @@ from rollcall.replica.facts.state import State
 
 OWNERS = {
     "epoch": ("ledger/order", "facts/fleet/sessions", "ledger/apply"),
-    "gaps": ("facts/fleet/sessions", "ledger"),
+    "gaps": ("facts/suspension", "facts/fleet/sessions", "ledger"),
     "backup": ("ledger/backup", "ledger/order", "facts/rows/renaming"),
-    "fleet": ("facts/fleet", "facts/moves", "facts/rows/changes", "facts/rows/renaming", "ledger"),
+    "fleet": ("facts/suspension", "facts/fleet", "facts/moves", "facts/rows/changes", "facts/rows/renaming", "ledger"),
     "map": ("facts/fleet", "ledger/hosts", "ledger/resources", "ledger/reports"),
     "evidence": ("ledger/gaps", "ledger/order", "ledger/rulings"),
     "moves": ("facts/moves", "facts/rows/changes", "facts/rows/renaming"),
-    "operator": ("ledger", "facts/fleet/sessions", "facts/rows/renaming"),
+    "operator": ("facts/suspension", "ledger", "facts/fleet/sessions", "facts/rows/renaming"),
     "requests": ("facts/requests", "facts/eras", "ledger/jobs", "ledger/tasks"),
     "plans": ("ledger/plans",),
     "news": ("facts/fleet/topology",),

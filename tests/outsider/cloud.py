@@ -140,6 +140,12 @@ class Cloud:
         config.write_text(text)
         self.spawn(host, "agent", "--config", f"agents/{host}/agent.toml", source=source)
 
+    def advance(self):
+        """After a restore, the operator also confirms again the list of hosts that the store had."""
+        self.cli("epoch", "advance")
+        if "may be an old copy" in self.cli("queue", "--json"):
+            self.cli("roster", "confirm")
+
     def hosts_are(self, *statuses):
         found = self.get(until(lambda: [n for n in self.replicas if n in self.running])[0], "status")[1]
         return sum(found.get("hosts", {}).get(status, 0) for status in statuses) == len(self.hosts)

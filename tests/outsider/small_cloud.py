@@ -65,8 +65,9 @@ def state(cloud, kind, id, within=""):
 
 
 def request_id(cloud):
-    era = until(lambda: (answer := cloud.get(0, "era"))[0] == 200 and answer[1])
-    return f"{era}-{uuid.uuid4().hex}"
+    """A release has no eras."""
+    status, era = until(lambda: (answer := cloud.get(0, "era"))[0] in (200, 404) and answer)
+    return f"{era}-{uuid.uuid4().hex}" if status == 200 else uuid.uuid4().hex
 
 
 def provision(cloud, **terms):

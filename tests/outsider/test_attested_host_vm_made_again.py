@@ -16,7 +16,7 @@ def test_a_repeated_request_makes_no_second_vm_while_the_host_of_the_first_is_at
             cloud.kill(first["host"])
             restart_the_store(cloud, (lambda *_: None) if CONTROL else restore)
             until(lambda: CONTROL or cloud.get(0, "status")[1].get("phase") == "rolled-back")
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             until(lambda: decide(cloud, "attest", hosts=[first["host"]]).get("count"))
             settle(cloud, 1)
             second = json.loads(cloud.cli(*COMMAND, codes=(0, 3, 6)))

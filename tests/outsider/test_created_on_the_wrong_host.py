@@ -32,12 +32,17 @@ def test_a_restored_store_names_the_host_that_has_the_vm(tmp_path):
             cloud.kill("a")
             restart_the_store(cloud, copy)
             (tmp_path / "go").touch()
+            cloud.start_agent("a")  # Only its answer ends the first try.
+            until(lambda: cloud.get(0, "status")[1].get("provisioning") == 0)
+            settle(cloud, 3)
+            cloud.kill("a")
+            settle(cloud, 2)
             first = provision(cloud, **wish)
             assert first["host"] == "b", first
             cloud.start_agent("a")
             restart_the_store(cloud, (lambda *_: None) if CONTROL else restore)
             until(lambda: CONTROL or cloud.get(0, "status")[1].get("phase") == "rolled-back")
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             settle(cloud, 3)
             second = provision(cloud, **wish)
             assert [host for host in "ab" if cloud.tables(host).get("vms")] == ["b"]

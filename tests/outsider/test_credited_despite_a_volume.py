@@ -25,7 +25,7 @@ def answer_to_another_request(folder, makers_terms):
         cloud.signal("a", signal.SIGSTOP)
         restart_the_store(cloud, restore)
         until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
-        cloud.cli("epoch", "advance")
+        cloud.advance()
         with contextlib.closing(cloud.connect(0, timeout=1)) as connection:
             ask(connection, "/v1/provision", other)
         if not cloud.get(0, "status")[1].get("provisioning"):

@@ -34,7 +34,7 @@ def test_a_request_that_was_refused_makes_no_vm_after_a_restore(tmp_path):
             if CONTROL:
                 cloud.start_agent("a")
                 until(lambda: status().get("phase") == "rolled-back")
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             for host in machines.keys() - cloud.running.keys():
                 cloud.start_agent(host)
             until(lambda: cloud.hosts_are("covered"))

@@ -12,6 +12,7 @@ import pytest
 
 from tests.outsider.cloud import ORDER, Cloud, slow, until
 from tests.outsider.estate import row, write_tables
+from tests.outsider.small_cloud import request_id
 
 SUBNETS = [row("subnets", "wide", "n", "10.1.0.0/24", "", ""), row("subnets", "reg", "m", "10.2.0.0/24", "", "sw")]
 LAST_ROWS = [row("ips", "wide", "10.1.0.9", "p-old", "", "false"), row("ips", "reg", "10.2.0.9", "p-old", "", "false")]
@@ -70,8 +71,15 @@ class Tempter:
         print(f"{len(self.answers)} calls")
 
 
-def provision(cloud, replica, subnet, ip):
-    wish = {"request": uuid.uuid4().hex, "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": subnet, "ip": ip}
+def provision(cloud, replica, subnet, ip, request=""):
+    wish = {
+        "request": request or uuid.uuid4().hex,
+        "vm": str(uuid.uuid4()),
+        "vcpus": 1,
+        "ram_mb": 1,
+        "subnet": subnet,
+        "ip": ip,
+    }
     return cloud.post(replica, "provision", **wish)[1]
 
 
@@ -127,7 +135,7 @@ def test_nothing_is_proven_until_the_backup_is_whole_whatever_fails_meanwhile(tm
             assert {scope["state"] for scope in cloud.get(0, "scopes")[1]} <= {"blocked"}
             for decision in ("release --all", "seal --all", "roster confirm"):
                 cloud.cli(*decision.split(), codes=(0, 3))
-            assert provision(cloud, 0, "reg", "10.2.0.10").get("outcome") == "refused"
+            assert provision(cloud, 0, "reg", "10.2.0.10", request_id(cloud)).get("outcome") == "refused"
             assert not cloud.acts()
             vms.write_bytes(sound) if fault is a_bad_last_row else None
             if "rebuild" in cloud.running:

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, setting_up
-from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore
+from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
 
 def fill_the_log(cloud):
@@ -49,6 +49,7 @@ def test_a_request_that_is_repeated_while_a_restored_store_starts_makes_no_secon
             fill_the_log(cloud)
             restart_the_store(cloud, copy)
             cloud.start_agent("a")
+            settle(cloud, 3)
             only("a", "b")
             assert provision(cloud, **wish)["host"] == "a"
             cloud.kill("a")
@@ -69,7 +70,7 @@ def test_a_request_that_is_repeated_while_a_restored_store_starts_makes_no_secon
             if CONTROL:
                 told = client.submit(last_answer, cloud, wish)
             until(lambda: status().get("provisioning"))
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             for host in ("b", "sw"):
                 cloud.signal(host, signal.SIGCONT)
             answer = told.result()

@@ -25,7 +25,7 @@ def lose(cloud, tables, *changes):
     cloud.start_agent("a")
     restart_the_store(cloud, (lambda *_: None) if CONTROL else restore)
     until(lambda: CONTROL or cloud.get(0, "status")[1].get("phase") == "rolled-back")
-    cloud.cli("epoch", "advance")
+    cloud.advance()
     settle(cloud, 2)
 
 

@@ -46,7 +46,7 @@ def test_a_repeat_is_neither_refused_nor_made_again_if_the_switch_was_silent_at_
                 cloud.kill("sw")
             restart_the_store(cloud, restore)
             until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             until(lambda: cloud.get(0, "status")[1].get("phase") == "settled")
             roll_call(cloud)
             if not CONTROL:

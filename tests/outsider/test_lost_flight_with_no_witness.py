@@ -32,7 +32,7 @@ def test_a_vm_that_left_a_host_whose_disk_was_then_wiped_is_not_absent_after_a_r
             else:
                 cloud.start_agent("a")
                 settle(cloud, 1)
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             cloud.start_agent("b")
             settle(cloud, 2)
             found = verdict(cloud, "vm", "web")

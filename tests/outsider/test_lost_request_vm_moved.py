@@ -42,7 +42,7 @@ def test_a_lost_request_is_not_refused_while_its_vm_runs_on_another_host(tmp_pat
             cloud.start_agent(other)
             if not CONTROL:
                 until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             settle(cloud, 1)
             answer = until(ended)
             assert [cells["vm"] for cells in cloud.tables(holder)["vms"]] == [vm]

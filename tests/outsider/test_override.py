@@ -84,7 +84,7 @@ def test_after_an_override_that_loses_history_no_address_is_given_twice(tmp_path
         assert makes_nothing(cloud.post(0, "provision", **wishes[0])[1])
         until(lambda: cloud.get(0, "status")[1]["phase"] == "rolled-back")
         cloud.start(2)
-        cloud.cli("epoch", "advance")
+        cloud.advance()
         cloud.ready()
         assert all(makes_nothing(cloud.post(2, "provision", **wish)[1]) for wish in wishes)
         until(lambda: cloud.hosts_are("covered"))

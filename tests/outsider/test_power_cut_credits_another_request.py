@@ -44,7 +44,7 @@ def test_a_power_cut_after_a_restore_does_not_swap_the_outcomes_of_two_requests(
             assert provision(cloud, **maker)["outcome"] == "created"
             restart_the_store(cloud, restore)
             until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             settle(cloud, 2)
             for number in range(TRIES if power_cut else 1):
                 other = maker | {"request": f"other-{number}", "subnet": "s", "ram_mb": 2}

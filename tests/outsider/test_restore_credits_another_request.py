@@ -33,7 +33,7 @@ def test_a_restore_does_not_swap_the_outcomes_of_two_requests_for_one_vm_id(tmp_
             assert provision(cloud, **second)["outcome"] == "created"
             restart_the_store(cloud, restore)
             until(lambda: status().get("phase") == "rolled-back")
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             until(lambda: cloud.hosts_are("covered"))
             roll_call(cloud)
             until(lambda: status().get("provisioning") == 0)

@@ -20,7 +20,7 @@ def lose_a_departure(cloud, host, vm, hosts):
         cloud.start_agent(host)
     restart_the_store(cloud, restore)
     until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
-    cloud.cli("epoch", "advance")
+    cloud.advance()
     settle(cloud, hosts)
 
 

@@ -46,7 +46,7 @@ def test_a_repeated_request_makes_no_second_vm_while_the_registrar_binds_the_fir
                 cloud.kill(first["host"])
             restart_the_store(cloud, restore)
             until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             settle(cloud, 3 if CONTROL else 2)
             second = json.loads(cloud.cli(*COMMAND, codes=(0, 3, 6)))
         made = [host for host in "ab" if cloud.tables(host).get("vms")]

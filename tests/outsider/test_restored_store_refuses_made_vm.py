@@ -37,7 +37,7 @@ def test_a_request_whose_vm_runs_is_not_refused(tmp_path, when):
                 if when != "its host is silent":
                     until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
             if when != "rolled back":
-                cloud.cli("epoch", "advance")
+                cloud.advance()
             if when == "its VM is reported":
                 roll_call(cloud)
                 until(lambda: state(cloud, "vm", vm) == "live")

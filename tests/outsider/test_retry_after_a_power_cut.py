@@ -28,7 +28,7 @@ def test_a_refused_vm_is_made_after_a_power_cut_and_an_advance_once_every_agent_
             restart_the_store(cloud, lambda *_: None)
             settle(cloud, 3)
             if not CONTROL:
-                cloud.cli("epoch", "advance")
+                cloud.advance()
                 settle(cloud, 3)
             second = until(retry)
         assert second["outcome"] == "created", json.dumps(second)

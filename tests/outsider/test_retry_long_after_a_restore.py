@@ -18,7 +18,7 @@ def test_a_silent_host_does_not_block_a_vm_that_the_store_has_refused_since_ever
             assert provision(cloud)["outcome"] == "created"
             restart_the_store(cloud, (lambda *_: None) if CONTROL else restore)
             until(lambda: CONTROL or cloud.get(0, "status")[1].get("phase") == "rolled-back")
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             cloud.kill("a")
             config = tmp_path / "agents/a/agent.toml"
             config.write_text(re.sub(r"act = \[[^]]*]", 'act = ["sh", "-c", "exit 3"]', config.read_text()))

@@ -28,22 +28,24 @@ def make_vms_on_b(cloud):
 def restore_and_advance(cloud, hosts):
     restart_the_store(cloud, restore)
     until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
-    cloud.cli("epoch", "advance")
+    cloud.advance()
     settle(cloud, hosts)
 
 
-def repeat_beside_a_rival(cloud, makers):
+def repeat_beside_a_rival(cloud, makers, has_a_registrar=False):
     """The rival has the VM id, and stays open for some seconds, while the store waits for `a`."""
     for maker in makers:
         rival = maker | {"request": uuid.uuid4().hex, "ram_mb": 2, "host": "a"}
         cloud.signal("a", signal.SIGSTOP)
+        if not has_a_registrar:
+            restart_the_store(cloud, lambda *_: None)  # Or the rival would be answered at once.
         with contextlib.closing(cloud.connect(0, timeout=1)) as connection:
             ask(connection, "/v1/provision", rival)
         repeated = outcome(cloud, maker)
         was_open = cloud.get(0, "status")[1].get("provisioning")
         cloud.signal("a", signal.SIGCONT)
-        if was_open:
-            assert outcome(cloud, rival)["outcome"] != "created"
+        if was_open:  # A registrar's subnet needs no answer from `b`, and a random UUID is taken to be new.
+            assert has_a_registrar or outcome(cloud, rival)["outcome"] != "created"
             return repeated
         until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("covered") == 2)
     raise RuntimeError("no rival stayed open")
@@ -83,5 +85,5 @@ def test_in_a_new_store_while_its_host_is_silent_and_its_port_is_bound(tmp_path,
             makers = make_vms_on_b(cloud)
             machines = {host: (kind, cloud.tables(host)) for host, (kind, _) in MACHINES.items()}
         with rebuilt(tmp_path / "new", machines, {"subnets": [SUBNET]}, dark=["b"]) as cloud:
-            repeated = repeat_beside_a_rival(cloud, makers) if has_a_rival else outcome(cloud, makers[0])
+            repeated = repeat_beside_a_rival(cloud, makers, True) if has_a_rival else outcome(cloud, makers[0])
     assert repeated["outcome"] != "refused", repeated

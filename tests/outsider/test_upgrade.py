@@ -23,6 +23,7 @@ RELEASES = {"0.1.0": "ca76219", "0.2.0": "a77cfeb", "0.3.0": "911c35d", "0.4.0":
 SUBNETS = [row("subnets", "wide", "n1", "10.1.0.0/16", "", ""), row("subnets", "reg", "n2", "10.2.0.0/16", "", "sw")]
 HYPERVISORS = ["a", "b", "c", "d"]
 RANGES = [("wide", "10.1"), ("reg", "10.2")]
+NEW_FIELDS = {"request": "r", "ignored": False}  # Of an answer.
 WISH = {"request": "r", "vm": "new", "vcpus": 1, "ram_mb": 1, "subnet": "s2"}
 VERDICT = ("state", "reason", "proof")  # These follow today's rules.
 latest = pytest.mark.parametrize("old", ["0.3.0"], indirect=True)
@@ -258,7 +259,7 @@ def test_what_the_release_granted_and_decided_stands_although_todays_rules_would
         cloud.cli("seal", "s2", source=old)
         audit = cloud.get(0, "audit", kind="decision")[1]
         upgrade(cloud)
-        assert [cloud.post(number, "provision", **WISH)[1] for number in cloud.replicas] == [granted] * 3
+        assert [cloud.post(number, "provision", **WISH)[1] for number in cloud.replicas] == [granted | NEW_FIELDS] * 3
         assert cloud.get(0, "audit", kind="decision")[1] == audit
 
 

@@ -4,6 +4,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, slow
 from tests.outsider.estate import random_id, row, write_tables
+from tests.outsider.small_cloud import request_id
 from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 from tests.outsider.test_upgrade_during_an_action import wait
 
@@ -37,6 +38,13 @@ def test_a_list_of_cables_that_was_shown_to_be_partial_proves_nothing(tmp_path, 
             cloud.start_agent(host)
         cloud.ready()
         wait(lambda: cloud.get(0, "status")[1]["hosts"].get("covered") == 2)
-        wish = {"request": "r", "vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "s", "ip": "10.1.0.3"}
+        wish = {
+            "request": request_id(cloud),
+            "vm": random_id("new"),
+            "vcpus": 1,
+            "ram_mb": 1,
+            "subnet": "s",
+            "ip": "10.1.0.3",
+        }
         answer = cloud.post(0, "provision", **wish)[1]
         assert (cloud.get(0, "status")[1]["hosts_whole"], answer["outcome"]) == (False, "refused"), answer

@@ -57,7 +57,7 @@ def test_a_release_after_the_loss_of_a_migrations_destination_stands(tmp_path, o
             assert granted["outcome"] == "created"
             before = decisions(cloud)
             upgrade(cloud)
-        assert cloud.post(0, "provision", **wish)[1] == granted
+        assert cloud.post(0, "provision", **wish)[1] == granted | {"request": "r", "ignored": False}
         assert decisions(cloud) == before
 
 

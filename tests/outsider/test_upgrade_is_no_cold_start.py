@@ -86,7 +86,7 @@ def test_a_request_that_was_open_in_that_copy_is_neither_refused_nor_carried_out
             assert (first := provision(cloud, **wish))["host"] == "b", first
             restore_the_store(cloud)
             start(cloud)
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             for host in ("a", "sw"):
                 cloud.start_agent(host)
             until(lambda: are_covered(cloud, 2))

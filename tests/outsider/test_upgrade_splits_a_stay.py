@@ -6,6 +6,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, slow
 from tests.outsider.estate import random_id, row
+from tests.outsider.small_cloud import request_id
 from tests.outsider.test_upgrade import SUBNETS, latest, old, upgrade, vm_on  # noqa: F401
 
 pytestmark = slow
@@ -82,5 +83,12 @@ def test_a_copy_that_was_paused_and_deleted_is_no_arrival(tmp_path, old, upgrade
         upgrade(cloud)
         state = cloud.state()
         cloud.cli("release", "--subnet", "wide", "10.1.0.5", codes=(0, 3))
-        wish = {"request": "r", "vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "wide", "ip": "10.1.0.5"}
+        wish = {
+            "request": request_id(cloud),
+            "vm": random_id("new"),
+            "vcpus": 1,
+            "ram_mb": 1,
+            "subnet": "wide",
+            "ip": "10.1.0.5",
+        }
         assert (state, cloud.post(0, "provision", **wish)[1]["outcome"]) == ("unknown", "refused")

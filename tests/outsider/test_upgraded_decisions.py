@@ -4,6 +4,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import random_id
+from tests.outsider.small_cloud import request_id
 from tests.outsider.test_upgrade import SUBNETS, WISH, beside_a_scrapped_host, old, upgrade, vm_on  # noqa: F401
 
 pytestmark = slow
@@ -16,8 +17,8 @@ def test_a_released_address_of_a_sealed_subnet_is_given_out(tmp_path, old):  # n
         cloud.cli("release", "--subnet", "s2", "10.2.0.9", source=old)
         cloud.cli("seal", "s2", source=old)
         upgrade(cloud)
-        wish = WISH | {"vm": random_id("new"), "ip": "10.2.0.9"}
-        early = cloud.post(0, "provision", **wish | {"request": "early", "vm": random_id("early")})[1]
+        wish = WISH | {"request": request_id(cloud), "vm": random_id("new"), "ip": "10.2.0.9"}
+        early = cloud.post(0, "provision", **wish | {"request": request_id(cloud), "vm": random_id("early")})[1]
         assert "since every replica was restarted" in str(early)  # The folder may be an old copy.
         cloud.cli("attest", "--host", "scrapped")
         granted = cloud.post(0, "provision", **wish)[1]
@@ -47,4 +48,4 @@ def test_an_address_that_the_release_freed_after_a_retirement_stays_granted(tmp_
         granted = cloud.post(0, "provision", **wish)[1]
         assert granted["outcome"] == "created"
         upgrade(cloud)
-        assert cloud.post(0, "provision", **wish)[1] == granted
+        assert cloud.post(0, "provision", **wish)[1] == granted | {"request": wish["request"], "ignored": False}

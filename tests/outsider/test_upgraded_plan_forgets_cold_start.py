@@ -44,7 +44,7 @@ def test_a_plan_that_was_open_in_a_copy_from_before_the_upgrade_may_have_run_to_
             stop(cloud)
             each_folder(restore)
             start(cloud)
-            cloud.cli("epoch", "advance")
+            cloud.advance()
             for host in machines:
                 cloud.start_agent(host)
             until(lambda: progress().get("state") == "failed")

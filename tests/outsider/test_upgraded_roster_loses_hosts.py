@@ -4,6 +4,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, slow
 from tests.outsider.estate import random_id, row, write_tables
+from tests.outsider.small_cloud import request_id
 from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 from tests.outsider.test_upgrade_during_an_action import wait
 
@@ -30,7 +31,14 @@ def test_a_dark_host_on_the_confirmed_list_is_still_waited_for(tmp_path, old, up
         cloud.ready()
         wait(lambda: cloud.hosts_are("covered"))
         cloud.cli("rebuild", "--replace-backup", "--backup", "other")
-        wish = {"request": "r", "vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "s", "ip": "10.1.0.3"}
+        wish = {
+            "request": request_id(cloud),
+            "vm": random_id("new"),
+            "vcpus": 1,
+            "ram_mb": 1,
+            "subnet": "s",
+            "ip": "10.1.0.3",
+        }
         outcome = cloud.post(0, "provision", **wish)[1]["outcome"]
         scope = cloud.get(0, "read", kind="scope", id="cloud")[1]["state"]
         assert (outcome, scope == "complete") == ("refused", False)

@@ -57,7 +57,6 @@ def test_a_false_claim_stops_only_its_own_host(tmp_path, old):  # noqa: F811
 
 
 @latest
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/one-agent-stops-provisioning.md")
 def test_so_does_one_that_is_the_hosts_first_word_to_the_upgraded_store(tmp_path, old):  # noqa: F811
     with Cloud(tmp_path, source=old) as cloud:
         with setting_up():
@@ -88,4 +87,8 @@ def test_a_real_restore_is_noticed(tmp_path, old, copied):  # noqa: F811
         cloud.ready()
         cloud.start_agent("b")
         cloud.start_agent("a")
-        until(lambda: status(cloud).get("phase") == "rolled-back")
+        if copied == "after the upgrade":
+            until(lambda: status(cloud).get("phase") == "rolled-back")
+        else:  # The copy has drawn another secret, so no receipt is good.
+            until(lambda: "refuse this store" in str(status(cloud).get("notices")))
+        cloud.cli("provision", "--subnet", "wide", "--vcpus", 1, "--ram-mb", 1, codes=(3,))

@@ -34,7 +34,7 @@ def make_a_vm_whose_host_goes_dark(cloud):
 def restore_and_advance(cloud):
     restart_the_store(cloud, restore)
     until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
-    cloud.cli("epoch", "advance")
+    cloud.advance()
     settle(cloud, 3)
 
 

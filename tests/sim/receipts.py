@@ -100,7 +100,10 @@ class Receipts:
         if era_of(request.request) == era_name(history.era):
             raise Violation("era", f"{request.request} has lapsed in its own era")
         if self.has_a_vm(request):
-            self.sim.breach("denial", f"{request.request} has lapsed, but {request.vm} lives", **facts)
+            port = "ports", (port_for(request),)
+            self.sim.breach(
+                "denial", f"{request.request} has lapsed, but {request.vm} lives", **facts | {"thing": port}
+            )
 
     def _check_created(self, request, answer, history, facts):
         places = []

@@ -165,10 +165,16 @@ class Recovery:
             operator.decide(requests.Readmit(hosts=attested))
         elif doubled and _answering(reader, doubled[0]):
             operator.decide(requests.Retire(hosts=doubled[:1]))
-        elif not sim.is_accounted_for() and _asks_for(reader, "rollcall roster confirm"):
+        elif self._may_need_a_roster() and _asks_for(reader, "rollcall roster confirm"):
             operator.roster()
         elif status.settled and not self.plane.moving:
             self.abandon_the_untraceable(reader)
+
+    def _may_need_a_roster(self):
+        """No cables prove the list, or it rests on the operator's word from before a cold start."""
+        sim, history = self.sim, self.sim.promises.history
+        was_cold = history.parent or sum(entry.kind == "cold" for entry in history.log.values()) > 1
+        return not sim.is_accounted_for() or (was_cold and (sim.operator.given_up or sim.counts["roster"]))
 
     def abandon_the_untraceable(self, reader):
         """Only once no hold, wait or roll call is left to end a doubt. One with no known cause fails the run."""

@@ -6,6 +6,7 @@ import typer
 
 from rollcall.cli.common import ConfigOption, Exit, JsonOption, connect, print_json, print_problem, say
 from rollcall.model.commands import for_shell
+from rollcall.model.request_ids import vm_for
 from rollcall.model.requests import Provision
 
 _EXITS = {"created": Exit.OK, "refused": Exit.REFUSED, "lapsed": Exit.REFUSED, "uncertain": Exit.UNCERTAIN}
@@ -41,7 +42,7 @@ def provision(
         project=project,
         volume_project=volume_project,
     )
-    again = f"To learn the outcome, run it again with {for_shell('--request', wanted.request)}"
+    again = f"To learn the outcome, run it again with {for_shell('--vm', vm_for(wanted), '--request', wanted.request)}"
     try:
         result = client.provision(wanted)
     except KeyboardInterrupt:

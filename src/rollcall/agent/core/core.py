@@ -41,6 +41,7 @@ class AgentCore:
         self.host, self.boot = host, boot
         self.place = ""  # The driver's, for each `Hello`.
         self.fence = Fence(memory, operator)
+        self._owed_revision = 0  # Of the memory. A call has asked for it to be synced.
         self.inventory = Inventory()
         self.lines: dict[int, Line] = {}
         self.blind = ""  # Why, if it is.
@@ -304,6 +305,9 @@ class AgentCore:
         match message:
             case wire.Call() if message.round > session.called:
                 session.called, self._scan_at = message.round, now.steady
+                if message.position and session.obeys:
+                    self.fence.advance(0, message.position)
+                    self._owed_revision = self.fence.revision
             case wire.Saved() if session.saved(message.sequence):
                 line.acknowledged = (session.store, session.generation, session.version)
                 line.in_doubt = None
@@ -389,7 +393,11 @@ class AgentCore:
 
     @property
     def _may_scan(self) -> bool:
-        return not self._busy and self.fence.generation_synced
+        return not self._busy and self.fence.generation_synced and not self._owes_a_save
+
+    @property
+    def _owes_a_save(self) -> bool:
+        return self.fence.synced < self._owed_revision and not self._disk_trouble
 
     def _proceed(self, now: Now) -> None:
         """Start whatever has become possible."""
@@ -418,7 +426,7 @@ class AgentCore:
         if fence.memory is None or fence.synced == fence.revision or self._saving is not None:
             return
         wanted = not fence.generation_synced or self._commands.needs_save or self._save_at <= now.steady
-        if wanted and self._save_retry_at <= now.steady:
+        if (wanted or self._owes_a_save) and self._save_retry_at <= now.steady:
             self._saving, self._save_at = fence.revision, now.steady + SAVE_EVERY_S * self._random.uniform(0.5, 1.0)
             # A new generation's save gives no report until it ends, and the store has a deadline for that.
             self._save_hung_at = now.steady + SAVE_DEADLINE_S if fence.generation_synced else inf

@@ -139,6 +139,7 @@ class Fleet:
         self._play_replica_faults()
         self.restarts: list[float] = []  # For each rollback: the restored store answers nothing before this.
         self.rollbacks = self._find_rollbacks()
+        self._suspensions = self.rollbacks + self._find_early_advances()
 
     def host(self, name: str) -> Host:
         known = self.hosts.get(name) or self._aliases.get(name)
@@ -180,6 +181,16 @@ class Fleet:
 
     def rolled_back(self, time: float) -> bool:
         return any(start <= time <= end for start, end in self.rollbacks)
+
+    def may_have_suspended(self, said_at: float, time: float) -> bool:
+        """An operator's word on hosts, which must then be repeated."""
+        return any(said_at <= end and start <= time for start, end in self._suspensions)
+
+    def _find_early_advances(self) -> list[Span]:
+        """Cold starts that an advance may have followed before the agents could vouch."""
+        starts = [event["at"] for event in self.files.events if event.get("fault") == "start_replica"]
+        colds = (at for at in starts if any(start <= at <= end for start, end in self.outages))
+        return [(at, at) for at in colds if any(at <= act.done and act.at <= at + LAG_S for act in self.advances)]
 
     def acted(self, verb: str, before: float) -> bool:
         return any(verb in act.args[:2] and act.at <= before and not act.refused for act in self.acts)

@@ -136,6 +136,10 @@ class Places:
         def attested(rack: Rack) -> bool:
             return or_attested and all(view.surely_attests(host) and not host.vouched_by_name for host in rack.hosts)
 
+        words = [act.at for act in self.fleet.acts if act.args[0] in ("roster", "retire") and act.at <= view.done]
+        again = [act.at for act in self._rosters if act.ok and act.done <= view.sent]
+        if words and self.fleet.may_have_suspended(max(again, default=min(words)), view.done):
+            return False
         confirmed = self._confirmed(view, surely=True)
         return confirmed or all(rack.surely_cabled(view) or attested(rack) for rack in self._among(racks))
 

@@ -48,6 +48,9 @@ class View:
             start + self.fleet.wait_s(host, start) < self.sent and self.done < end and not pending("readmit", start)
             for start, end in host.vouched
         )
+        in_force = in_force and not self.fleet.may_have_suspended(
+            max(start for start, _ in host.vouched if start < self.sent), self.done
+        )
         # Attesting a rack misses a host not known to be in it.
         in_force = in_force and host not in self.fleet.strays + self.fleet.moved
         in_force = in_force and (host.vouched_by_name or host not in self._rackless())

@@ -15,6 +15,7 @@ from rollcall.model.protocol.agent import (
     Command,
     Order,
     Ping,
+    Position,
     Report,
     Saved,
     ToAgent,
@@ -59,6 +60,7 @@ class Visit:
     quiet_mark: int = 0  # Of the last `Quiet`, whichever it said.
     called: int = 0
     own_round: int = 0
+    synced_from: int = 0  # The last `Feed.sync_from` that a call of this session passed on.
     challenge: int = 0
     recalled: bool = False
     orders: list[Order] = field(default_factory=list)
@@ -137,7 +139,7 @@ class Peer:
         uplink = self._uplink
         if standing.session > visit.welcomed:
             visit.welcomed = visit.session = standing.session
-            visit.received = visit.saved = visit.called = 0
+            visit.received = visit.saved = visit.called = visit.synced_from = 0
             # Its baseline will be from a later scan. But a quiet agent must first show that it is prompt again.
             visit.as_of, visit.saved_as_of = visit.as_of if self.quiet else now, inf
             visit.recalled, visit.proof = False, standing.proof
@@ -181,7 +183,13 @@ class Peer:
             if round > max(visit.called, visit.session):
                 visit.called = round
                 self._uplink.outbox.note_call(visit.connection, round)
-                self.tell(Call(visit.session, round))
+                self.tell(Call(visit.session, round, self._to_sync(visit)))
+
+    def _to_sync(self, visit: Visit) -> Position | None:
+        if (uplink := self._uplink).sync_from <= visit.synced_from:
+            return None
+        visit.synced_from = uplink.sync_from
+        return with_receipt(uplink.position, visit.generation, uplink.secret)
 
     def command(self, now: float, sent_before: float) -> None:
         visit, uplink = self.visit, self._uplink

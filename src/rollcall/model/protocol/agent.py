@@ -203,6 +203,7 @@ class Saved(Message, frozen=True):
 class Call(Message, frozen=True):
     session: int
     round: int
+    position: Position | None = None  # To be synced first. An agent that cannot save answers anyway.
 
 
 class Slot(Message, frozen=True):

@@ -157,6 +157,7 @@ class Feed(Message, frozen=True):
     expired: bool = False  # Reset every agent and start again under a new id.
     gateways: int = 0  # How many hold a lease, and so share the store's time.
     secret: bytes = b""  # For receipts. No agent may learn it.
+    sync_from: int = 0  # Agents sync a position from this index on before they answer a call.
 
 
 class Fetched(Message, frozen=True):

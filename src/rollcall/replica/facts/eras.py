@@ -1,6 +1,7 @@
 """The beginning of an era. See `gaps`."""
 
 from rollcall.model.request_ids import era_name
+from rollcall.replica.facts import suspension
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.requests.state import ERA_ENDED, Phase
@@ -13,6 +14,7 @@ def begin(facts: Facts, nonce: bytes) -> None:
     gaps.era, gaps.cold, gaps.may_hide_grants = era_name(nonce), state.index, state.epoch.signed is not None
     gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
     _end_jobs(state)
+    suspension.begin(facts)
     for name in list(state.fleet.gateways):
         sessions.expire(facts, name)
 

@@ -9,9 +9,23 @@ import msgspec
 BY_AN_OPERATOR = "*"  # In place of a host in `rolled_back`.
 
 
+class Suspension(msgspec.Struct):
+    """What counts again once enough agents have vouched. See `suspension`."""
+
+    witnesses: dict[str, int]  # By host: the position that it remembers must be before this.
+    needed: int
+    vouched: set[str] = set()
+    attested: set[str] = set()
+    of_the_list: bool = False
+
+
 class Gaps(msgspec.Struct):
     era: str = ""
     cold: int = 0  # Where it began.
     may_hide_grants: bool = False  # The rebuild was ordered before that, so a lost history may have made VMs.
     rolled_back: str = ""  # The host that remembers a later history, until the epoch is advanced.
     unvouched: set[int] = set()  # Sources that were reachable before the era, and for which provisions still wait.
+    suspension: Suspension | None = None
+    list_in_doubt: bool = False  # The list of hosts rests on a roster or a retirement that is suspended.
+    returned: dict[str, int] = {}  # Hosts that were said to be off, gone or not to exist: when each came back.
+    last_return: int = 0

@@ -1,7 +1,7 @@
 """Recording the operator's word on hosts."""
 
 from rollcall.model.rows import HostRow
-from rollcall.replica.facts import effects
+from rollcall.replica.facts import effects, suspension
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Source
@@ -25,6 +25,7 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
             for host in hosts:
                 if state.operator.attested.pop(host):  # It has not been heard from.
                     state.map.excused[host] = state.index
+                suspension.note_return(state, host)
                 topology.touch(host)
         case effects.Retired():
             _retire(facts, effect)
@@ -41,6 +42,7 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
                 topology.locate(row.host)
         case effects.RosterEnded(confirmed, unobserved, kept):
             state.operator.roster |= confirmed
+            state.gaps.list_in_doubt &= not confirmed
             for host in unobserved:
                 del state.map.observed_hosts[host]
                 if not ((listed := state.map.roster_hosts.get(host)) and listed.rack):

@@ -80,7 +80,10 @@ def _host_view(world: World, name: str, can_be_fenced: bool) -> HostView:
         attested=name in world.state.operator.attested,
     )
     if view.status == "silent" and world.state.operator.attested.get(name) is False:
-        view.attested, view.detail = False, "silent, and heard from since it was attested, so that no longer counts"
+        view.attested, view.detail = (
+            False,
+            "silent, and was or may have been heard from since it was attested, so that no longer counts",
+        )
     for source in sources:
         view.vms += world.state.map.usage.get(source.id, (0,))[0]
         view.free_vcpus, view.free_ram_mb = room.free(world, source)
@@ -166,6 +169,8 @@ def _phase(world: World) -> Phase:
 def needs_roster(world: World) -> bool:
     """Whether waiting will not account for every rack. While reports are coming in, cables may yet turn up."""
     state = world.state
+    if state.gaps.list_in_doubt:
+        return not (state.gaps.suspension and world.cover.awaits_reports())
     if state.operator.roster or not state.map.backup_hosts:
         return not state.operator.roster
     return (state.epoch.has_settled or not world.cover.awaits_reports()) and bool(world.cover.unlisted_racks())

@@ -252,7 +252,11 @@ class Placement:
         early = (
             not world.state.epoch.has_settled and world.cover.awaits_reports()
         )  # Any of them may place a host or add a subnet.
-        return early or all(self._due_back(world, host, now) for host in obstacle.hosts)
+        return (
+            early
+            or bool(world.state.gaps.suspension)
+            or all(self._due_back(world, host, now) for host in obstacle.hosts)
+        )
 
     def _due_back(self, world: World, host: str, now: float) -> bool:
         if not (source := world.topology.agent(host)):

@@ -8,6 +8,7 @@ from rollcall.model.protocol.agent import Blinded, Declined, Position
 from rollcall.model.protocol.gateway import EVERY_CONNECTION, Opened, Renew, Standing
 from rollcall.model.protocol.leases import RUN_OUT_S, UNNAMED, Holders
 from rollcall.model.signed import MAX_HEARD_GENERATION
+from rollcall.replica.facts import suspension
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Connection, Gateway, Lapse, Source, Window
@@ -91,6 +92,7 @@ def open_connection(facts: Facts, gateway: str, opened: Opened) -> None:
         facts.effects.barred.append(hello.host)  # The gateway misses the notice if it is changing stores.
         return drop(facts, connection, "its certificate is revoked", barred=True)
     _hear_of(state, hello.generation)
+    suspension.note_hello(state, hello)
     for earlier in [c for c in facts.newcomers.get(hello.host, ()) if c.hello.boot == hello.boot]:
         if earlier.hello.attempt >= hello.attempt:
             return drop(facts, connection, "it has a newer connection")
@@ -172,6 +174,8 @@ def _seat(facts: Facts, connection: Connection, source: Source) -> None:
         _forget(facts, old, Standing(old.number, ended="a newer connection has replaced it"))
     if not source.last_report:
         source.place = connection.hello.place
+        if state.operator.written_off or (state.operator.roster and state.epoch.has_settled):
+            suspension.note_return(state, host)
     connection.source = source.id
     source.boot, source.attempt = connection.hello.boot, connection.hello.attempt
     source.gateway, source.connection, source.quiet = connection.gateway, connection.number, False

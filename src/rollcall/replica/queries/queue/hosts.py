@@ -21,6 +21,7 @@ MAX_HINTED = 500  # A hint takes some twenty lookups, and thousands of them were
 # What an item's commands would do. Some cannot be undone, and the queue may be all that a tired operator reads.
 _RETIRE = "`retire` is for machines that are gone for good: whatever only they held then reads absent."
 _FOREIGN = ["`--replace-backup` drops it. Add `--backup PATH` to load the right one in its place."]
+_SUSPENDED = "The store may be an old copy. A history that it has lost may have added a host, or taken one back."
 _ROSTER = [
     "Confirm only after comparing the list with what stands in the racks: the backup lacks hosts added since.",
     "Start the agent of any that is missing, or name it in a hosts.csv: `rollcall roster confirm FILE`.",
@@ -73,6 +74,7 @@ def store_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueIte
 def _roster_item(world: World, scopes: dict[str, ScopeView]) -> QueueItem:
     racks = world.cover.unlisted_racks()
     evidence = [f"{len(world.topology.hosts):,} hosts are on record, have connected or are named by a witness."]
+    evidence += [_SUSPENDED] * world.state.gaps.list_in_doubt
     evidence += [f"{f'Rack {rack}' if rack else 'With no rack'}: {why}." for rack, why in list(racks.items())[:5]]
     evidence += [f"Further racks that are not accounted for: {len(racks) - 5:,}."] * (len(racks) > 5)
     commands = [command("hosts"), command("roster", "confirm")]

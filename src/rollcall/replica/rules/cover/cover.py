@@ -205,7 +205,7 @@ class Cover:
             groups.append(_Group(self.hosts(host for host in others if host not in present)))
         if switches := self._witnesses(racks):
             groups.append(_of(self._roll.part(switches)).timing())
-        gaps = self._cables.gaps(racks)
+        gaps = self._cables.gaps(racks) + [UNLISTED] * self._state.gaps.list_in_doubt
         return _together(*groups).lacking(gaps)
 
     def _witnesses(self, racks: tuple[str, ...]) -> list[str]:
@@ -305,7 +305,7 @@ class Cover:
         """With neither backup nor roster, whole racks may be unheard of."""
         state = self._state
         gaps = [*map(unknown_rack, self._topology.empty_racks()), *([STORM] if self._storm else self._cables.gaps())]
-        return gaps + [UNLISTED] * (not state.operator.roster and not state.map.backup_hosts)
+        return gaps + [UNLISTED] * (state.gaps.list_in_doubt or not (state.operator.roster or state.map.backup_hosts))
 
     def everyone(self) -> Windows:
         return self.kinds("", *KINDS)
@@ -442,7 +442,7 @@ class Cover:
         storm = not state.epoch.has_settled and self._roll.owing > STORM_HOSTS
         if topology.unlocated or self._roll.is_stale or storm != self._storm:
             self._note_storm()
-        listed = state.operator.roster, not state.map.backup_hosts
+        listed = state.operator.roster, not state.map.backup_hosts, state.gaps.list_in_doubt
         premises = (listed, state.epoch.has_settled, self._storm, state.recall_from, topology.reach_changes)
         if (not self._storm and self._cables.refresh()) or premises != self._premises:
             self._premises = premises

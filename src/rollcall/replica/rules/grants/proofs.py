@@ -16,6 +16,7 @@ from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts import volume_kinds
+from rollcall.replica.rules.cover.cables import UNLISTED
 from rollcall.replica.rules.grants import owners, room
 from rollcall.replica.rules.moves import former_holders
 from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdicts
@@ -87,6 +88,13 @@ def answering(world: World, host: str, role: str, after: int) -> Obstacle | None
     source = commandable(world, host, role)
     if isinstance(source, Obstacle):
         return source
+    if (
+        role == "hypervisor"
+        and (since := world.state.gaps.returned.get(host))
+        and world.cover.progress().round <= since
+    ):
+        message = f"{host} has just come back, and not every agent has been told"
+        return Obstacle("host-slow", message, "Try again.", passing=True, call=None, after=since)
     after = max(after, source.baseline)
     if source.round > after:
         return None
@@ -186,7 +194,10 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
 
 def _has_not_vouched(world: World, host: str) -> bool:
     reports = (source.last_report for source in world.topology.sources.get(host, ()))
-    return host in world.topology.hosts and not any(each and each.log_index > world.state.gaps.cold for each in reports)
+    if host == UNLISTED:
+        return world.state.gaps.list_in_doubt
+    has_reported = any(each and each.log_index > world.state.gaps.cold for each in reports)
+    return host in world.topology.hosts and (not has_reported or "ips" in world.topology.unsure.get(host, ()))
 
 
 def _answered_since(world: World, host: str, index: int) -> bool:
@@ -204,7 +215,7 @@ def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
                 "were restored from a copy, it may have been given addresses that they have forgotten"
             )
             next_step = "Restore it, attest that it is off (`rollcall attest`), or add a range (`rollcall subnet add`)."
-            return Obstacle("subnet-blocked", message, next_step, silent)
+            return Obstacle("subnet-blocked", message, world.cover.remedy(subnet)[1] or next_step, silent)
     if (state.operator.once_attested or state.map.excused) and subnet.name not in state.map.added_subnets:
         reach, excused = world.cover.reach(subnet), state.map.excused
         owing = (host for host in reach.missing if host in excused and not _answered_since(world, host, excused[host]))

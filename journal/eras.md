@@ -1,0 +1,63 @@
+# A request belongs to one era
+
+## Problem
+
+A restored store cannot tell a new request from one that its lost history served, nor a restore from a power cut. It guessed by signs:
+an agent's objection, an early advance, a binding that it had not ordered. That took nine fields and four flags of a job, and left eleven
+known issues. In [the simulator](oracle.md), 54 of 266 seeds made a VM again and 49 granted a refused request. And 63% of repeats were not told of their running VM.
+
+## Options
+
+| Option | Why, or why not |
+| --- | --- |
+| More signs | The journal had several proofs that two stories give the same log. No sign helps then |
+| A record of creates at each agent | It needs every host's answer, so a dark rack would stop new requests too |
+| **Put the era in the request's id** | Chosen. It changes the messages, so those proofs no longer apply |
+
+## Design
+
+Each cold start begins an era, named by its entry's random nonce. Only that era grants or refuses an id that begins with its name.
+The port's id is a hash of the request's id and terms, so the reports show which request made a VM. Open jobs end with their era, and keep
+their reservations until the reports decide. The code is in `facts/eras.py`, `facts/requests/outcomes.py` and `rules/grants/repeats.py`.
+
+| [Hole](holes-in-the-next-rules.md#eras) | Mended by |
+| --- | --- |
+| 1, 2 | After a cold start, a chosen id is neither granted nor refused until its subnet's reach, or every hypervisor, has answered one roll call |
+| 3 | The promises say what a chosen id lacks. The simulator draws both kinds, and derived VM ids |
+| 4 | `facts/suspension.py`, below |
+| 5 | A request lapses when its port is nowhere, also if another's VM has its VM id. One with a half-made VM lapses once that is deleted |
+| 6 | A replica says `ignored` only of an attempt that it never logged. A client replaces an id only if it made it, and every attempt was ignored |
+| 7 | An answer from the reports is not saved, so the oracle lets `created` lapse once the VM is gone |
+
+**The operator's word.** A lost history may have taken back a host that the copy has as attested or retired, or added one to a roster. Only that host synced
+a position when it got a VM. So now every reachable agent syncs one first, and a cold start suspends those words until half the agents vouch with a memory from before it.
+To need all would let one dead host cost a command. To drop the words at every cold start would be simpler, but a power cut would then need a person.
+Retirements are not undone, which would bring back every host ever scrapped. The list of hosts is in doubt instead, and one `roster confirm` ends that.
+
+**A new store is more trusting.** Until its first restart, a chosen id is granted on a registrar's word, and refused as any other, unless a port or binding shows it.
+The strict rule would stop every program of 0.4.0 in a rebuild with a dark rack, which is the main job. The price: if an earlier *store* served that id,
+its host is dark and no binding is left, it can be refused, or made again beside a registrar.
+
+## Results
+
+| `restores` seeds | Before, 266 seeds | After, seeds 0 to 59 |
+| --- | --- | --- |
+| With a request that acted in a later era | 114 | 0 |
+| Repeats that were not told of their running VM | 62.7% of 1,165 | 0 of 227 |
+| Plain requests that were not granted | 10.4% of 1,676 | 9.7% of 382 |
+
+The stories differ a little, since callers now repeat a request until its answer is final. Rivals now name a random UUID only while its VM is reported.
+
+## Costs
+
+- A request that is open at a mere power cut no longer goes on. It lapses, or stays `uncertain` while a host in its reach is dark.
+- A retry has a port of its own, so it cannot use the binding that a failed or lapsed request left.
+- Nor does a binding show a VM's id any more. So after a loss, a random UUID under a *new* request id can be made again beside its silent host. 0.4.0 often stopped that.
+- A client's first provision makes one more read, for the era. `status` would do, but it can take seconds in a rebuild.
+- A host that comes back costs each agent one fsync, and one more in each later session.
+
+## Wrong guesses
+
+- The plan had agents sync when they first see an era. That only helps to notice a restore, and safety no longer rests on noticing.
+- The plan let a client renew an id that it had sent once. But one attempt can be logged in its era and answered in the next.
+- The converter first named the era by the upgrade's `cold` entry. A store of 0.3.0 does not record which term that was.

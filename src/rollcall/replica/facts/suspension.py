@@ -1,0 +1,87 @@
+"""The operator's word that a host is off, gone or does not exist is suspended at a cold start.
+
+A lost history may have taken that host back and given it an address, which nobody else knows of. So a host that comes
+back gets no VM until every reachable agent has synced a later position. No such history is lost, then, if half of
+them remember a position from before the cold start, and accept the store. Otherwise the operator must speak again.
+"""
+
+from rollcall.model.protocol.agent import Hello
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.gaps import Suspension
+from rollcall.replica.facts.state import State
+
+_ANY_POSITION = 1 << 62
+
+
+def begin(facts: Facts) -> None:
+    """One that is still undecided goes on, and each witness must vouch anew."""
+    state, gaps = facts.state, facts.state.gaps
+    heard = {each.host for each in state.fleet.sources.values() if _may_witness(state, each)}
+    pending = gaps.suspension or Suspension(dict.fromkeys(sorted(heard), _ANY_POSITION), (len(heard) + 1) // 2)
+    if not pending.witnesses:  # No agent has obeyed it yet, so it is like a new store.
+        return
+    pending.witnesses = {host: min(index, state.index) for host, index in pending.witnesses.items()}
+    pending.vouched, pending.of_the_list = set(), pending.of_the_list or not gaps.list_in_doubt
+    pending.attested |= _suspend(facts)
+    gaps.suspension = pending if pending.attested or gaps.list_in_doubt else None
+
+
+def _may_witness(state: State, source: Source) -> bool:
+    has_obeyed = source.last_report is not None and source.last_report.generation > 0
+    return has_obeyed and not (source.retired or state.operator.attested.get(source.host))
+
+
+def _suspend(facts: Facts) -> set[str]:
+    """Returns the hosts that were attested."""
+    state = facts.state
+    state.gaps.list_in_doubt |= bool(state.operator.roster or state.map.retired or state.map.retired_racks)
+    hosts = [host for host, is_off in state.operator.attested.items() if is_off]
+    for host in hosts:
+        state.operator.attested[host] = False
+        facts.topology.touch(host)
+    return set(hosts)
+
+
+def note_advance(facts: Facts) -> None:
+    """Agents accept a new generation whatever they remember, so none can vouch any more."""
+    state = facts.state
+    if state.gaps.rolled_back or any(
+        each.lapse and not each.blind for each in state.fleet.sources.values() if _may_witness(state, each)
+    ):
+        _suspend(facts)
+    state.gaps.suspension = None
+
+
+def note_hello(state: State, hello: Hello) -> None:
+    """An agent that has lost its memory accepts any history, and so does one whose first position was of this era."""
+    if not (pending := state.gaps.suspension):
+        return
+    pending.attested.discard(hello.host)
+    if (
+        hello.index < pending.witnesses.pop(hello.host, 0)
+        and hello.index
+        and hello.generation <= state.epoch.generation
+    ):
+        pending.witnesses[hello.host] = _ANY_POSITION
+    elif len(pending.witnesses) < pending.needed:
+        state.gaps.suspension = None
+
+
+def note_baseline(facts: Facts, source: Source) -> None:
+    """Its agent has accepted this history."""
+    state, pending = facts.state, facts.state.gaps.suspension
+    if not pending or state.gaps.rolled_back or source.host not in pending.witnesses:
+        return
+    pending.vouched.add(source.host)
+    if len(pending.vouched) < pending.needed:
+        return
+    state.gaps.suspension = None
+    state.gaps.list_in_doubt &= not pending.of_the_list
+    for host in sorted(pending.attested & state.operator.attested.keys()):
+        state.operator.attested[host] = True
+        facts.topology.touch(host)
+
+
+def note_return(state: State, host: str) -> None:
+    state.gaps.returned[host] = state.gaps.last_return = state.fleet.round_wanted = state.index

@@ -1,0 +1,75 @@
+"""The operator's word on a host outlasts a power cut, but not a history that may have taken it back."""
+
+import pytest
+
+from rollcall.model import requests
+from tests.sim.restores import copy_of_store, roll_back
+from tests.sim.stage import rebuilt, refusal
+
+IP = "10.0.0.5"
+each_word = pytest.mark.parametrize("word", [requests.Attest, requests.Retire])
+
+
+def without_hv1(word):
+    sim = rebuilt()
+    sim.agents["hv1"].kill()
+    sim.clock.run(12)
+    assert sim.decide(word(hosts=["hv1"])).count == 1
+    sim.clock.run(12)
+    return sim
+
+
+def restart_agents(sim, wiped):
+    for agent in (agent for agent in sim.agents.values() if agent.life):
+        agent.kill()
+        if wiped:
+            agent.swap_disk(None)
+        agent.start()
+
+
+@each_word
+@pytest.mark.parametrize("cuts", [1, 2])
+def test_it_counts_again_after_a_power_cut(word, cuts):
+    sim = without_hv1(word)
+    if word is requests.Retire:
+        sim.destroyed.add("hv1")
+    for _ in range(cuts):
+        for replica in sim.replicas:
+            replica.kill(power_loss=True)
+        restart_agents(sim, wiped=False)
+        for replica in sim.replicas:
+            replica.start()
+        sim.wait("a quorum", sim.recovery.is_serving, step=0.01)
+    sim.clock.run(15)
+    assert sim.provision(ip=IP).outcome == "created"
+
+
+@each_word
+@pytest.mark.parametrize("agents", ["lose their disks", "restart", "object", "obey an early advance"])
+def test_but_not_if_a_lost_history_gave_that_host_an_address(word, agents):
+    sim = without_hv1(word)
+    copy = copy_of_store(sim)
+    sim.agents["hv1"].start()
+    sim.clock.run(6)
+    if word is requests.Attest:
+        sim.decide(requests.Readmit(hosts=["hv1"]))
+    assert sim.provision(host="hv1", ip=IP).outcome == "created"
+    sim.agents["hv1"].kill()
+    sim.cut(*sim.agents)
+    if agents in ("lose their disks", "restart"):
+        restart_agents(sim, wiped=agents != "restart")
+    roll_back(sim, *copy)
+    for step in (
+        ["advance", "heal"] if agents == "obey an early advance" else ["heal", *["advance"] * (agents == "object")]
+    ):
+        sim.clock.run(5)
+        sim.network.heal() if step == "heal" else sim.operator.epoch(advance=True)
+    sim.clock.run(15)
+    assert refusal(sim, ip=IP) == ("rolled-back" if agents == "restart" else "subnet-blocked")
+    if agents != "restart":
+        offered = "rollcall attest --host hv1" if word is requests.Attest else "rollcall roster confirm"
+        assert any(offered in item.commands for item in sim.reader().queue())
+        sim.promises.owed.false_word("hv1")
+        sim.decide(word(hosts=["hv1"]) if word is requests.Attest else requests.Roster())
+        sim.clock.run(12)
+        assert sim.provision(ip="10.0.0.6").outcome == "created"
