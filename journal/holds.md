@@ -4,7 +4,7 @@
 
 A migrating VM can be on no host for a while. The store [counted](flights.md): each departure needed an arrival of its own, in an order that a search had to find.
 That gave wrong answers wherever a departure had no cause, was lost with a disk or a restore, or met a twin. It also left deleted VMs `moving` in eight known ways.
-Each mend added a mark to a stay, which had 15 fields by the end. [The oracle](oracle.md) found a wrong `absent` or a doubled address from these causes in about a fifth of its `restores` seeds.
+Each mend added a mark to a stay, which had 15 fields by the end. [The oracle](oracle.md) found one of these causes alone in 51 of 266 `restores` seeds.
 
 Several journal entries proved that no fix was possible, because two stories gave equal logs "and nothing bounds how long a flight lasts". So the source now states that bound.
 
@@ -52,3 +52,4 @@ travel as ordinary departures, which the agent's journal keeps until the hold en
 
 Safety rests on `gap_s`. With a false one, a deleted twin now passes for the VM, where a migration id used to prevent that. An export to a host that the VM never reached is no longer a trace of a VM
 that was seen deleted or written off. And an agent's restart loses the departures that no store had saved, unless the machine has a journal, so the net misses those.
+A VM whose arrival and deletion are both lost so [needs `abandon`](bugs/evidence-lost.md), which the file of departures had spared.

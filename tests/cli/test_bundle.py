@@ -26,7 +26,7 @@ ODD = "../it's $odd"
 HOSTS = ["h1", "h2", "h3", "a1", "a2", "service", ODD]
 TEMPLATE = """
 [hypervisor]
-sources = [{ type = "exec", command = ["echo", '{"vms": [{"vm": "on-{host}", "power": "running"}]}'] }]
+sources = [{ type = "exec", gap_s = 0, command = ["echo", '{"vms": [{"vm": "on-{host}", "power": "running"}]}'] }]
 """
 
 

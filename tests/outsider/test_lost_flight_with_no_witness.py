@@ -42,7 +42,7 @@ def test_a_vm_that_left_a_host_whose_disk_was_then_wiped_is_not_absent_after_a_r
 def test_the_address_of_a_vm_that_a_lost_history_made_is_not_given_out_while_it_is_between_hosts(tmp_path):
     """The subnet has no registrar. In the control the agent is not restarted, and so tells of the departure again."""
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {})}
-    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, gap_s=LONG_GAP_S) as cloud:
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 2)

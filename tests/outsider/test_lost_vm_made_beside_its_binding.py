@@ -4,7 +4,7 @@ import json
 import uuid
 
 from tests.outsider.cloud import until
-from tests.outsider.scripted import change, rebuilt
+from tests.outsider.scripted import LONG_GAP_S, change, rebuilt
 from tests.outsider.small_cloud import CONTROL, roll_call, setting_up
 from tests.outsider.test_restore_loses_a_departure import lose_a_departure
 from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, SUBNET, copy, restart_the_store, settle
@@ -45,7 +45,7 @@ def test_nor_does_a_repeat_to_a_new_store(tmp_path):
             until(lambda: not any(cloud.tables(first["host"]).values()))
         machines = {host: (kind, cloud.tables(host)) for host, (kind, _) in MACHINES.items()}
         assert [cells["port"] for cells in machines["sw"][1]["ips"]] == [first["port"]]
-    with rebuilt(tmp_path / "new", machines, {"subnets": [SUBNET]}) as cloud:
+    with rebuilt(tmp_path / "new", machines, {"subnets": [SUBNET]}, gap_s=LONG_GAP_S) as cloud:
         with setting_up():
             second = json.loads(cloud.cli(*command, codes=(0, 3, 6)))
         assert not creates(cloud), (first, second)

@@ -17,6 +17,7 @@ def lose_a_departure(cloud, host, vm, hosts):
     until(lambda: verdict(cloud, "vm", vm) == "moving")
     if not CONTROL:
         cloud.kill(host)
+        cloud.gap_s = LONG_GAP_S  # Not before, or the set-up would have to wait that long.
         cloud.start_agent(host)
     restart_the_store(cloud, restore)
     until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
@@ -26,7 +27,7 @@ def lose_a_departure(cloud, host, vm, hosts):
 
 def test_a_repeat_makes_no_second_vm_while_the_first_is_between_hosts_and_its_port_is_bound(tmp_path):
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [BOUND]})}
-    with rebuilt(tmp_path, machines, {"subnets": [BOUND]}, gap_s=LONG_GAP_S) as cloud:
+    with rebuilt(tmp_path, machines, {"subnets": [BOUND]}) as cloud:
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 3)
@@ -39,7 +40,7 @@ def test_a_repeat_makes_no_second_vm_while_the_first_is_between_hosts_and_its_po
 
 def test_a_vm_whose_departure_was_lost_in_a_restore_is_not_absent(tmp_path):
     machines = {"a": ("hypervisor", guest("web", "a", "10.1.0.5")), "b": ("hypervisor", {})}
-    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, gap_s=LONG_GAP_S) as cloud:
+    with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 2)

@@ -3,12 +3,14 @@
 import pytest
 
 from rollcall.model import requests
+from rollcall.model.protocol.agent import Hold, Holding
 from rollcall.replica.queries import plans, queue
 from tests.ledger.desk import Desk, host_row, merged, rows
 from tests.ledger.test_model import everything
 
 RACKS = {"a": "r1", "b": "r1", "c": "r1", "sw": "r1", "st": "r2"}
 KINDS = {"ipv4": ("10.0.0.", "0/24", ""), "ipv6 with a registrar": ("fd00::", "/64", "sw")}
+HELD = Holding(300, holds=[Hold("vms", "v")])
 
 
 class Night:
@@ -56,8 +58,10 @@ class Night:
         self.dark.add(host)
         self.desk.cut(host)
 
-    def leaves(self, host, why, power="running"):
-        self.desk.report(host, removed=self.victim(host, power), why=why)
+    def leaves(self, host, why, power="running", held=False):
+        """Unless it is `held`, its host declares no gap, so only the other rules can keep it."""
+        holding = HELD if held else Holding()
+        self.desk.report(host, removed=self.victim(host, power), why=why, holding=holding)
 
     def traces_go(self, host="a"):
         self.desk.report("sw", removed=self.binding())
@@ -95,13 +99,13 @@ def in_flight_after_a_failed_arrival(n):
 def in_flight_after_its_arrival_was_called_off(n):
     n.start().report("b", n.victim("b", "migrating-in"))
     n.leaves("b", "deleted", "migrating-in")
-    n.leaves("a", "migrated")
+    n.leaves("a", "migrated", held=True)
     n.traces_go()
 
 
 def in_flight_beside_a_stopped_copy_that_is_deleted(n):
     n.start()
-    n.leaves("a", "migrated")
+    n.leaves("a", "migrated", held=True)
     n.desk.roll_call()
     n.desk.report("b", n.victim("b", "stopped"))
     n.leaves("b", "deleted", "stopped")
@@ -138,7 +142,7 @@ def in_flight_after_being_deleted_and_made_again(n):
     n.traces_go()
     n.desk.roll_call()
     n.desk.decide(requests.Release())
-    n.desk.report("b", passed=n.victim("b"), why="migrated")
+    n.desk.report("b", passed=n.victim("b"), why="migrated", holding=HELD)
 
 
 def vanished_with_an_export_left(n):
@@ -264,7 +268,7 @@ def the_agents_restart(n):
     for host in list(n.desk.connections):
         n.desk.cut(host)
         n.desk.connect(host, boot="again")
-        n.desk.report(host)
+        n.desk.report(host, holding=Holding(gap_s := n.desk.source(host).holding.gap_s, is_unsure=bool(gap_s)))
 
 
 def the_operator_attests_and_seals(n):
