@@ -268,7 +268,7 @@ def the_agents_restart(n):
     for host in list(n.desk.connections):
         n.desk.cut(host)
         n.desk.connect(host, boot="again")
-        n.desk.report(host, holding=Holding(gap_s := n.desk.source(host).holding.gap_s, is_unsure=bool(gap_s)))
+        n.desk.report(host, holding=n.desk.source(host).holding)  # Their machines keep journals.
 
 
 def the_operator_attests_and_seals(n):
