@@ -53,6 +53,12 @@ def test_a_failed_scan_makes_it_unsure():
     assert told(world) == (True, [])
 
 
+def test_a_journal_shortens_the_doubt_after_a_start_by_its_length():
+    held = Inventory()
+    held.apply(Scan(EMPTY, gap_s=GAP_S, recalls_s=GAP_S - 5), 100)
+    assert held.holds.told.is_unsure and held.holds.due_at == 105
+
+
 def after_a_visit(gap_s):
     held = Inventory()
     for whole in (EMPTY, EMPTY | WEB, EMPTY):

@@ -194,8 +194,8 @@ def test_a_gap_that_is_no_time_is_refused(machine, gap_s):
         machine(printing({}) | {"gap_s": gap_s})
 
 
-@pytest.mark.parametrize(("journal_s", "recalls_s"), [(299, 0), (300, 300)])
-def test_only_a_journal_that_spans_the_gap_counts(machine, journal_s, recalls_s):
+@pytest.mark.parametrize(("journal_s", "recalls_s"), [(100, 100), (900, 300)])
+def test_a_script_can_say_how_far_back_its_changes_go(machine, journal_s, recalls_s):
     left = {"remove": {"vms": [{"vm": "b"}]}, "age_s": 12}
     scan = machine(printing({"journal_s": journal_s, "changes": [left]})).scan()
     assert (scan.recalls_s, scan.changes[0].age_s) == (recalls_s, 12)

@@ -26,12 +26,13 @@ class Holds:
     def begin(self, scan: Scan, now: float, was_watching: bool) -> None:
         """Before a scan's changes."""
         self._gap_s = scan.gap_s
-        if scan.lost_events or not (was_watching or scan.recalls_s >= scan.gap_s):
-            self.doubt(now)
+        if scan.lost_events or not was_watching:
+            self.doubt(now, 0 if scan.lost_events else scan.recalls_s)
 
-    def doubt(self, now: float) -> None:
-        """Something may have left of which it knows nothing."""
-        self._sure_at = now + self._gap_s
+    def doubt(self, now: float, ago_s: float = 0) -> None:
+        """Something may have left so long ago, of which it knows nothing."""
+        if ago_s < self._gap_s:
+            self._sure_at = max(self._sure_at, now + self._gap_s - ago_s)
 
     def follow(self, change: Change, known: Tables, step: int, now: float) -> None:
         """`known` are those of its removed rows that an earlier step or scan has shown."""

@@ -79,9 +79,9 @@ class Machine:
         self._migrating = [vm for reading in readings for vm in _managed_migrations(reading.tables)]
         legacy = sorted({*active, *(name for reading in readings for name in reading.legacy)})
         gap_s = max(self._gaps_s)
-        recalls = all(each.recalls_s >= own_s for each, own_s in zip(readings, self._gaps_s, strict=False))
-        lost = self._lost_events or (was_paused and not recalls)
-        scan = Scan(whole, changes, lost, legacy, gap_s=gap_s, recalls_s=gap_s * recalls)
+        unseen_s = max(0, *(own_s - each.recalls_s for each, own_s in zip(readings, self._gaps_s, strict=False)))
+        lost = self._lost_events or (was_paused and unseen_s > 0)
+        scan = Scan(whole, changes, lost, legacy, gap_s=gap_s, recalls_s=gap_s - unseen_s)
         self._changes, self._lost_events = [], False
         return scan
 
