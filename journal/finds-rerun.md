@@ -62,6 +62,7 @@ another reason than its own. The environment needs `libvirt-python`, also for fi
 | --- | --- | --- | --- |
 | real-clouds/ovs_guest_address_is_released | `seal --all` after the rebuild, and the last refusal must be `ip-taken` | Its first provision is beside [an unfiltered guest](unfiltered-ports.md) | Shows its bug on 0.4.0, and is right now. The control passes on both. A second reader (a model) found the change sound |
 | guards/multiattach_from_backup_refused | `volume kind multi` before its provision | [The backup gives no volume a second VM](whose-volume.md) | Right. Unchanged, it exits with 1 |
+| real-clouds/rig.py | Its `exec` sources get `gap_s = 0` | A hypervisor's script that declares no gap is unsure for 300 s after its start, so a script cannot run, or is refused for that reason | At add2468d all eleven are right, with their controls |
 | ledger/false_subnet_full | 60 tries for each request, not 3 | Its 60 requests at once get 429 `queue-full`, which a caller must send again | Right: all 60 are created. So is its control. Unchanged, it cannot run |
 | clients/killed_convert_passes_for_backup | `backup convert --unchecked` | Its dump has 300,000 addresses of ports that it lacks, and [is refused](partial-dumps.md) | Right: the folder is refused as unfinished. So is its control. Unchanged, it cannot run |
 
