@@ -86,9 +86,8 @@ def northbound(node, size):
     return server, "switch", {"type": "ovn", "northbound": where}, change
 
 
-def southbound(node, size):
+def fill_southbound(node, size):
     server, where = start_ovsdb(node, "sb", "/usr/share/ovn/ovn-sb.ovsschema")
-    _, switch = start_ovsdb(node, "ovs", "/usr/share/openvswitch/vswitch.ovsschema")
     database = Ovsdb(settings.Database(**where), "OVN_Southbound", 600)
     for start in range(0, size, 250):
         name = ["map", [["name", f"neutron-{start}"]]]
@@ -97,6 +96,12 @@ def southbound(node, size):
             row = {"logical_port": Guest(n).port, "mac": f"fa:16:3e:00:00:01 {address(n)}", "tunnel_key": n - start + 1}
             rows.append(insert("Port_Binding", f"p{n}", datapath=["named-uuid", "d"], **row))
         database.transact(*rows)
+    return server, where
+
+
+def southbound(node, size):
+    server, where = fill_southbound(node, size)
+    _, switch = start_ovsdb(node, "ovs", "/usr/share/openvswitch/vswitch.ovsschema")
     start_events()
     connection, turns = libvirt.open("test:///default"), itertools.count(1)
     for n in range(LOCAL_PORTS):

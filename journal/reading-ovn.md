@@ -38,6 +38,24 @@ it. For 4,000 agents that start together it would be 40 minutes of a saturated s
 twice the fleet's total, judging the fleet's size by its own tunnels. That schedule is arithmetic, and was not run at size.
 A condition is also never narrowed just because a port has left.
 
+## Reading the bindings once
+
+Turns left the last of 4,000 hypervisors unsure of its ports for 80 minutes.
+
+| Option | Outcome |
+| --- | --- |
+| Each hypervisor reads its own flows, and the names of its conntrack zones | Not built. By OVN's source those give a running port's network. A stopped VM's port has no flows, so its addresses would be held in every subnet |
+| The store places a hypervisor's port by the `ovn` agent's row | Not built. Every rule on addresses would have to take two agents' word together, and their roll calls too |
+| OVN's own relay | Not built. It is the same server, with the same walk for each host |
+| The `ovn` agent mirrors the table, and answers each hypervisor from an index | Chosen. Hypervisors report the same rows as before, so no rule changes |
+
+The relay answers in rounds. Each begins with one query of the server, after all of its requests have arrived, so a scan still shows everything that happened before it.
+While the relay or the server is away, a hypervisor is unsure of its ports, as it was while the server was. A second `ovn` agent can relay too.
+It costs a listening port on that agent, which admits whom OVN's own certificates do, and changes nothing.
+
+`benchmarks/relay.py 4000` starts a relay and 4,000 readers together, on 300,000 ports. In one run over plain TCP, at a load average above 100 on 32 cores, all were sure after 49 s, and every answer was right.
+None of 40,000 later scans was unsure. The server used 13 s of CPU, and the relay 31 s and 643 MiB. The readers were threads, and the relay's process read no northbound database meanwhile.
+
 ## An `exec` source with a million bindings
 
 Before, every scan parsed and compared every row. It was still blind after 66 s, each scan being over the limit. Now unchanged

@@ -43,9 +43,5 @@ from its own northbound database only in three subnets' default DNS servers.
   loses its row in `ovn_revision_numbers`.
 - **That an edit changes nothing in a healthy cloud.** The first oracle failed on all three releases: editing a stateful IPv6 subnet gives the metadata port an address, and on 2025.1 the sync takes it away again.
   The test now edits and syncs before the loss too, and requires the same flows after each step.
+- **That `neutron:cidrs` has all of a port's addresses.** Zed ends a virtual port's at the virtual one. The repair turned its IPv6 address into a pair, `verify` agreed, and only neutron's edit showed it.
 - **That each entry of `port_security` begins with a MAC.** 2026.2 adds `VRRPv3 …`, which agents took for one.
-
-## Not done: reading the bindings once
-
-Hypervisors still [take turns](reading-ovn.md) at the southbound server. By OVN's source, a running port's network shows locally, in its flows and the names of conntrack zones. A stopped VM's port has no flows,
-so its addresses would be held in every subnet. Ending the turns needs a rule in the store that places a hypervisor's port by the `ovn` agent's row.

@@ -15,14 +15,15 @@ An acceptance is a file, as for `--delete`, and is recorded in `verified.sql`. W
 ## Under OVN: neutron's sync, or our own comparison
 
 `benchmarks/ovn_repair.py` makes 300,000 ports on 1,500 networks, with a northbound copy of 359 MB, and disables 2% after the dump. It has only six VMs. Each figure is from one run, on cores that were
-shared with other work, at a load average between 60 and 170 on 32.
+shared with other work, at load averages of up to 170 on 32.
 
-| | Time | Our process's memory |
+| | Time | Memory, without MariaDB's |
 | --- | --- | --- |
 | Writing the repair | 62 s | 2,150 MiB |
 | `verify`, with the restore, [comparing directly](repairing-from-ovn.md) | 178 s | 1,888 MiB |
+| 2025.1's `neutron-ovn-db-sync-util` into an empty database (`experiments/neutron-sync`) | Stopped after 580 s, with no port written yet | 5,498 MiB |
 
-The sync also needs the site's neutron, its configuration and OVN's programs on the operator's machine. It stays as the tests' oracle.
+We do not know how long the whole sync takes. It also needs the site's neutron, its configuration and OVN's programs on the operator's machine. It stays as the tests' oracle.
 
 ## Under Open vSwitch
 

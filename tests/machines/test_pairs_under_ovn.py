@@ -1,7 +1,7 @@
 """The repair can restore an allowed address pair only if its port's row has it."""
 
 from rollcall.agent.machines.hypervisor.rows import Surroundings
-from rollcall.agent.machines.network.southbound import _BLANK, _binding
+from rollcall.agent.machines.network.southbound import _BLANK, as_binding
 from rollcall.model.tables import gathered, row_fields
 from tests.machines.samples import NETWORK
 from tests.machines.test_unseen import A, read
@@ -10,7 +10,7 @@ from tests.machines.test_unseen import A, read
 def test_a_ports_row_has_the_range_that_ovn_lets_it_use():
     own = f"{A.mac} {A.ip}"
     record = _BLANK["Port_Binding"] | {"logical_port": A.port, "mac": own, "port_security": f"{own} 10.244.0.0/16"}
-    around = Surroundings(bindings={A.port: _binding(record, NETWORK, False)})
+    around = Surroundings(bindings={A.port: as_binding(record, NETWORK, False)})
     (row,) = read(A.xml(), around).tables["ports"]
     assert row_fields("ports", row).get("allowed_ranges") == f"10.244.0.0/16,{A.mac}"
 
@@ -19,7 +19,7 @@ VRRP = "00:00:5e:00:01:33"
 
 
 def port_with(**columns):
-    around = Surroundings(bindings={A.port: _binding(_BLANK["Port_Binding"] | columns, NETWORK, False)})
+    around = Surroundings(bindings={A.port: as_binding(_BLANK["Port_Binding"] | columns, NETWORK, False)})
     (row,) = read(A.xml(), around).tables["ports"]
     return row_fields("ports", row)
 
@@ -38,7 +38,7 @@ def test_the_entry_that_2026_2_adds_for_vrrp_is_no_further_pair():
 
 
 def test_a_pairs_mac_is_not_taken_for_the_ports():
-    assert _binding(_BLANK["Port_Binding"] | {"mac": [VRRP, f"{A.mac} {A.ip}"]}, NETWORK, False).mac == A.mac
+    assert as_binding(_BLANK["Port_Binding"] | {"mac": [VRRP, f"{A.mac} {A.ip}"]}, NETWORK, False).mac == A.mac
 
 
 def test_a_port_without_port_security_says_so():

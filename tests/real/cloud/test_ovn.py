@@ -69,6 +69,9 @@ def before(cloud, edited):
 
 @pytest.fixture(scope="module")
 def repair(cloud, scene, before, operator):
+    relay = {"relay": {"database": f"tcp:{cloud.network.address}:6648"}}
+    operator.machines[cloud.network] = ("switch", [{"type": "ovn", **relay}])
+    operator.machines |= dict.fromkeys(cloud.hypervisors.values(), ("hypervisor", [{"type": "libvirt", "ovs": relay}]))
     cloud.lose_databases()
     operator.install(scene.dump)
     operator.rebuild(scene.dump)

@@ -42,9 +42,15 @@ class Database(Table, frozen=True, kw_only=True):
     ca_cert: str = ""
 
 
+class Listener(Database, frozen=True, kw_only=True):
+    database: Annotated[str, Meta(pattern=r"^(ssl|tcp):.+:\d+$")]
+
+
 class Switch(Table, frozen=True, kw_only=True):
     database: Annotated[str, Meta(pattern="^unix:/")] = "unix:/run/openvswitch/db.sock"
-    southbound: Database | None = None  # Under OVN, only this tells a port's network.
+    # Under OVN, only these tell a port's network: an `ovn` source's relay, or else the database itself.
+    relay: Database | None = None
+    southbound: Database | None = None
 
 
 class Ovs(SourceTable, frozen=True, kw_only=True):
@@ -114,7 +120,8 @@ class Dnsmasq(Witness, frozen=True, kw_only=True):
 
 class Ovn(Witness, frozen=True, kw_only=True):
     northbound: Database = Database(database="unix:/run/ovn/ovnnb_db.sock")
-    southbound: Database | None = None  # For its list of chassis. None: the usual socket, if it is here.
+    southbound: Database | None = None  # None: the usual socket, if it is here.
+    relay: Listener | None = None  # Where hypervisors ask for their ports' bindings.
 
 
 class Lldp(SourceTable, frozen=True, kw_only=True):

@@ -102,7 +102,8 @@ class Actions:
         )
 
     def _is_under_ovn(self, switch: SwitchView) -> bool:
-        return bool(self._described.ovs and self._described.ovs.southbound and "br-int" in switch.bridges)
+        ovs = self._described.ovs
+        return bool(ovs and (ovs.relay or ovs.southbound) and "br-int" in switch.bridges)
 
     def networks(self, switch: SwitchView, running: set[str]) -> str:
         """Those that a new VM could be wired to, so that the store prefers a host that will not refuse it."""

@@ -8,6 +8,7 @@ from rollcall.agent.machines import processes, settings
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.hypervisor.rows import Surroundings, plug_of, port_of
 from rollcall.agent.machines.network.ovs import Switch, SwitchView
+from rollcall.agent.machines.network.relay import Relayed
 from rollcall.agent.machines.network.southbound import Southbound
 
 
@@ -16,7 +17,8 @@ class Surveyor:
         ovs = described.ovs or settings.Switch()
         self._switch = Switch(ovs.database, described.timeout_s)
         self._has_switch = described.ovs is not None
-        self._southbound = ovs.southbound and Southbound(ovs.southbound, "Port_Binding")
+        direct = ovs.southbound and Southbound(ovs.southbound, "Port_Binding")
+        self._southbound = Relayed(ovs.relay) if ovs.relay else direct
 
     def switch(self) -> SwitchView:
         """Once there is a sign of Open vSwitch, not reaching it is a failure: it may know of further addresses."""
@@ -38,7 +40,7 @@ class Surveyor:
             if trouble := self._southbound.trouble:
                 around.hidden_ports = f"Only OVN's southbound database shows a trunk's subports: {trouble}."
         elif switch.under_ovn:
-            around.hidden_ports = "Only OVN's southbound database shows a trunk's subports: set `ovs.southbound`."
+            around.hidden_ports = "Only OVN's southbound database shows a trunk's subports: set `ovs.relay`."
         return around
 
 

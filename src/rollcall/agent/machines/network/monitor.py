@@ -102,7 +102,7 @@ class Session:
 
     def _send(self, message: dict[str, Any]) -> None:
         with self._lock:
-            self._socket.sendall(msgspec.json.encode(message))
+            self._socket.sendall(msgspec.json.encode(message) + b"\n")
 
     def _receive(self) -> None:
         why = "the connection has ended"

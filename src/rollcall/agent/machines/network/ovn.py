@@ -10,6 +10,7 @@ from rollcall.agent.machines.network import witnesses
 from rollcall.agent.machines.network.addresses import add_subnets, add_witnessed
 from rollcall.agent.machines.network.northbound import OURS, Mirror
 from rollcall.agent.machines.network.ovsdb import Operation, Ovsdb, Rejected, select
+from rollcall.agent.machines.network.relay import Relay
 from rollcall.agent.machines.network.southbound import Southbound, network_id
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.model.ids import as_uuid, mac_for, subnet_id
@@ -19,6 +20,7 @@ from rollcall.model.signed import Action
 from rollcall.model.tables import ANY_SUBNET, Tables
 
 _LOCAL_SOUTHBOUND = "/run/ovn/ovnsb_db.sock"
+_LOCAL = settings.Database(database=f"unix:{_LOCAL_SOUTHBOUND}")
 _SHARE_OF_TIME = 0.5  # Of a scan's limit. What is not done by then is left for the next scan.
 
 
@@ -39,11 +41,14 @@ class Northbound(Source):
         self._leader = Ovsdb(described.northbound, "OVN_Northbound", described.timeout_s)
         self._mirror: Mirror | None = None
         self._southbound = described.southbound and Southbound(described.southbound, "Chassis")
+        self._relay: Relay | None = None
         self._switches: dict[str, _Described] = {}
         self._whole: Reading | None = None
         self._subnets: set[str] = set()
 
     def read(self) -> Reading:
+        if self._described.relay and not self._relay:
+            self._relay = Relay(self._described.relay, self._described.southbound or _LOCAL)
         deadline = time.monotonic() + self._described.timeout_s * _SHARE_OF_TIME
         mirror = self._current(deadline)
         if mirror.changed or self._whole is None:
@@ -52,7 +57,7 @@ class Northbound(Source):
         self._subnets = self._whole.subnets
         reading = Reading(self._host, self._whole.tables | {"links": list(self._whole.tables.get("links", ()))})
         if self._southbound is None and os.path.exists(_LOCAL_SOUTHBOUND):
-            self._southbound = Southbound(settings.Database(database=f"unix:{_LOCAL_SOUTHBOUND}"), "Chassis")
+            self._southbound = Southbound(_LOCAL, "Chassis")
         witnesses.add_links(reading, "chassis", self._southbound.chassis() if self._southbound else ())
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
         reading.say("aliases", witnesses.OVN)

@@ -17,7 +17,7 @@ from rollcall.agent.machines.source import Fields
 from rollcall.model.machine import Blind
 from rollcall.model.northbound import Record, members, plain_row
 
-_TIMEOUT_S = 2  # It may have died with the control plane, and must not use up the scan's time.
+TIMEOUT_S = 2  # It may have died with the control plane, and must not use up the scan's time.
 # A host's first request makes the server walk every port, and the ports grow with the hosts. So n hosts spread their
 # first requests over n * n times this, which leaves the server idle half the time. See journal/reading-ovn.md.
 _TURN_S = 0.0003
@@ -46,6 +46,11 @@ def network_id(switch_name: str) -> str:
     return switch_name.removeprefix("neutron-")
 
 
+def blank_row(schema: Any, table: str) -> Record:
+    """The columns that are followed, with their defaults."""
+    return _BLANK[table] | ({_PORT_SECURITY: []} if _PORT_SECURITY in schema["tables"][table]["columns"] else {})
+
+
 class Southbound:
     """Follows one table. While the server is out of reach, `trouble` says why and the last answer stands."""
 
@@ -53,7 +58,7 @@ class Southbound:
         self.trouble = ""
         self._server, self._table = server, table
         self._session: Session | None = None
-        self._blank: Record = {}  # The columns that are followed, with their defaults.
+        self._blank: Record = {}
         self._where: list[Any] = []
         self._rows: dict[str, Record] = {}
         self._networks: dict[str, str] = {}  # By datapath.
@@ -74,14 +79,14 @@ class Southbound:
         rows = self._follow([["type", "==", "localnet"], *where])
         physical = {row["datapath"] for row in rows if row["type"] == "localnet"}
         return {
-            row["logical_port"]: _binding(row, network, row["datapath"] in physical)
+            row["logical_port"]: as_binding(row, network, row["datapath"] in physical)
             for row in rows
             if row["type"] != "localnet" and (network := self._networks.get(row["datapath"]))
         }
 
     def _follow(self, where: list[Any]) -> list[Record]:
         try:
-            self._catch_up(where, time.monotonic() + _TIMEOUT_S)
+            self._catch_up(where, time.monotonic() + TIMEOUT_S)
         except Blind as error:
             if not self.trouble:
                 log.warning("cannot read the southbound database", error=str(error))
@@ -93,7 +98,7 @@ class Southbound:
     def _catch_up(self, where: list[Any], deadline: float) -> None:
         if self._session is None or not self._session.is_open:
             self._await_turn()
-            self._session = Session(self._server, "OVN_Southbound", _TIMEOUT_S, self._update)
+            self._session = Session(self._server, "OVN_Southbound", TIMEOUT_S, self._update)
             self._rows, self._where = {}, [False]
             self._session.ask("get_schema", [self._session.schema], partial(self._monitor, self._session))
         if where != self._where:
@@ -107,8 +112,7 @@ class Southbound:
             self._session.wait(deadline)
 
     def _monitor(self, session: Session, schema: Any) -> None:
-        has_security = _PORT_SECURITY in schema["tables"][self._table]["columns"]
-        self._blank = _BLANK[self._table] | ({_PORT_SECURITY: []} if has_security else {})
+        self._blank = blank_row(schema, self._table)
         # With its initial rows, the server would first copy the whole table, whatever the condition.
         request = {"columns": list(self._blank), "where": self._where, "select": {"initial": False}}
         session.ask("monitor_cond", [session.schema, "rollcall", {self._table: request}])
@@ -117,7 +121,7 @@ class Southbound:
         if (span_s := self._hosts**2 * _TURN_S) > 1:
             self._turn_at = self._turn_at or time.monotonic() + random.uniform(0, span_s)
             if time.monotonic() < self._turn_at:
-                raise Blind(f"{self._hosts:,} hosts take turns to read it, over {span_s:,.0f} s")
+                raise Blind(f"{self._hosts:,} hosts take turns to read it, over {span_s:,.0f} s; set `ovs.relay`")
         self._turn_at = None
 
     def _name_networks(self, datapaths: list[Record]) -> None:
@@ -149,7 +153,7 @@ def modified(row: Record, difference: Record) -> Record:
     return row
 
 
-def _binding(row: Record, network: str, is_physical: bool) -> Binding:
+def as_binding(row: Record, network: str, is_physical: bool) -> Binding:
     # A pair's MAC is an entry too, but one with no address.
     words = " ".join(sorted(members(row["mac"]), key=lambda entry: " " not in entry)).split()
     groups = row["external_ids"].get("neutron:security_group_ids")
