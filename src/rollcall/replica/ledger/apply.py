@@ -42,7 +42,6 @@ def _apply(facts: Facts, entry: entries.Entry, serial: str = "") -> None:
         case gateway.Batch():
             if (sender := state.fleet.gateways.get(entry.gateway)) and entry.sequence == sender.sequence + 1:
                 sender.sequence += 1
-                sender.items += len(entry.items)
                 for item in entry.items:
                     _apply_item(facts, entry.gateway, item)
             facts.effects.gateways.setdefault(entry.gateway, {})

@@ -45,7 +45,6 @@ class Connection(msgspec.Struct, array_like=True):
 class Gateway(msgspec.Struct):
     probed: int = 0
     sequence: int = 0
-    items: int = 0  # In all its batches.
     silent_s: float = 0.0  # It has had no renewal for at least this long, over however many terms.
     connections: dict[int, Connection] = {}
 
