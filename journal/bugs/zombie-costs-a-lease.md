@@ -8,6 +8,9 @@ and [agents that share processors then answer late](../crowds.md#the-zombie). A 
 **Fix.** [Dates](../dated-signs-of-life.md) now keep the promise of 10 s, so the 4 s are only early notice. A gateway gives none while 5% of its agents, and at least four,
 have lately answered over a second late. A dark rack gives no answers at all, and is reported as soon as before.
 
+A `hiccups` seed (226535044603) then showed why 2 s could be enough. The gateway looks at each agent once a second, in step with its pings, so one look came
+almost exactly 4 s after the last answer. A late tick tipped it over. Now a ping must also have gone unanswered for 2.7 s.
+
 **Cost.** Under such load, a host that dies reads unreachable after up to 9.7 s.
 
 **Test.** `tests/agent/test_stragglers.py`, on a simulated clock. The Larkspur run was not repeated.

@@ -41,3 +41,14 @@ def test_a_dark_rack_gets_no_such_patience(world):
         agent.cut.add(0)
     world.run(5.1)
     assert len(world.store.logged(Quiet)) == 10
+
+
+@pytest.mark.parametrize("tick_s", [0.07, 0.11, 0.13])
+def test_a_ping_that_was_left_out_is_no_silence_even_if_ticks_are_uneven(world, monkeypatch, tick_s):
+    monkeypatch.setattr("tests.agent.world.TICK_S", tick_s)
+    for agent in world.agents:
+        agent.cut.add(0)
+        world.run(2.6)
+        agent.cut.clear()
+        world.run(7.1)
+    assert not world.store.logged(Quiet)

@@ -33,6 +33,7 @@ WORK_BYTES = 512 << 10  # Of reports checked in one turn. Heartbeats and renewal
 CROWD = 64  # With this many agents it skips every other ping. Some of them still learn the log's position each second.
 MAX_FETCHES = 16
 FETCH_AGAIN_AFTER_S = 5.0
+ANSWER_WITHIN_S = 2.7  # Of a ping. In a crowd, half of a silence may be the wait for that ping.
 SLOW_AFTER_S = 7.0  # An agent whose answers are this old is pinged three times a second, unless there is a crowd.
 RETURN_WITHIN_S = 9.25  # A quiet host is taken back only with a younger date, or it would be stale again at once.
 
@@ -386,7 +387,8 @@ class GatewayCore:
         if silence_s > DROP_AFTER_S:
             self._drop(peer, f"it has been silent for {DROP_AFTER_S:g} s")
             return
-        silent = silence_s > wire.QUIET_AFTER_S and not self._stragglers.are_many(len(self.peers))
+        is_overdue = silence_s > wire.QUIET_AFTER_S and now > peer.pinged_at + ANSWER_WITHIN_S
+        silent = is_overdue and not self._stragglers.are_many(len(self.peers))
         if not peer.quiet and (silent or self._is_behind(peer)):
             self.troubles["silent" if silent else "unsaved"] += 1
             self._set_quiet(peer, True)
