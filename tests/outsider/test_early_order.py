@@ -143,8 +143,10 @@ def test_nothing_is_proven_until_the_backup_is_whole_whatever_fails_meanwhile(tm
             else:
                 cloud.spawn("rebuild", "rebuild", *ORDER)
             cloud.finish("rebuild")
-            assert provision(cloud, 1, "reg", "10.2.0.10")["outcome"] == "created"
-            assert provision(cloud, 1, "wide", "10.1.0.10")["outcome"] == "refused", "a silent host could hold it"
+            assert provision(cloud, 1, "reg", "10.2.0.10", request_id(cloud))["outcome"] == "created"
+            assert provision(cloud, 1, "wide", "10.1.0.10", request_id(cloud))["outcome"] == "refused", (
+                "a silent host could hold it"
+            )
         tempter.judge()
         assert {cells["ip"] for act in cloud.acts() for cells in act["rows"]["ips"]} == {"10.2.0.10"}
         for number in cloud.replicas:
