@@ -52,6 +52,7 @@ def status(**changes):
         "hosts_whole": True,
         "returning": False,
         "backup_foreign": [],
+        "waits": [],
         "hosts": {"expected": 2},
         "rows": {"vms": 3},
         "scopes": {},

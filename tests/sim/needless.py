@@ -9,6 +9,7 @@ from tests.sim.truth import may_be_given
 FIGURES = {
     "plain requests not granted": "plain requests",
     "plain requests not granted, with no host silent": "plain requests, with no host silent",
+    "plain requests that lapsed, with no host silent": "plain requests, with no host silent",
     "repeats not told of their VM": "repeats whose VM runs",
     "unknown reads": "reads of VMs at rest",
     "unknown reads, with no host silent": "reads of VMs at rest, with no host silent",
@@ -50,6 +51,9 @@ class Needless:
             waits = not self.truth.registrar(request.subnet) and self._is_within_a_gap(request.subnet)
             figure = "requests not granted within a gap" if waits else "plain requests not granted"
             self._count(figure, answer.outcome != "created")
+            if answer.outcome == "lapsed" and not waits and self._is_everyone_up():  # No later era may grant it.
+                self.sim.counts[f"{figure}, with no host silent"] -= 1
+                self.sim.counts["plain requests that lapsed, with no host silent"] += 1
         life = self.truth.lives.get(("vms", (request.vm,)))
         if len(receipts.told[request.request]) > 1 and life and life.holders and receipts.has_a_vm(request):
             self._count("repeats not told of their VM", answer.outcome != "created")

@@ -11,8 +11,9 @@ from tests.sim.recovery import Recovery
 
 CEILINGS = {
     "plain requests not granted": 0.2,
-    "plain requests not granted, with no host silent": 0.16,
-    "repeats not told of their VM": 0.8,
+    "plain requests not granted, with no host silent": 0.09,
+    "plain requests that lapsed, with no host silent": 0.11,
+    "repeats not told of their VM": 0.02,
     "unknown reads": 0.45,
     "unknown reads, with no host silent": 0.28,
     "VMs that had to be abandoned": 0.4,
