@@ -202,7 +202,8 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
     kept = [claim for claim in ended if unclaimed and _why(claim) == "retired"][-1:]
     if unclaimed and proof.round and (backup or len(ended) < len(rows)):
         kept += {claim.role: claim for claim in ended if _end(claim) >= proof.round}.values()
-    if unclaimed and backup:  # Or a reading would go back to the backup's row.
+    # Or a reading would go back to the backup's row, and the backup's attachments would be those of a VM never seen.
+    if unclaimed and (backup or (table == "vms" and world.backup.children("attachments", key[0]))):
         kept += [claim for claim in ended if claim.role == "claim"][-1:]
     if table in ("ports", "attachments"):
         kept += [claim for claim in ended if _displaces_the_backup(world, table, claim)]
