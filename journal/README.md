@@ -104,6 +104,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [verifying-the-repair](verifying-the-repair.md) | How is a repair checked before it acts? |
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
+| [openstack-oracle](openstack-oracle.md) | How are the repair's harms found before users find them? |
 | [lab-on-current-releases](lab-on-current-releases.md) | How does the lab run today's OpenStack, with OVN and cells? |
 | [quick-ci](quick-ci.md) | How does CI fit into 20 minutes? |
 | [simulation](simulation.md) | What did a simulator of the whole system find? |

@@ -68,7 +68,6 @@ The sample exports are older than that. They were given `report_format` and `dhc
 An unchanged cloud keeps volumes that would have gone with their VMs, and loses its unused shares and open transfers, until the operator runs one more file.
 A cloud with QoS or trunks needs the operator's word, as one with a newer router does.
 
-## What it does not end
+## What it did not end
 
-[A detached volume that was transferred](bugs/detached-volume-returns.md) returns to its former project, and [a first QoS policy](bugs/first-qos-policy-is-lost.md) is lost.
-[Some hardware](bugs/unseen-change-of-hardware.md) is reported by no agent.
+[A transferred volume](bugs/detached-volume-returns.md), [a first QoS policy](bugs/first-qos-policy-is-lost.md) and [some hardware](bugs/unseen-change-of-hardware.md) each needed a further rule.

@@ -1,6 +1,6 @@
 # A cloud's first QoS policy, made after the dump, is lost
 
-**Found by** reading the repair's columns. Open for QoS.
+**Found by** reading the repair's columns. Fixed.
 
 **How it shows.** The repair is written with no refusal, and neutron starts without the policy. The report says only that any first use is lost.
 
@@ -9,8 +9,11 @@
 **Fixed for ports' own DHCP options.** The `dnsmasq` source says `port_options` if it serves any, and the repair then keeps that host's agent stopped. They are not restored.
 A newer trunk was already noticed, by its bridge and its subports. Under OVN neither options nor QoS are read, but every repair there needs a comparison by hand.
 
-**What would end it.** Agents would report Open vSwitch's queues, policing rates, meters and DSCP flows. nova sets some of those for a flavor's `quota:vif_…`, so
-the rule needs a lab with neutron's QoS extension to tell the two apart. Local IPs, conntrack helpers and NDP proxies have the same gap.
+**Fix.** A feature is out of use only if no host shows it and none could hide it. A port reports in `qos` its policing, queue, DSCP flow and meters,
+and the repair then names it and keeps that host's agent stopped. The policy is not restored under Open vSwitch. The dump lists each neutron agent's extensions,
+and any that we do not read, such as `fip_qos` or `local_ip`, keeps that agent stopped too.
 
-**Tests.** In tests/openstack/test_unread.py, `test_so_does_a_qos_policy_that_is_newer_than_the_dump` is expected to fail. The test before it, and
-tests/machines/test_dhcp_options.py, have the DHCP options.
+**Limits.** A flavor's `quota:vif_…` can look the same, which costs a needless refusal. An unread extension that was first switched on after the dump goes unnoticed.
+The reader is tested on a real switch with rules that the test sets, and not under neutron's QoS extension.
+
+**Tests.** tests/openstack/test_unread.py, tests/real/machines/test_pairs.py and tests/machines/test_dhcp_options.py.

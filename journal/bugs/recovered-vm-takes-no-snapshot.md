@@ -17,4 +17,4 @@ A snapshot takes its format from the disk, not from this. A VM that an earlier v
 **Cost.** Three rows for each VM.
 
 **Test.** tests/real/cloud/test_five_days.py, and tests/openstack/test_as_it_runs.py.
-A VM that boots from an ISO is in tests/real/cloud/test_newer_images.py.
+A VM that boots from an ISO is in tests/real/cloud/test_unchanged_hardware.py.

@@ -28,4 +28,4 @@ is locked, and not put in `ERROR`: it has changed since the dump. One that names
 The cost is a needless lock on a VM that was both shelved and unshelved since. The test is in tests/openstack/test_former_image.py.
 
 **Test.** tests/real/cloud/test_five_days.py, and tests/openstack/test_as_it_runs.py.
-Unshelved VMs are also in tests/real/cloud/test_newer_images.py.
+Unshelved VMs are also in tests/real/cloud/test_unchanged_hardware.py.

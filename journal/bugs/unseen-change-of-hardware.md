@@ -29,7 +29,9 @@ Comparing all `features` would lock unchanged VMs after a hard reboot, since a h
 **Topology and video card.** Any domain that is newer than its launch now gives its record these two, whether or not it seems rebuilt. One with NUMA nodes does not, since nova
 chooses its topology by the host's threads.
 
-**Still open.** No agent reports an input bus, HPET, further serial ports, video memory or an emulated architecture. A root volume's rebuild that changes only those goes unnoticed.
-To lock every VM on a volume that has been hard rebooted would end it, at too high a price. `test_so_is_one_that_changes_only_what_no_agent_reports` is expected to fail.
+**The rest.** Since 2025.2 a domain names the extra specs and image properties that it was built from, and the record gets those. For any release, the agent reports
+the keyboard's bus, HPET, serial ports, video memory and an emulated architecture in `fittings`, and a domain that is newer than its launch gives its record these too.
+Video memory beyond what the flavor is known to allow locks the VM, since nova would refuse to start it. Locking every hard rebooted VM on a volume cost too much.
+A keyboard on USB that the record has and the domain lacks is no difference: nova records that bus only after the first start.
 
 **Not confirmed in the lab.** The one run with the fix, on an overloaded machine, applied the repair and then timed out while neutron's switch agent started. It reached no assertion.

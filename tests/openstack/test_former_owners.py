@@ -47,10 +47,15 @@ def test_a_volume_that_another_projects_vm_has_since_is_held(complete, repair, i
     assert (SPARE in held(report)) == (f"a VM of project {'f' * 32} has it" in report) == is_foreign
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/detached-volume-returns.md")
-def test_so_is_a_detached_one_that_was_given_away_since(complete, repair):
+def test_so_is_a_detached_one_with_its_snapshots_until_the_operator_releases_it(complete, repair, tmp_path):
     """A transfer changes nothing in Ceph, so the sample is also the export of a cloud in which there was one."""
-    assert SPARE in held(repair(complete)[1])
+    complete.change("volumes", {"volume": SPARE}, snapshots=f"newer,{1 << 30}")
+    script, report = repair(complete)
+    assert section(report, "Detached volumes") == [f"  {SPARE} with snapshot newer"]
+    assert statements(script, "`volumes` SET `status` = 'maintenance'", SPARE)
+    assert statements(script, "`snapshots` SET `status` = 'backing-up'", SPARE)
+    released = statements((tmp_path / "out/release-volumes.sql").read_text(), "SET `status` = 'available'")
+    assert held(report) and [SPARE in each for each in released] == [True, True]  # Not those held for another reason.
 
 
 @pytest.mark.parametrize("leased", ["dumped", "remembered", ""])

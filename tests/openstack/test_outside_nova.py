@@ -2,9 +2,12 @@
 
 import pytest
 
-from rollcall.replica.rules.grants.proofs import port_id
+from rollcall.model.request_ids import port_for
+from rollcall.model.requests import Provision
 from tests.openstack.samples import section
 from tests.openstack.test_understood import BINDING, OTHER, statements
+
+OURS = port_for(Provision(vm="ours", vcpus=1, ram_mb=64, subnet="blue"))
 
 IP = "198.51.100.29"
 
@@ -18,7 +21,7 @@ def add_vm(export, port, **more):
 
 
 def test_a_port_that_rollcall_made_is_added_and_bound(complete, repair):
-    add_vm(complete, port := port_id("ours"))
+    add_vm(complete, port := OURS)
     script, report = repair(complete)
     assert statements(script, BINDING, port, "'hv1'") and statements(script, "`ml2_port_binding_levels`", port)
     assert statements(script, "`ipallocations`", port, IP) and not section(report, "Keep neutron")
@@ -26,7 +29,7 @@ def test_a_port_that_rollcall_made_is_added_and_bound(complete, repair):
 
 @pytest.mark.parametrize(
     ("port", "more"),
-    [(OTHER, {"network_type": "vxlan"}), (port_id("ours"), {"state": "unknown", "reason": "conflict"})],
+    [(OTHER, {"network_type": "vxlan"}), (OURS, {"state": "unknown", "reason": "conflict"})],
 )
 def test_any_other_that_would_be_cut_off_is_listed(complete, repair, port, more):
     complete.isolate("@unrestored")

@@ -4,12 +4,13 @@ import gzip
 
 import pytest
 
+from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.backup.openstack import convert
 from rollcall.model.errors import BadInput
-from tests.openstack.samples import DATA, Export, locked
+from tests.openstack.samples import DATA, Export, dump_text, locked, section
 from tests.openstack.test_differences import ipv4
-from tests.openstack.test_routers import complaints
-from tests.openstack.test_understood import groups_of, port_of
+from tests.openstack.test_routers import complaints, with_row
+from tests.openstack.test_understood import groups_of, port_of, statements
 
 TEXT = gzip.decompress((DATA / "2026.2-ovs.sql.gz").read_bytes()).decode()
 
@@ -48,3 +49,60 @@ def test_unless_no_host_lists_the_whole_group(newest, repair):
     for port in newest.rows("ports", host="hv2"):
         newest.change("ports", {"port": port["port"]}, firewall=port["firewall"].replace(gone, "+"))
     assert "would pass more than now" in complaints(repair, newest, TEXT)
+
+
+DESCRIBED = """<domain><metadata><instance xmlns="http://openstack.org/xmlns/libvirt/nova/1.1">
+<flavor><extraSpecs><extraSpec name="hw:watchdog_action">reset</extraSpec></extraSpecs></flavor>
+<image><properties><property name="hw_qemu_guest_agent">True</property></properties></image>
+</instance></metadata><devices><channel/><watchdog/>{}</devices></domain>"""
+
+
+@pytest.mark.parametrize("name", ["steady", "pioneer"], ids=["rebuilt", "newer"])
+@pytest.mark.parametrize("device", ["", "<tpm/>"])
+def test_a_vm_gets_the_extra_specs_and_properties_that_its_domain_names(newest, repair, name, device):
+    """Only the lost record names a TPM's secret."""
+    fields, vm = parse(DESCRIBED.format(device), "running").fields, newest.vm(name)
+    shown = {key: fields[key] for key in ("features", "extra_specs", "image_properties")}
+    newest.change("vms", {"vm": vm}, created="2100-01-01 00:00:00", **shown)
+    script, report = repair(newest, TEXT)
+    assert statements(script, vm, "`instance_extra`", '"hw:watchdog_action": "reset"')
+    assert statements(script, vm, "'image_hw_qemu_guest_agent', 'True'")
+    assert statements(script, vm, "`request_specs`", "hw_qemu_guest_agent")
+    assert (vm in locked(report)) == bool(device)
+
+
+def test_a_renumbered_members_old_address_gets_no_rule_of_its_own(newest, repair):
+    """neutron's agent may go on listing it. Its next owner would be admitted for good."""
+    old, new = ipv4(newest, "holder")["ip"], "198.51.100.7"
+    newest.change("ips", {"ip": old}, ip=new)
+    newest.add("ips", **newest.one("ips", ip=new) | {"ip": old, "state": "reserved", "source": "backup"})
+    for port in newest.rows("ports"):
+        firewall = port["firewall"].replace(f"+{old}+", f"+{new}+{old}+")
+        newest.change("ports", {"port": port["port"]}, firewall=firewall)
+    script, _ = repair(newest, TEXT)
+    assert statements(script, "DELETE", "`ipallocations`", old) and not statements(script, "securitygrouprules", old)
+
+
+def test_a_port_on_a_host_that_neutron_lacks_is_bound_like_the_others(newest, repair):
+    """Without the type of its datapath, nova would change that of the whole bridge when it next plugs the port."""
+    text = TEXT.replace("'N/A','hv2'", "'N/A','hv9'")
+    (binding,) = statements(repair(newest, text)[0], "INTO `neutron`.`ml2_port_bindings`", port_of(newest, "mover"))
+    assert text != TEXT and '"datapath_type": "netdev"' in binding
+
+
+def test_what_no_machine_confirms_is_named(newest, repair):
+    text = with_row(TEXT, "securitygroups", "'project','idle','idle',900,1")
+    named = section(repair(newest, text)[1], "Kept as in the dump")
+    assert named == [f"  port {port_of(newest, 'doomed')}", "  the rules of security group idle"]
+
+
+def test_a_stand_in_that_is_made_anew_rejoins_its_group(complete, repair):
+    complete.isolate("@unrestored")
+    port = complete.one("ports", port=port_of(complete, "pioneer"))
+    complete.change("ports", {"port": port["port"]}, vif="vhostuser")
+    script, report = repair(complete)
+    (stand_in,) = (line.split()[1] for line in section(report, "Stand-in"))
+    (group,) = groups_of(script, stand_in)
+    row = f"'','{stand_in}','','{port['network']}','{port['mac']}',1,'DOWN','','rollcall_withheld',900,'immediate'"
+    text = with_row(with_row(dump_text(), "ports", row), "securitygroupportbindings", f"'{stand_in}','{group}'")
+    assert groups_of(repair(complete, text)[0], stand_in) == [group]

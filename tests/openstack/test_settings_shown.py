@@ -16,6 +16,8 @@ from tests.openstack.test_understood import port_of, statements
 NEWER = {"cidr": "203.0.113.0/28"}  # Its network also has 203.0.113.64/28.
 NEWER_ID = "cce85f48-558e-4366-9bde-fe167c30ae59"
 SIX = "2001:db8:2::/64"
+HPET = "</devices><clock><timer name='hpet' present='{}'/></clock><devices>"
+VIDEO = "<video><model type='vga' vram='{}'/></video>"
 CHANNEL = "<channel type='unix'><target type='virtio' name='{}'/></channel>"
 
 
@@ -100,7 +102,7 @@ def test_a_socket_for_each_cpu_is_kept_against_the_flavor(complete, repair):
 def rebooted(export, devices, **more):
     """Its domain is newer than its launch, as after a rebuild or a hard reboot."""
     fields = parse(Guest(1).xml().replace("<devices>", f"<devices>{devices}"), "running").fields
-    shown = {name: fields.get(name, "") for name in ("features", "guest_agent")}
+    shown = {name: fields.get(name, "") for name in ("features", "guest_agent", "fittings")}
     return rest_on(export, "steady", "", created=LATER, **shown, **more)
 
 
@@ -152,10 +154,30 @@ def test_so_is_one_that_changes_only_the_video_card(complete, repair, recorded, 
     assert bool(written) == (recorded != seen)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unseen-change-of-hardware.md")
-def test_so_is_one_that_changes_only_what_no_agent_reports(complete, repair):
-    vm = rebooted(complete, "<input type='keyboard' bus='virtio'/>")
-    assert vm in locked(repair(complete)[1])
+@pytest.mark.parametrize(
+    ("part", "plain", "key", "value"),
+    [
+        ("<input type='keyboard' bus='virtio'/>", "", "image_hw_input_bus", "virtio"),
+        ("<serial type='tcp'/>" * 2, "<serial type='tcp'/>", "image_hw_serial_port_count", "2"),
+        (HPET.format("yes"), HPET.format("no"), "image_hw_time_hpet", "True"),
+        (VIDEO.format(32768), VIDEO.format(16384), "image_hw_video_ram", "32"),
+    ],
+    ids=["keyboard", "serials", "hpet", "vram"],
+)
+@pytest.mark.parametrize(("in_the_domain", "in_the_record"), [(True, False), (False, True), (True, True)])
+def test_so_is_one_that_changes_only_a_fitting(complete, repair, part, plain, key, value, in_the_domain, in_the_record):
+    vm = rebooted(complete, part if in_the_domain else plain)
+    text = with_notes(vm, **{key: value}) if in_the_record else dump_text()
+    text = text.replace(f"'{vm}','image_hw_input_bus','usb'", f"'{vm}','unused','usb'")
+    script, report = repair(complete, with_row(text, "flavor_extra_specs", "NULL,NULL,9,1,'hw_video:ram_max_mb','64'"))
+    assert bool(statements(script, vm, "DELETE", f"'{key}'")) == (in_the_domain != in_the_record)
+    assert bool(statements(script, vm, f"'{key}', '{value}'")) == (not in_the_record) and vm not in locked(report)
+
+
+def test_video_memory_that_the_flavor_would_refuse_locks(complete, repair):
+    vm = rebooted(complete, VIDEO.format(32768))
+    script, report = repair(complete)
+    assert vm in locked(report) and not statements(script, "image_hw_video_ram")
 
 
 def test_a_newer_subnet_keeps_a_gateway_that_it_shares(complete, repair):

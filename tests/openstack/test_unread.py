@@ -8,7 +8,7 @@ from tests.openstack.test_dhcp_switched_off import NETWORK, V4_ID, routed, row, 
 from tests.openstack.test_differences import unshow
 from tests.openstack.test_kept_from_the_dump import BLUE
 from tests.openstack.test_routers import complaints, with_row
-from tests.openstack.test_understood import edited, statements
+from tests.openstack.test_understood import edited, port_of, statements
 
 GATEWAY, OLD, NEW = "198.51.100.1", "192.0.2.53", "192.0.2.99"
 ROUTE = ["10.9.0.0/16", "198.51.100.9"]
@@ -87,10 +87,16 @@ def test_so_do_a_ports_own_dhcp_options_that_are_newer_than_the_dump(complete, r
     assert "net1: it serves ports' own DHCP options" in complaints(repair, complete)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-qos-policy-is-lost.md")
 def test_so_does_a_qos_policy_that_is_newer_than_the_dump(complete, repair):
-    """The sample is also the export of a cloud that has gained one, since no agent reports a port's limits."""
-    assert "QoS" in complaints(repair, complete)
+    port = port_of(complete, "steady")
+    complete.change("ports", {"port": port}, qos="egress-limit")
+    assert f"hv1: port {port} has QoS" in complaints(repair, complete)
+
+
+@pytest.mark.parametrize("extension", ["qos", "local_ip"])
+def test_and_an_extension_whose_first_use_no_host_would_show(complete, repair, extension):
+    text = dump_text().replace(r"extensions\": []", rf"extensions\": [\"{extension}\"]")
+    assert (f"extension {extension}" in complaints(repair, complete, text)) == (extension != "qos")
 
 
 @pytest.mark.parametrize("is_at_work", [False, True])

@@ -1,5 +1,6 @@
 """Rollcall as an operator uses it: only the `rollcall` command, a three-replica store, and an agent on each machine."""
 
+import csv
 import json
 import sys
 import tomllib
@@ -39,14 +40,17 @@ class Operator:
     def ask(self, *arguments):
         return json.loads(self.run(*arguments, "--json"))
 
-    def install(self, dump):
-        """Nothing of Rollcall is on any machine before the disaster."""
+    def install(self, dump, newer=()):
+        """Nothing of Rollcall is on any machine before the disaster. `newer` are hypervisors that the dump lacks."""
         controller = self.cloud.controller
         self.run("init", self.site, *["--host", controller.address] * 3, "--gateways", 1)
         for n in range(3):
             controller.start(f"replica-{n}", ROLLCALL, "server", "--config", self.site / f"replica-{n}/server.toml")
         wait_for("the store", lambda: self.ask("status"))
         self.run("backup", "convert", dump, "--out", self.folder / "backup")
+        with (self.folder / "backup/hosts.csv").open("r+", newline="") as file:
+            columns = next(csv.reader(file.readlines()))
+            csv.DictWriter(file, columns).writerows({"host": host, "kind": "hypervisor"} for host in newer)
         self.run("enroll", "agents", "--roster", self.folder / "backup/hosts.csv", "--out", self.site / "agents")
         for node, (kind, sources) in self.machines.items():
             config = self.site / "agents" / node.name / "agent.toml"
@@ -126,11 +130,14 @@ class Operator:
         gone = self.export(f"{name}-unapproved", dump, *options) / "gone.txt"
         return self._write_repair(self.folder / name, dump, *options, "--delete", gone)
 
-    def apply(self, repair):
+    def apply(self, repair, release=True):
+        """With `release`, the operator has found no transfer of a detached volume."""
         if dump := self._unverified.get(repair):
             self.verify(repair, dump)
         scripts = (repair / "verified.sql", repair / "repair.sql")
         self.cloud.database.execute(next(filter(Path.exists, scripts)).read_text())
+        if release:
+            self.cloud.database.execute((repair / "release-volumes.sql").read_text())
 
     def dump_again(self):
         return self.cloud.database.dump(self.folder / "in-use.sql", *self.cloud.lost_databases)

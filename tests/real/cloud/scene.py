@@ -63,6 +63,14 @@ class Scene:
         self.api.request("PUT", "image", f"/images/{image['id']}/file", file.read_bytes())
         return image["id"]
 
+    def filled_image(self, name, byte, **properties):
+        file = self.cloud.controller.folder / f"{name}.raw"
+        file.write_bytes(bytes.fromhex(byte) * (1 << 20))
+        about = {"name": name, "disk_format": "raw", "container_format": "bare", "visibility": "public"}
+        image = self.api.post("image", "/images", about | properties)["id"]
+        self.api.request("PUT", "image", f"/images/{image}/file", file.read_bytes())
+        return image
+
     def create_flavor(self, name, ram):
         return self.api.post("compute", "/flavors", {"flavor": {"name": name, "ram": ram, "vcpus": 1, "disk": 1}})["id"]
 

@@ -8,7 +8,6 @@ import pytest
 
 from tests.outsider.small_cloud import setting_up
 from tests.real.cloud.scene import Scene
-from tests.real.lab.api import Api
 from tests.real.lab.nodes import wait_for
 from tests.real.lab.openstack import LOST_DATABASES, together
 
@@ -33,25 +32,9 @@ class Days(Scene):
                 lambda time=time: self.other.boot(f"taker-{time}", "hv1"),
             )
 
-    def filled_image(self, name, byte, **properties):
-        file = self.cloud.controller.folder / f"{name}.raw"
-        file.write_bytes(bytes.fromhex(byte) * (1 << 20))
-        about = {"name": name, "disk_format": "raw", "container_format": "bare", "visibility": "public"}
-        image = self.api.post("image", "/images", about | properties)["id"]
-        self.api.request("PUT", "image", f"/images/{image}/file", file.read_bytes())
-        return image
-
     def other_project(self):
-        """As its administrator, who may choose a VM's host."""
-        project = self.api.post("identity", "/projects", {"project": {"name": "other"}})["id"]
-        (role,) = self.api.get("identity", "/roles?name=admin")["roles"]
-        self.api.call("PUT", "identity", f"/projects/{project}/users/{self.api.user}/roles/{role['id']}")
         other = Scene(self.cloud)
-        other.api, other.volumes = Api(), self.volumes
-        identity = {"methods": ["token"], "token": {"id": self.api.token}}
-        body = {"auth": {"identity": identity, "scope": {"project": {"id": project}}}}
-        other.api.token = self.api.request("POST", "identity", "/auth/tokens", body)[0]["X-Subject-Token"]
-        other.api.project = project
+        other.api, other.volumes = self.api.in_new_project("other"), self.volumes
         return other
 
     def work(self, time):

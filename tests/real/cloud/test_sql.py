@@ -50,6 +50,7 @@ def repair(db, tmp_path):
         else:
             write_repair(export.folder, [dump], tmp_path / "out", isolated=export.isolated, **options)
         db.execute((tmp_path / "out/repair.sql").read_text())
+        db.execute((tmp_path / "out/release-volumes.sql").read_text())
         return (tmp_path / "out/report.txt").read_text()
 
     return repair

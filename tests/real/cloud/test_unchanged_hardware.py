@@ -1,4 +1,7 @@
-"""VMs whose domain differs from their image's properties for a reason that the dump already has."""
+"""VMs whose domain differs from their image's properties for a reason that the dump already has.
+
+Also those whose domains do not show their image plainly: two were unshelved since, and one boots from an ISO.
+"""
 
 from unittest.mock import patch
 from xml.etree import ElementTree
@@ -24,6 +27,7 @@ class Guests(Shapes):
     def begin(self):
         self.resize_in_place()
         self.blue, tiny = self.create_network("blue", "198.51.100.0/27"), self.sized("tiny")
+        self.flavor = tiny
         with patch.dict(VERSIONS, compute="compute 2.85"):  # Later ones misspell this documented spec, and refuse it.
             self.one_socket = self.sized("one-socket", {"hw:cpu_max_sockets": "1"}, vcpus=2)
         self.threaded = self.sized("threaded", {f"hw:cpu_{part}": n for part, n in THREADED.items()}, vcpus=4)
@@ -37,11 +41,22 @@ class Guests(Shapes):
         )
         together(
             *(lambda label=label: self.act(label, "rebuild", {"imageRef": rebuilds[label][1]}) for label in rebuilds),
-            lambda: (
-                self.act("unshelved", "shelve", None, "SHELVED_OFFLOADED"),
-                self.act("unshelved", "unshelve", None),
-            ),
+            lambda: self.unshelve("unshelved"),
+            lambda: self.make("older", self.image, tiny),
         )
+
+    def unshelve(self, label):
+        self.act(label, "shelve", None, "SHELVED_OFFLOADED")
+        self.act(label, "unshelve", None)
+
+    def boot_from_iso(self, label):
+        image = self.api.post("image", "/images", {"name": "iso", "disk_format": "iso", "container_format": "bare"})
+        iso = (bytes(32768) + b"\x01CD001\x01").ljust(1 << 20, b"\0")  # nova looks for the volume descriptor.
+        self.api.request("PUT", "image", f"/images/{image['id']}/file", iso)
+        self.make(label, image["id"], self.flavor)
+
+    def drives(self, label):
+        return [(disk.get("device"), disk.find("target").attrib) for disk in self.devices(label, "disk")]
 
     def bus_of_a_new_volume(self, label, name):
         self.create_volume(name)
@@ -62,6 +77,11 @@ def repaired(cloud, operator):
         guests.buses = {label: guests.bus_of_a_new_volume(label, label) for label in ("plain-to-scsi", "scsi-to-scsi")}
         cloud.database.dump(guests.dump, *LOST_DATABASES)
         guests.make("newer", guests.image, guests.one_socket)
+        guests.make("stopped", guests.image, guests.flavor)
+        together(*(lambda label=label: guests.unshelve(label) for label in ("older", "stopped")))
+        guests.act("stopped", "os-stop", None, "SHUTOFF")
+        guests.boot_from_iso("installer")
+        guests.installers_drives = guests.drives("installer")
         cloud.lose_databases()
         operator.install(guests.dump)
         operator.rebuild(guests.dump)
@@ -88,3 +108,15 @@ def test_a_resize_gives_the_topology_of_the_new_flavor(repaired, label):
         repaired.act(label, "resize", {"flavorRef": repaired.threaded}, "VERIFY_RESIZE")
         topology = repaired.topology(label)
     assert topology == THREADED
+
+
+@pytest.mark.parametrize("label", ["older", "stopped"])
+def test_an_unshelved_vm_has_its_image_and_not_its_snapshot(repaired, label):
+    server = repaired.server(label)
+    assert (server["image"]["id"], server["locked"]) == (repaired.image, False)
+
+
+def test_a_vm_from_an_iso_keeps_its_drive(repaired):
+    repaired.act("installer", "os-stop", None, "SHUTOFF")
+    repaired.act("installer", "os-start", None)
+    assert repaired.drives("installer") == repaired.installers_drives

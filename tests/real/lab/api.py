@@ -74,6 +74,17 @@ class Api:
         self.call("PUT", "identity", f"/projects/{self.project}/users/{user['id']}/roles/{role['id']}")
         return Api().log_in("member")
 
+    def in_new_project(self, name):
+        """As its administrator, who may choose a VM's host."""
+        other = Api()
+        other.project, other.user = self.post("identity", "/projects", {"project": {"name": name}})["id"], self.user
+        (role,) = self.get("identity", "/roles?name=admin")["roles"]
+        self.call("PUT", "identity", f"/projects/{other.project}/users/{self.user}/roles/{role['id']}")
+        identity = {"methods": ["token"], "token": {"id": self.token}}
+        body = {"auth": {"identity": identity, "scope": {"project": {"id": other.project}}}}
+        other.token = self.request("POST", "identity", "/auth/tokens", body)[0]["X-Subject-Token"]
+        return other
+
     def fill_catalog(self):
         role = self.post("identity", "/roles", {"role": {"name": "service"}})
         self.call("PUT", "identity", f"/projects/{self.project}/users/{self.user}/roles/{role['id']}")

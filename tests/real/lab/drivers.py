@@ -19,6 +19,11 @@ class OpenVSwitch:
     def join(self, hypervisor):
         """Its agent does it all."""
 
+    def wait_until_wired(self, cloud):
+        (agent,) = self.hypervisor_daemons
+        for node in (*cloud.hypervisors.values(), self.node):
+            cloud.wait_for_log(node, agent, "completed. Processed ports", cloud.log_size(node, agent), times=3)
+
 
 class Ovn:
     name = "ovn"
@@ -55,6 +60,9 @@ class Ovn:
         hypervisor.run("mkdir", "/run/ovn")
         hypervisor.run("ovs-vsctl", "set", "Open_vSwitch", ".", *ids)
         hypervisor.start("ovn-controller", "ovn-controller", "unix:/run/openvswitch/db.sock")
+
+    def wait_until_wired(self, cloud):
+        self.node.run("ovn-nbctl", "--wait=hv", "sync")
 
 
 DRIVERS = {driver.name: driver for driver in (OpenVSwitch, Ovn)}

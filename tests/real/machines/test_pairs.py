@@ -89,3 +89,23 @@ def test_iptables_says_which_mac_goes_with_an_address(hv1, has_rules):
     hv1.run("sh", "-c", f"iptables -F {chain} && iptables -X {chain}")
     assert port["unclaimed"] == f"{VIP},{VRRP if has_rules else A.mac},flows"
     assert port.get("unpaired") == (None if has_rules else VRRP)
+
+
+def test_a_port_says_which_kinds_of_qos_act_on_it(hv1):
+    """Each is set as neutron's agent sets it."""
+    boot(hv1, A)
+    with RemoteMachine(hv1, "hypervisor", {"type": "libvirt"}) as machine:
+        assert "qos" not in one(machine.whole(), "ports", port=A.port)
+        number = int(hv1.run("ovs-vsctl", "get", "Interface", A.tap, "ofport"))
+        hv1.run("ovs-vsctl", "set", "Interface", A.tap, "ingress_policing_rate=1000")
+        hv1.run("ovs-vsctl", "set", "Port", A.tap, "qos=@q", "--", "--id=@q", "create", "QoS", "type=linux-noop")
+        hv1.run("ovs-ofctl", "-OOpenFlow13", "add-meter", "br-int", "meter=1,pktps,band=type=drop,rate=1000")
+        for flow in (
+            f"table=0,priority=65535,reg2=0,in_port={number},actions=mod_nw_tos:104",
+            f"table=0,priority=200,reg4=0,in_port={number},actions=set_queue:1",
+            f"table=58,dl_dst={A.mac},actions=meter:1",
+        ):
+            hv1.run("ovs-ofctl", "-OOpenFlow13" if "meter" in flow else "-OOpenFlow10", "add-flow", "br-int", flow)
+        assert one(machine.whole(), "ports", port=A.port)["qos"].split() == [
+            *("dscp", "egress-limit", "ingress-limit", "meter", "minimum-bandwidth")
+        ]

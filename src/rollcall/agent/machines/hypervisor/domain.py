@@ -1,6 +1,7 @@
 """What a domain's XML says, with nova's metadata or our own where there is some."""
 
 import json
+import platform
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
@@ -11,6 +12,7 @@ from rollcall.agent.machines.hypervisor.disks import UNREAD, Disk, located
 from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.source import Fields, flag
 from rollcall.model.ids import as_uuid
+from rollcall.model.tables import MAX_FIELD_BYTES
 
 OUR_NAMESPACE = "urn:rollcall:created:1"
 UNPLUGGED_NAMESPACE = "urn:rollcall:unplugged:1"
@@ -124,6 +126,7 @@ def parse(xml: str, power: str) -> Domain:
         "features": features.beyond(features.DOMAIN, root),
         "scsi_model": _attribute(root, "devices/controller[@type='scsi']", "model"),
         **_unusual_shape(root),
+        **({"fittings": _fittings(root)} if domain.manager == "nova" else {}),
         "rescued": flag(is_rescued),
         "machine_type": _attribute(root, "os/type", "machine"),
         "firmware": "uefi" if is_uefi else "",
@@ -161,6 +164,20 @@ def _unusual_shape(root: Element) -> Fields:
     if root.find("devices/channel/target[@name='org.qemu.guest_agent.0']") is not None:
         shape["guest_agent"] = flag(True)
     return shape | ({"video_model": video} if video not in ("", "virtio") else {})
+
+
+def _fittings(root: Element) -> str:
+    """The parts that `features` takes for plain, though an image's property can change them. Each is NAME=VALUE."""
+    keyboards = {each.get("bus", "") for each in root.iterfind("devices/input[@type='keyboard']")} - {"ps2"}
+    arch = _attribute(root, "os/type", "arch")
+    found = {
+        "keyboard": min(keyboards, default=""),
+        "hpet": _attribute(root, "clock/timer[@name='hpet']", "present"),
+        "serials": len(root.findall("devices/serial[@type='tcp']")),
+        "vram": int(_attribute(root, "devices/video/model", "vram") or 0) // 1024,
+        "emulates": arch if arch != platform.machine() and root.get("type") != "kvm" else "",
+    }
+    return " ".join(f"{name}={value}" for name, value in found.items() if value)
 
 
 def _attribute(parent: Element, path: str, name: str) -> str:
@@ -262,6 +279,10 @@ def _read_nova(domain: Domain, nova: Element) -> None:
         "swap_mb": nova.findtext("{*}flavor/{*}swap", ""),
         "image": _attribute(nova, "{*}root", "uuid") if is_image else "",
     }
+    for name, path in (("extra_specs", "{*}flavor/{*}extraSpecs"), ("image_properties", "{*}image/{*}properties")):
+        if (named := nova.find(path)) is not None:  # Since 2025.2.
+            text = json.dumps({each.get("name"): each.text or "" for each in named}, separators=(",", ":"))
+            domain.fields[name] = text if len(text) <= MAX_FIELD_BYTES else ""
     for port in nova.iterfind("{*}ports/{*}port[@uuid]"):
         listed = (ip.get("address", "") for ip in port.iterfind("{*}ip[@type='fixed']"))
         domain.listed[port.attrib["uuid"]] = list(addresses_in(listed))

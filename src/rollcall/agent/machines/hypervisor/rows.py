@@ -194,6 +194,7 @@ class Describer:
             "vif": nic.kind,
             "model": nic.model,
             "bridge": plug.bridge if plug else nic.bridge,
+            "qos": " ".join(sorted(plug.qos)) if plug else "",
             "cut_off": flag(plug and plug.tag == DEAD_VLAN),
         }
         ordered = next((each for each in domain.created.get("ports", ()) if each["port"] == port), None)

@@ -25,6 +25,9 @@ _RULE_TABLES, _RULES_EVERY_S = (72, 82), 30
 _ARP_SPOOF_TABLE = 24  # The same under the hybrid firewall, without MACs.
 _HYBRID_PLUG = "qvo"  # It leads to the Linux bridge on which iptables filters the port.
 _MAC_SPOOF_TABLE = 25  # Its MACs. Only iptables says which goes with which address.
+_QOS_TABLES = (0, 58, 59)  # Meters are in the last two.
+_QOS_ACTIONS = {"mod_nw_tos": "dscp", "ip_dscp": "dscp", "set_queue": "minimum-bandwidth", "meter": "meter"}
+_QOS_FLOW = re.compile(f"(?m)^(.*) actions=.*?({'|'.join(_QOS_ACTIONS)})")
 _SENDS_AS = re.compile(r"\bin_port=(\d+),\S*\bdl_src=([0-9a-f:]{17})")
 _ANSWERS_FOR = re.compile(r"\bin_port=(\d+),.*\b(?:arp_spa|nd_target)=([0-9a-f.:/]+)")
 _ALLOWED = re.compile(r"\bin_port=(\d+),.*\bdl_src=([0-9a-f:]{17}),.*\b(?:arp_spa|ipv6_src)=([0-9a-f.:/]+)")
@@ -51,6 +54,7 @@ class Plug:
     ranges: str = ""  # The whole ranges that its firewall lets out, each as RANGE,MAC.
     exact_pairs: bool = False  # The hybrid firewall's pairs are all there, each with its true MAC.
     unpaired: str = ""  # If they are not: its further MACs, and `/0` if it may use any address.
+    qos: set[str] = field(default_factory=set)  # The kinds of QoS rule that act on it.
 
 
 @dataclass
@@ -92,8 +96,8 @@ class Switch:
         switches, bridges, ports, interfaces = self._database.query(
             select("Open_vSwitch", "external_ids"),
             select("Bridge", "name", "ports"),
-            select("Port", "interfaces", "tag", "other_config"),
-            select("Interface", "name", "type", "ofport", "external_ids", "options"),
+            select("Port", "interfaces", "tag", "other_config", "qos"),
+            select("Interface", "name", "type", "ofport", "external_ids", "options", "ingress_policing_rate"),
         )
         by_id = {record["_uuid"]: record for record in ports + interfaces}
         plugs = [
@@ -117,6 +121,7 @@ class Switch:
             return
         for bridge in {plug.bridge for plug in view.plugs if plug.port and not plug.bridge.startswith(TRUNK_BRIDGE)}:
             plugs = [plug for plug in view.plugs if plug.bridge == bridge and plug.port and plug.number is not None]
+            self._read_qos(bridge, plugs)
             egress = self._flows(bridge, _EGRESS_TABLE)
             if f"table={_EGRESS_TABLE}," not in egress:
                 self._read_hybrid(bridge, plugs)
@@ -129,6 +134,14 @@ class Switch:
                 plug.ranges = " ".join(sorted(ranges.get(number, ())))
                 is_open = number > 0 and number not in filtered and plug.tag not in (None, DEAD_VLAN)
                 plug.allowed, plug.firewall = allowed.get(number, set()), "off" if is_open else rules.get(number, "")
+
+    def _read_qos(self, bridge: str, plugs: list[Plug]) -> None:
+        for table in _QOS_TABLES:
+            for match, action in _QOS_FLOW.findall(self._flows(bridge, table)):
+                words = set(re.split("[, ]", match))
+                for plug in plugs:
+                    if not words.isdisjoint((f"in_port={plug.number}", f"dl_dst={plug.mac}")):
+                        plug.qos.add(_QOS_ACTIONS[action])
 
     def _read_hybrid(self, bridge: str, plugs: list[Plug]) -> None:
         """The flows are exact for a port with one MAC and no pair for the whole world. The others need iptables."""
@@ -226,7 +239,9 @@ def _plug(bridge: str, port: Record, interface: Record) -> Plug:
     ids = interface["external_ids"]
     # Neutron writes Python's None as text.
     about = {name: value for name, value in port["other_config"].items() if value != "None"}
+    limits = {"egress-limit": interface["ingress_policing_rate"], "ingress-limit": members(port["qos"])}
     return Plug(
+        qos={kind for kind, limit in limits.items() if limit},
         name=interface["name"],
         bridge=bridge,
         internal=interface["type"] == "internal",

@@ -2,6 +2,7 @@
 
 import json
 from collections import defaultdict
+from functools import cached_property
 
 import msgspec
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from rollcall.backup.openstack.repair.networks import Networks
 from rollcall.backup.openstack.repair.work import Work
 
 UNBOUND = schema.Binding("", "", "unbound", "normal", "", "", "ACTIVE")
+_OF_SWITCH = ("datapath_type", "bridge_name", "ovs_create_tap")
 DRIVERS = ("openvswitch", "ovn")
 
 
@@ -38,6 +40,16 @@ class Bindings:
         }
         used = set(database.column(schema.BindingLevel, "driver")) | ({"openvswitch"} if self._agents else set())
         self._drivers = sorted(used.intersection(DRIVERS))
+
+    @cached_property
+    def _of_switch(self) -> dict[str, dict[str, object]]:
+        """By host, what the dump's bindings say of its switch. A newer host is taken to be like the others."""
+        bound = (each for rows in self._rows.values() for each in rows if each.vif_type == "ovs")
+        plain = {each.host: each.vif_details for each in bound if understood.TRUNK_BRIDGE not in each.vif_details}
+        return {
+            host: {key: value for key, value in json.loads(text or "{}").items() if key in _OF_SWITCH}
+            for host, text in plain.items()
+        }
 
     def of(self, port: str) -> schema.Binding:
         return next((each for each in self._rows.get(port, ()) if each.status == "ACTIVE"), UNBOUND)
@@ -89,6 +101,7 @@ class Bindings:
 
     def _details(self, old: schema.Binding, fact: Fact, host: str) -> dict[str, object]:
         details: dict[str, object] = {"connectivity": "l2", "port_filter": True}
+        details |= self._of_switch.get(host) or next(iter(self._of_switch.values()), {})
         if self._drivers == ["ovn"]:
             return details
         if agent := self._agents.get(host):

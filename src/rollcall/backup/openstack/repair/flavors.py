@@ -3,6 +3,8 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+import msgspec
+
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database
 from rollcall.backup.openstack.repair.evidence import Fact
@@ -57,15 +59,19 @@ class Flavors:
         return is_renamed or any(vm[name] and int(vm[name]) != int(size or 0) for name, size in sizes.items())
 
     def of(self, vm: Fact) -> Flavor:
-        """The sizes are the domain's. The dump's flavor adds its id and extra specs, if name and sizes agree."""
+        """As the domain has it. The dump's flavor adds what an older nova leaves out, if name and sizes agree."""
         name = vm["flavor"] or "recovered"
         vcpus, memory, root, ephemeral, swap = sizes = [
             int(vm[column] or 0) for column in ("vcpus", "ram_mb", "root_gb", "ephemeral_gb", "swap_mb")
         ]
+        specs = msgspec.json.decode(vm["extra_specs"] or "{}", type=dict[str, str])
         row = self._by_name.get(name)
+        row = row if row and vm["flavor_id"] in ("", row.flavorid) else None
         if row and sizes == [int(n or 0) for n in (row.vcpus, row.memory_mb, row.root_gb, row.ephemeral_gb, row.swap)]:
-            return Flavor(name, vcpus, memory, root, ephemeral, swap, row.flavorid, int(row.id), self._specs[row.id])
-        return Flavor(name, vcpus, memory, root, ephemeral, swap, vm["flavor_id"] or derived_id("flavor", name))
+            specs = specs if vm["extra_specs"] else self._specs[row.id]
+            return Flavor(name, vcpus, memory, root, ephemeral, swap, row.flavorid, int(row.id), specs)
+        flavor_id = vm["flavor_id"] or derived_id("flavor", name)
+        return Flavor(name, vcpus, memory, root, ephemeral, swap, flavor_id, extra_specs=specs)
 
 
 def request_spec(vm: Fact, flavor: Flavor, project: str, user: str, hardware: dict[str, str]) -> dict[str, object]:

@@ -8,7 +8,7 @@ from datetime import datetime
 import msgspec
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.repair import topology
+from rollcall.backup.openstack.repair import fittings, properties, topology
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.flavors import Flavor, no_key_pairs, request_spec
 from rollcall.backup.openstack.repair.sql import NOW, Columns, Raw, Writer, label
@@ -29,7 +29,6 @@ USUAL_HARDWARE = {
     "image_hw_scsi_model": "lsilogic",
     "image_hw_vif_model": "virtio",
 }
-_SHAPE = ("image_hw_video_model", *(f"image_hw_cpu_{part}" for part in topology.PARTS))
 _REQUESTED_IMAGE = ("nova_object.data", "image", "nova_object.data")
 # The names of the files in which nova keeps a VM's local disks.
 _BESIDE_THE_ROOT = re.compile(r"disk\.(?:config|swap|local|eph\d+)$")
@@ -86,12 +85,13 @@ def insert_instance(
     row |= {"project_id": server.project, "user_id": server.user, "availability_zone": server.zone}
     row |= {"display_name": label(vm["name"]), "hostname": _hostname(vm), "reservation_id": f"r-{uuid[:8]}"}
     row |= {"image_ref": vm["image"], "kernel_id": "", "ramdisk_id": ""}
+    row["os_type"] = properties.named(vm).get("image_os_type")
     row |= dict.fromkeys(("locked", "progress", "auto_disk_config", "shutdown_terminate", "disable_terminate"), 0)
     sql.insert("instances", row | {"cleaned": 0, "hidden": 0})
     child = {**NEW, "instance_uuid": uuid}
     sql.insert("instance_extra", {**child, **flavor_column(flavor), "pci_requests": [], "keypairs": no_key_pairs()})
     sql.insert("instance_info_caches", {**child, "network_info": []})
-    for key, value in (_system_metadata(vm, ports) | shape_of(vm, flavor, {})).items():
+    for key, value in (_system_metadata(vm) | _properties(vm, flavor, ports)).items():
         sql.insert("instance_system_metadata", {**child, "key": key, "value": label(value)})
     insert_local_devices(sql, vm, flavor)
 
@@ -156,7 +156,7 @@ def set_properties(sql: Writer, api: Writer, uuid: str, changes: dict[str, str])
             api.remove_json("request_specs", vm, "spec", path)
             continue
         sql.insert("instance_system_metadata", {**NEW, **entry, "value": label(value)})
-        if key in USUAL_HARDWARE or key in _SHAPE:
+        if key.startswith(properties.PREFIXES):
             api.merge_json("request_specs", vm, "spec", path, json.dumps(value))
 
 
@@ -170,8 +170,7 @@ def map_instance(api: Writer, server: Server, flavor: Flavor, cell_id: int, port
     api.delete("instance_mappings", key)
     owner = {"project_id": server.project, "user_id": server.user}
     api.insert("instance_mappings", {"created_at": NOW, **key, **owner, "cell_id": cell_id, "queued_for_delete": 0})
-    hardware = hardware_of(server.fact, ports) | shape_of(server.fact, flavor, {})
-    spec = request_spec(server.fact, flavor, server.project, server.user, hardware)
+    spec = request_spec(server.fact, flavor, server.project, server.user, _properties(server.fact, flavor, ports))
     api.insert("request_specs", {"created_at": NOW, **key, "spec": spec}, unless=key)
 
 
@@ -189,9 +188,15 @@ def _root(vm: Fact) -> Disk:
     return root_disk(vm) or Disk(device="vda")
 
 
-def _system_metadata(vm: Fact, ports: list[Fact]) -> dict[str, str]:
-    entries = image_metadata(vm) | hardware_of(vm, ports)
-    entries |= {"owner_user_name": vm["user_name"], "owner_project_name": vm["project_name"]}
+def _properties(vm: Fact, flavor: Flavor, ports: list[Fact]) -> dict[str, str]:
+    named = properties.named(vm)
+    return {
+        key: value for key, value in (hardware_of(vm, ports) | named | shape_of(vm, flavor, named)).items() if value
+    }
+
+
+def _system_metadata(vm: Fact) -> dict[str, str]:
+    entries = image_metadata(vm) | {"owner_user_name": vm["user_name"], "owner_project_name": vm["project_name"]}
     return {key: value for key, value in entries.items() if value}
 
 
@@ -212,12 +217,13 @@ def hardware_of(vm: Fact, ports: list[Fact]) -> dict[str, str]:
 
 
 def shape_of(vm: Fact, flavor: Flavor, recorded: dict[str, str]) -> dict[str, str]:
-    """The video card and the CPU topology, where the flavor and the recorded properties do not give them."""
+    """The video card, CPU topology and fittings, where the flavor and the recorded properties do not give them."""
     # Agents name no model for the usual one, or for a domain with no card.
     had_another = recorded.get("image_hw_video_model", "none") != "none"
     video = vm["video_model"] or "virtio" * had_another
     shape = {"image_hw_video_model": video} if video else {}
     shape |= topology.properties_for(vm["cpu_topology"], flavor.extra_specs, recorded)
+    shape |= fittings.properties_for(vm, flavor.extra_specs, recorded)
     return {key: value for key, value in shape.items() if value != recorded.get(key)}
 
 

@@ -173,6 +173,7 @@ _NOVA: _Tables = {
         "pci_stats metrics extra_resources stats numa_topology mapped "
         "cpu_allocation_ratio ram_allocation_ratio disk_allocation_ratio",
     },
+    **_whole(LABEL, "tags"),
     **_whole(UNUSED, "instance_actions instance_actions_events instance_id_mappings s3_images security_groups"),
 }
 _NOVA_API: _Tables = {
@@ -334,6 +335,7 @@ _CINDER: _Tables = {
     "volume_types": {FOR_LATER: "deleted name qos_specs_id is_public", LABEL: "description"},
     "quota_usages": {RENEWED: "deleted project_id resource in_use reserved until_refresh race_preventer"},
     "workers": {VOLUMES: "deleted resource_type resource_id status service_id race_preventer"},
+    **_whole(FOR_LATER, "volume_glance_metadata"),  # A VM has its own copy.
     **_whole(FOR_LATER, "group_types group_type_specs quota_classes reservations"),
 }
 _OWN = {"nova": _NOVA, "nova_api": _NOVA_API, "placement": _PLACEMENT, "neutron": _NEUTRON, "cinder": _CINDER}

@@ -3,6 +3,8 @@
 nova builds the domain from them at a hard reboot. No rebuild may change NUMA or pinning, so those stay true.
 """
 
+import msgspec
+
 from rollcall.backup.openstack.repair.evidence import Fact
 
 _OFF = ("", "0", "f", "false", "n", "no", "off", "disabled")
@@ -24,7 +26,7 @@ _SHOWN_AS = {
     "image_hw_vif_multiqueue_enabled": "driver/queues",
 }
 _SCSI, _QUEUES = "image_hw_scsi_model", "image_hw_vif_multiqueue_enabled"
-# These shape the domain too, but no agent reports how.
+# These shape the domain too, but it may look the same without them.
 _UNREPORTED = (
     *("image_hw_video_model", "image_hw_video_ram", "image_hw_input_bus", "image_hw_serial_port_count"),
     *("image_hw_time_hpet", "image_hw_emulation_architecture"),
@@ -37,10 +39,35 @@ _EXTRA_SPECS = {
     "image_img_hide_hypervisor_id": "hide_hypervisor_id",
     _QUEUES: "vif_multiqueue_enabled",
 }
+PREFIXES = ("image_hw_", "image_os_", "image_img_", "image_architecture")  # Of those that nova acts on.
+_BUILT_FROM = (_SCSI, "image_hw_cpu_", "image_hw_sound_")
 _GUEST_AGENT = "image_hw_qemu_guest_agent"
 _BINDING = (_SCSI, _GUEST_AGENT, "image_hw_tpm_version", "image_hw_mem_encryption", "image_hw_cdrom_bus")
 _ON = ("1", "t", "true", "y", "yes", "on", "reset", "poweroff", "pause", "none")  # The last four are a watchdog's.
 _USUAL = {"image_hw_video_model": "virtio", "image_hw_input_bus": "usb", "image_os_type": "linux"}
+
+
+def is_on(value: str) -> bool:
+    return value.lower() not in _OFF
+
+
+def is_described(vm: Fact) -> bool:
+    """Since 2025.2, nova puts in a domain the extra specs and the properties from which it built it."""
+    return bool(vm["extra_specs"] and vm["image_properties"])
+
+
+def named(vm: Fact) -> dict[str, str]:
+    """Those that its domain names, but for lists: nova writes those in a form that it does not read."""
+    listed = msgspec.json.decode(vm["image_properties"] or "{}", type=dict[str, str])
+    return {f"image_{key}": value for key, value in listed.items() if value and value[0] not in "[{"}
+
+
+def as_named(vm: Fact, recorded: dict[str, str]) -> dict[str, str]:
+    """The changes that give a record what its domain names. nova spells an owner's `yes` as `True`."""
+    wanted = named(vm)
+    stale = {key: "" for key in recorded if key not in wanted and (key in _SHOWN_AS or key.startswith(_BUILT_FROM))}
+    same = {key for key, old in recorded.items() if wanted.get(key) in (old, str(is_on(old)))}
+    return stale | {key: value for key, value in wanted.items() if key not in same}
 
 
 def adds_something(key: str, value: str) -> bool:

@@ -39,3 +39,10 @@ def flavor_name(row: schema.InstanceExtra) -> str:
         return str(json.loads(row.flavor)["cur"]["nova_object.data"]["name"])
     except (ValueError, LookupError, TypeError):
         return ""
+
+
+def has_other_specs(row: schema.InstanceExtra, vm: Fact) -> bool:
+    """Whether the domain names other extra specs than the VM's own copy of its flavor has."""
+    if not (vm["extra_specs"] and row.flavor):
+        return False
+    return bool(json.loads(row.flavor)["cur"]["nova_object.data"].get("extra_specs") != json.loads(vm["extra_specs"]))

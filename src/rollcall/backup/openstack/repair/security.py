@@ -17,6 +17,7 @@ from rollcall.backup.openstack.repair.addresses import Addresses
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.networks import Networks, Range, delete_resource, insert_resource
 from rollcall.backup.openstack.repair.understood import PLAIN_VIFS
+from rollcall.backup.openstack.repair.work import MARK as STAND_IN
 from rollcall.backup.openstack.repair.work import Doubt, Server, Topic, Work, derived_id
 from rollcall.model.members import MARK, unpack
 from rollcall.model.tables import gathered
@@ -132,7 +133,9 @@ class Security:
         )  # By group and port, what a silent host may use.
         self._at: dict[tuple[str, str], set[str]] = defaultdict(set)  # By project and a member's address.
         self._lifted: set[tuple[str, str]] = set()  # Each a port and a group.
-        for port, group in self._lift(database.rows(schema.GroupBinding)):
+        stand_ins = {row.id for row in database.rows(schema.Port) if row.device_owner == STAND_IN}  # Made anew.
+        bindings = (row for row in database.rows(schema.GroupBinding) if row.port_id not in stand_ins)
+        for port, group in self._lift(bindings):
             self._groups[port].add(group)
             self._ports[group].add(port)
             if work.evidence.ports.get(port, Fact()).reported:
@@ -156,6 +159,7 @@ class Security:
         self._sure_of: dict[tuple[str, str], set[Range]] = {}
         self._newer: dict[str, set[Range]] = defaultdict(set)  # The addresses of newer ports, by project.
         self._members_of: dict[tuple[str, bool], Members] = {}
+        self._vacated: set[Range] = set()  # A host may go on listing a renumbered member's old address.
         self._filtered: list[tuple[str, Fact, Server]] = []  # The ports whose rules are known.
         self._unread: list[tuple[str, Fact, Server]] = []  # The others, unless they have no firewall.
         self._resting: set[str] = set()  # Stopped VMs' ports. The dump may be newer than what their agents remember.
@@ -380,6 +384,7 @@ class Security:
     def compare(self, stand_ins: list[str]) -> None:
         """Comes when every port has its groups and addresses, since a rule that names a group admits those."""
         self._enlist(stand_ins)
+        self._vacated = self._former_addresses()
         for port, fact, server in self._unread:
             if self._is_filtered(fact) and (self._groups[port] or not fact["security_groups"]):
                 why = "would get the firewall rules of the dump, which may be older: no agent has read those in force"
@@ -409,7 +414,9 @@ class Security:
                 self._check_past_rules(port, fact, server, rules)
                 continue
             if rules:
-                self._join(port, {self._recovered(server.project, rules, is_stateless=view.is_stateless)})
+                recovered = self._recovered(server.project, rules, is_stateless=view.is_stateless)
+                self._join(port, {recovered})
+                self.work.note(Topic.REGROUPED, f"port {port} of VM {fact['vm']}, in security group {recovered}")
             if not is_whole:
                 why = "has a rule for an unknown group, of whose members only the first are restored"
                 why += ", and no pair for any address" if "/0" in view.firewall else ""
@@ -421,6 +428,13 @@ class Security:
                 else:
                     self.work.note(Topic.LOST, f"{about} {why}. The rest stay as in the dump.")
         self._check_dormant()
+
+    def _former_addresses(self) -> set[Range]:
+        """Those that a port had before it was renumbered, and that none has now."""
+        of_port = self.addresses.of_port
+        unclaimed = (each for each in self.work.evidence.addresses if not each.claimed and of_port.get(each.port))
+        former = {each.ip for each in unclaimed if each.ip not in self._usable(each.port)}
+        return set(map(_network, former.difference(*self.addresses.holders.values())))
 
     def _check_dormant(self) -> None:
         """A stopped VM gets its groups' rules as it starts. Only a running member shows that they stand."""
@@ -572,6 +586,7 @@ class Security:
             unmet = [ip for ip in gateways if not rule.is_within(each for each, its in given if its.has_gateway(ip))]
             rest |= forwarded if unmet else set()
             group = self._group_of(rule, view, groups) if rest else ""
+            rest -= self._vacated if group or "self" in rule.members else set()
             is_named = bool(group) and rule.is_within(each for each, _ in given if each.group == group)
             if group and not is_named and self._has_pair_beyond(group, rule, view):
                 group = ""  # Each listed member gets a rule of its own.

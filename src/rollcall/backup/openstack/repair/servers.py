@@ -4,14 +4,14 @@ from collections import Counter, defaultdict
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, is_deleted
-from rollcall.backup.openstack.repair import images, instances, properties, understood
+from rollcall.backup.openstack.repair import fittings, images, instances, properties, understood
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.flavors import Flavor, Flavors
 from rollcall.backup.openstack.repair.hosts import Hypervisor, Hypervisors
 from rollcall.backup.openstack.repair.instances import GONE
 from rollcall.backup.openstack.repair.locks import HARMLESS_TASKS, Locks
 from rollcall.backup.openstack.repair.placement import Placement
-from rollcall.backup.openstack.repair.resizes import Derived, flavor_name
+from rollcall.backup.openstack.repair.resizes import Derived, flavor_name, has_other_specs
 from rollcall.backup.openstack.repair.sql import NOW, Columns
 from rollcall.backup.openstack.repair.work import Doubt, Server, Topic, Work
 from rollcall.model.errors import BadInput
@@ -44,6 +44,8 @@ class Servers:
         recorded = [row.image_ref for _, row in self.rows.values()]
         self.images = images.Images(recorded + [fact["image"] for fact in work.evidence.vms.values()])
         self.hardware: dict[str, dict[str, str]] = defaultdict(dict)
+        self.properties: dict[str, dict[str, str]] = defaultdict(dict)  # Also those that add nothing.
+        self.respecified: set[str] = set()
         self.snapshots: dict[str, str] = {}  # Of shelved VMs.
         self.own_devices: dict[str, list[int]] = defaultdict(list)  # The mappings that name no volume.
         self.own_buses: dict[str, dict[str, str]] = defaultdict(dict)  # Theirs, by device.
@@ -57,9 +59,13 @@ class Servers:
                         self.derived[vm] = derived
                     if overruled := properties.left_to_flavor(extra.flavor):
                         self.left_to_flavor[vm] = overruled
+                    if has_other_specs(extra, work.evidence.vms[vm]):
+                        self.respecified.add(vm)
                     if self.flavors.lacks(self.rows[vm][1]):
                         self.deleted_flavors[vm] = flavor_name(extra)
             for note in cell.current(schema.SystemMetadata):
+                if note.key.startswith(properties.PREFIXES) and note.value:
+                    self.properties[note.instance_uuid][note.key] = note.value
                 is_hardware = note.key in instances.USUAL_HARDWARE and note.value
                 if is_hardware or properties.adds_something(note.key, note.value):
                     self.hardware[note.instance_uuid][note.key] = note.value
@@ -171,8 +177,13 @@ class Servers:
         fact = server.fact
         if strange := understood.of_vm(fact, self.work.evidence.ports_by_vm.get(fact["vm"], [])):
             self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: {', '.join(strange)}")
+        self._check_fittings(fact)
         if understood.takes_more_than_its_flavor(fact):
             self.work.crowded[server.host] = f"VM {fact['vm']} has {fact['features']}"
+
+    def _check_fittings(self, fact: Fact) -> None:
+        if why := fittings.unwritable(fact, self.flavors.of(fact).extra_specs):
+            self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: {why}")
 
     def _check_root(self, fact: Fact) -> None:
         if instances.disks(fact) and not instances.root_disk(fact):
@@ -212,6 +223,7 @@ class Servers:
         }
         resized = self.flavors.has_changed(row, fact, self.deleted_flavors.get(row.uuid, ""))
         resized |= bool(fact["flavor"]) and self.derived.get(row.uuid, Derived()).has_lost_numa(fact)
+        resized |= row.uuid in self.respecified
         if resized:
             changes |= instances.size_columns(flavor)
         if server.is_half_built:
@@ -238,16 +250,23 @@ class Servers:
         if row.image_ref and fact["image"] not in ("", row.image_ref):
             changes |= {"image_ref": fact["image"], "kernel_id": "", "ramdisk_id": ""}
             hardware |= instances.image_metadata(fact)
-        if is_rebuilt and not is_rescued and (hardware or not self._was_only_unshelved(row)):
-            hardware |= self._former_properties(fact, row, "image_ref" in changes, hardware)
         is_redefined = images.is_newer_than(fact, row.launched_at) and not is_rescued
+        is_described, known = properties.is_described(fact), self.properties.get(row.uuid, {})
+        if is_described and (is_redefined or (is_rebuilt and not is_as_launched)):
+            hardware |= properties.as_named(fact, known | hardware)
+            known = {key: value for key, value in (known | hardware).items() if value}
+        elif is_rebuilt and not is_rescued and (hardware or not self._was_only_unshelved(row)):
+            hardware |= self._former_properties(fact, row, "image_ref" in changes, hardware)
         # With NUMA nodes, nova chooses the topology by the host's threads, and no property should fix it.
         if ((is_rebuilt or resized) and not is_rescued) or (is_redefined and "cpu/numa" not in fact["features"]):
-            hardware |= instances.shape_of(fact, flavor, recorded)
-        if is_redefined and not is_rebuilt:
+            hardware |= instances.shape_of(fact, flavor, known)
+        elif is_redefined:
+            hardware |= instances.shape_of(Fact(fact, cpu_topology=""), flavor, known)
+        if is_redefined and not is_rebuilt and not is_described:
             self._check_properties(fact, ports, flavor if resized else None)
+            self._check_fittings(fact)
         if "image_os_type" in hardware:
-            changes["os_type"] = None
+            changes["os_type"] = hardware["image_os_type"] or None
         if instances.config_drive(fact) and not row.config_drive:  # A new image may have demanded one.
             changes["config_drive"] = "True"
         is_placed = self.placement.is_on(row.uuid, hypervisor.provider)

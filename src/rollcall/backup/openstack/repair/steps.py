@@ -35,6 +35,7 @@ from rollcall.backup.openstack.repair.routers import compare_routers
 from rollcall.backup.openstack.repair.safe_values import give_safe_values
 from rollcall.backup.openstack.repair.segments import Segments
 from rollcall.backup.openstack.repair.servers import Servers
+from rollcall.backup.openstack.repair.unconfirmed import note_unconfirmed
 from rollcall.backup.openstack.repair.volumes import Volumes
 from rollcall.backup.openstack.repair.work import Topic, Work
 from rollcall.common import disk
@@ -42,6 +43,7 @@ from rollcall.model.errors import BadInput
 
 SCRIPT, REPORT, GONE, UNDO = "repair.sql", "report.txt", "gone.txt", "restore-flags.sql"
 VERIFIED = "verified.sql"
+RELEASE = "release-volumes.sql"
 TITLE = "Rollcall's repair of OpenStack"
 TABLES = (*unread.FEATURES, *schema.TABLES, *records.TABLES)  # Of two for one table, the later one's columns are read.
 
@@ -90,6 +92,7 @@ def write_repair(
     except (ValueError, msgspec.DecodeError) as error:
         raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
     unread.note_unread(work)
+    note_unconfirmed(work)
     ovn.require_stopped_servers(work, isolated)
     require_isolation(work, isolated)
     work.findings[Topic.GONE] = gone.waiting
@@ -105,9 +108,12 @@ def write_repair(
     files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
     if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
         files[GONE] = gone.lines()
-    # Also if it is empty, or an earlier dump's values would pass for this one's.
-    caution = "Puts back the dump's values. Remove those that an owner may have changed since the dump."
-    files[UNDO] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *undo.lines, "COMMIT;"]
+    # Also if they are empty, or an earlier dump's values would pass for this one's.
+    for name, script, caution in (
+        (UNDO, undo, "Puts back the dump's values. Remove those that an owner may have changed since the dump."),
+        (RELEASE, work.release, "Remove each volume that cinder's logs show to be transferred since the backup."),
+    ):
+        files[name] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *script.lines, "COMMIT;"]
     write_files(out, files | {SCRIPT: [f"-- {title}", f"-- {usage}", *sql.SESSION, *work.script.lines]})
     return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
 
@@ -172,7 +178,7 @@ def write_files(out: Path, files: dict[str, Iterable[str]]) -> None:
     """No file is replaced until all are on disk. The folder may hold the operator's own files too."""
     try:
         out.mkdir(parents=True, exist_ok=True)
-        for path in (out / REPORT, out / SCRIPT, out / UNDO):
+        for path in (out / REPORT, out / SCRIPT, out / UNDO, out / RELEASE):
             _check_ours(path)
         with tempfile.TemporaryDirectory(prefix=".rollcall-partial-", dir=out) as scratch:
             for name, lines in files.items():

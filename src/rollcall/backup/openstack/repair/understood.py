@@ -1,9 +1,10 @@
 """The features that the repair can write exactly. Each function names those of a row that are not among them.
 
-Agents put every element of a domain that a plain nova guest lacks in `features`, and none of those is understood.
+Agents put every element of a domain that a plain nova guest lacks in `features`.
 """
 
 from rollcall.backup.openstack.repair.evidence import Fact
+from rollcall.backup.openstack.repair.properties import is_described
 
 PLAIN_VIFS = ("", "ethernet", "bridge")  # A tap on the switch. Not SR-IOV, macvtap, vDPA or vhost-user.
 TRUNK_BRIDGE = "tbr-"
@@ -14,11 +15,14 @@ NOT_ITS_DISKS = {
 }  # A domain takes such a volume, but the guest has no disk for it.
 # These cost the host nothing that another VM could be given. Any other feature may: a pinned core, a huge page, a card.
 EMULATED = ("devices/channel", "devices/watchdog", "devices/tpm", "devices/sound", "features/", "os/")
+# nova builds these from extra specs and image properties alone.
+_FROM_PROPERTIES = ("devices/channel", "devices/watchdog", "devices/sound", "features/", "os/bootmenu", "os/loader")
 
 
 def of_vm(vm: Fact, ports: list[Fact]) -> list[str]:
     mixed = ["cards of several models"] * (len({port["model"] for port in ports} - {""}) > 1)
-    return vm["features"].split() + mixed + ["a rescue"] * (vm["rescued"] == "true")
+    strange = [each for each in vm["features"].split() if not (is_described(vm) and each.startswith(_FROM_PROPERTIES))]
+    return strange + mixed + ["a rescue"] * (vm["rescued"] == "true")
 
 
 def takes_more_than_its_flavor(vm: Fact) -> bool:

@@ -3,6 +3,7 @@
 import msgspec
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.conversion import L3_AGENT, OVS_AGENT
 from rollcall.backup.openstack.repair import policy
 from rollcall.backup.openstack.repair.work import Topic, Work
 
@@ -13,10 +14,16 @@ FEATURES: dict[type[schema.Record], str] = {
     for table, each in _SHOWN
     if not each.read_under
 }
+# Agents read what these do on a host. Any other extension may have been put to its first use since the dump.
+_READ_EXTENSIONS = {(OVS_AGENT, "qos"), (L3_AGENT, "port_forwarding")}
+
+
+class _Configurations(msgspec.Struct):
+    extensions: list[str] = []
 
 
 def note_unread(work: Work) -> None:
-    """An optional feature of which the dump has no row is taken to be out of use, unless a host shows it."""
+    """An optional feature of which the dump has no row is out of use, unless a host shows it or could hide it."""
     neutron = work.databases.one("neutron")
     drivers = work.drivers - {policy.Driver.OVN} if work.northbound else work.drivers
     unread = [each.what for _, each in _SHOWN if each.read_under and not drivers <= set(each.read_under)]
@@ -29,3 +36,11 @@ def note_unread(work: Work) -> None:
             work.note(
                 Topic.KEEP_STOPPED, f"{host}: it serves ports' own DHCP options, which are not restored ({where})"
             )
+    for agent in neutron.rows(schema.Agent):
+        for extension in msgspec.json.decode(agent.configurations or "{}", type=_Configurations).extensions:
+            if (agent.agent_type, extension) not in _READ_EXTENSIONS:
+                why = f"nobody reads what its extension {extension} has set, and it would go by the dump"
+                work.note(Topic.KEEP_STOPPED, f"{agent.host}, its {agent.agent_type}: {why}")
+    for port, fact in sorted(work.evidence.ports.items()) if policy.Driver.OVS in work.drivers else ():
+        if fact.reported and fact["qos"] and fact["network_type"]:
+            work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {port} has QoS that is not restored ({fact['qos']})")

@@ -1,6 +1,7 @@
 """cinder's volumes."""
 
 import re
+from collections import defaultdict
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.conversion import storage_host
@@ -9,7 +10,7 @@ from rollcall.backup.openstack.repair.attachments import CINDER_GONE, Attachment
 from rollcall.backup.openstack.repair.backends import Backends
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.instances import NEW
-from rollcall.backup.openstack.repair.sql import NOW
+from rollcall.backup.openstack.repair.sql import NOW, Writer
 from rollcall.backup.openstack.repair.work import MARK, Doubt, Server, Topic, Work, is_derived
 from rollcall.model.ids import UUID
 from rollcall.model.tables import gathered
@@ -17,6 +18,7 @@ from rollcall.model.tables import gathered
 # Work on a volume that nobody will now finish, and after which its contents are sound.
 ABANDONED = ("deleting", "attaching", "detaching", "extending", "retyping", "uploading", "backing-up")
 HALF_WRITTEN = ("creating", "downloading", "restoring-backup", "reverting")
+FROZEN = "backing-up"  # Snapshots have no `maintenance`. In this state cinder neither deletes nor copies one.
 MAX_HEADER_BYTES = 32 << 20  # An encrypted volume's image is larger than the volume by its LUKS header.
 
 
@@ -35,6 +37,9 @@ class Volumes:
         self._services = {row.host: row for row in self.cinder.current(schema.Service) if row.binary == "cinder-volume"}
         records = list(self.cinder.current(schema.Attachment))
         self._attached = {(each.volume_id, each.instance_uuid): each.id for each in records}
+        self._snapshots: dict[str, list[str]] = defaultdict(list)  # By volume.
+        for snapshot in self.cinder.current(schema.Snapshot):
+            self._snapshots[snapshot.volume_id].append(snapshot.id)
         self._backends = Backends(((row, self._fact(row)) for row in self.rows.values()), records)
         self._misplaced = {row.id for row in self.rows.values() if self._backends.is_misplaced(row, self._fact(row))}
 
@@ -145,6 +150,9 @@ class Volumes:
             if snapshot in known or not self._fact(row).live:
                 continue
             known.add(snapshot)
+            self._snapshots[row.id].append(snapshot)
+            if not row.project_id:
+                self.work.note(Topic.LOST, f"Snapshot {snapshot} has lost its owner, as its volume has.")
             self.work.change(Topic.ADDED, f"snapshot {snapshot} of volume {row.id}")
             of_volume = ("project_id", "user_id", "volume_type_id")
             columns: dict[str, object] = {name: self.sql.select("volumes", name, {"id": row.id}) for name in of_volume}
@@ -178,19 +186,41 @@ class Volumes:
         wanted = {"status": status, "attach_status": "attached" if is_attached else "detached"}
         if fact.live and fact["size_gb"]:
             wanted["size"] = str(max(_size(fact), int(row.size or 0)))  # Volumes only grow.
-        note = {"volume_id": row.id, "key": MARK, "deleted": 0}
-        if is_held:
-            self.work.change(Topic.HELD_VOLUMES, row.id)
+        if is_held or self._may_be_anothers(row, status):
+            self.work.change(Topic.HELD_VOLUMES if is_held else Topic.DETACHED, self._with_snapshots(row.id))
             wanted["status"] = "maintenance"
-            self.sql.delete("volume_admin_metadata", note)
-            self.sql.insert("volume_admin_metadata", {**NEW, **note, "value": status})
+            self._hold(row.id, status)
+            if not is_held:
+                self.work.release.about(f"To project {row.project_id}: {self._with_snapshots(row.id)}")
+                release = Writer(self.work.release, self.cinder.name)
+                release.update("volumes", {"id": row.id, "status": "maintenance"}, {"status": status})
+                self._lift(release, row.id)
         elif row.id in self._withheld:
             self.work.change(Topic.LIFTED, f"volume {row.id}")
-            self.sql.delete("volume_admin_metadata", note)
+            self._lift(self.sql, row.id)
         elif any(getattr(row, name) != value for name, value in wanted.items()):
             self.work.change(Topic.CORRECTED, f"volume {row.id} is {status}")
         if changes := {name: value for name, value in wanted.items() if getattr(row, name) != value}:
             self.sql.update("volumes", {"id": row.id}, {**changes, "updated_at": NOW})
+
+    def _with_snapshots(self, volume: str) -> str:
+        return " with snapshot ".join([volume, *self._snapshots.get(volume, ())])
+
+    def _hold(self, volume: str, status: str) -> None:
+        note = {"volume_id": volume, "key": MARK, "deleted": 0}
+        self.sql.delete("volume_admin_metadata", note)
+        self.sql.insert("volume_admin_metadata", {**NEW, **note, "value": status})
+        if volume in self._snapshots:
+            self.sql.update("snapshots", {"volume_id": volume, "status": "available"}, {"status": FROZEN})
+
+    def _lift(self, sql: Writer, volume: str) -> None:
+        sql.delete("volume_admin_metadata", {"volume_id": volume, "key": MARK, "deleted": 0})
+        if volume in self._snapshots:
+            sql.update("snapshots", {"volume_id": volume, "status": FROZEN}, {"status": "available"})
+
+    def _may_be_anothers(self, row: schema.Volume, status: str) -> bool:
+        """A transfer changes nothing but cinder's rows, so only a VM that has a volume shows whose it is."""
+        return bool(row.project_id) and not self._owner(row.id) and status != "maintenance"
 
     def _may_be_held_unseen(self, row: schema.Volume, fact: Fact) -> bool:
         """Storage shows only who has a volume open. A stopped VM on a silent host may have it all the same."""

@@ -36,9 +36,12 @@ class Topic(Enum):
     HELD_ADDRESSES = "Addresses withheld one by one (`rollcall release` frees the reserved ones)"
     STAND_INS = "Stand-in ports, which keep DHCP serving guests whose own port cannot be written"
     HELD_VOLUMES = "Volumes put in maintenance, because they may be attached unseen, seem gone or are not understood"
+    DETACHED = "Detached volumes put in maintenance, because no machine shows their owner (see release-volumes.sql)"
     SAFE = "Given a safe value, because no machine shows the true one (restore-flags.sql puts the dump's back)"
     LIFTED = "No longer withheld"
     LOST = "Not recovered: these need your attention"
+    REGROUPED = "Ports whose host enforces rules that their groups in the dump lack. A new group has those"
+    UNCONFIRMED = "Kept as in the dump, though no machine shows them: each may have been changed or deleted since"
     DELETED = "Marked deleted, because they are on no machine and you approved it"
     ADDED = "Added"
     CORRECTED = "Corrected"
@@ -74,6 +77,7 @@ class Work:
     gone: Gone
     northbound: Running | None = None
     script: Script = field(default_factory=Script)
+    release: Script = field(default_factory=Script)  # Gives detached volumes back to the projects that the dump names.
     findings: dict[Topic, list[str]] = field(default_factory=lambda: defaultdict(list))
     servers: dict[str, Server] = field(default_factory=dict)
     deleted: dict[str, Database] = field(default_factory=dict)  # The VMs that this repair marks deleted, by cell.

@@ -168,6 +168,9 @@ class OvnNetworks(Networks):
         if "dns" in changes:
             version = subnet.range.version
             self.sql.delete("dnsnameservers", key)
+            if served.dns and not (dumped and dumped.dns):
+                why = "which may be neutron's default and not its own"
+                self.work.note(Topic.LOST, f"Subnet {subnet.id} gets DNS server {', '.join(served.dns)}, {why}.")
             none = [NO_SERVER[version]] * ((version == 6) in self._has_default_dns)
             for order, address in enumerate(served.dns or none):
                 self.sql.insert("dnsnameservers", {**key, "address": address, "order": order})
