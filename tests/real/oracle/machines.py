@@ -1,0 +1,74 @@
+"""What runs, read from libvirt, the switches and DHCP. None of it comes from Rollcall."""
+
+import re
+from xml.etree import ElementTree
+
+from tests.real.cloud.scene import allowed_addresses, firewall, processes
+
+# libvirt and nova choose these anew at each start, also with the true database.
+_CHOSEN = ("metadata", "alias", "address", "seclabel", "resource", "backingStore")
+_NORTHBOUND = {
+    "Logical_Switch": "name",
+    "Logical_Switch_Port": "name,type,addresses,port_security,enabled",
+    "ACL": "direction,priority,match,action",
+    "DHCP_Options": "cidr,options",
+    "Logical_Router": "name,enabled",
+    "Logical_Router_Port": "name,mac,networks",
+    "Logical_Router_Static_Route": "ip_prefix,nexthop",
+    "NAT": "type,external_ip,logical_ip",
+    "QoS": "direction,match,bandwidth",
+}
+
+
+def guests(cloud):
+    return {name: processes(node) for name, node in cloud.hypervisors.items()}
+
+
+def domains(cloud):
+    """By VM, a line for each part of its machine."""
+    found = {}
+    for node in cloud.hypervisors.values():
+        for vm in node.run("virsh", "-c", "qemu:///system", "list", "--all", "--uuid").split():
+            xml = node.run("virsh", "-c", "qemu:///system", "dumpxml", "--inactive", vm)
+            found[vm] = _parts(ElementTree.fromstring(xml))
+    return found
+
+
+def _parts(domain):
+    for parent in domain.iter():
+        parent[:] = [child for child in parent if child.tag not in _CHOSEN]
+    devices = domain.find("devices")
+    domain.remove(devices)
+    # nova records a VM's input bus after its first start, and from then on gives it this too.
+    for keyboard in devices.findall("input[@type='keyboard'][@bus='usb']"):
+        devices.remove(keyboard)
+    cards = " ".join(mac.get("address") for mac in devices.iterfind("interface/mac"))
+    return {cards} | {" ".join(ElementTree.tostring(part, "unicode").split()) for part in (*domain, *devices)}
+
+
+def wiring(cloud, ports):
+    """A line for each thing that the network does. `ports` are as from `Scene.ports`."""
+    if cloud.driver.name == "ovn":
+        options = ("--format=csv", "--no-headings", "--data=bare")
+        return {
+            f"{table} {row}"
+            for table, columns in _NORTHBOUND.items()
+            for row in cloud.network.run("ovn-nbctl", *options, f"--columns={columns}", "list", table).splitlines()
+        }
+    lines = set()
+    for node in cloud.hypervisors.values():
+        running, allowed = processes(node), allowed_addresses(node)
+        for port, (vm, _, mac, _) in ports.items():
+            if vm in running:
+                about = node.run("ovs-vsctl", "get", "Port", f"tap{port[:11]}", "tag", "other_config:segmentation_id")
+                tag, segment = about.split()
+                lines.add(f"{port} is {'cut off' if tag == '4095' else f'on {segment}'}")
+                lines |= {f"{port} sends from {ip}" for own, ip in allowed if own == mac}
+                lines |= {f"{port} passes {rule}" for rule in firewall(node, port)}
+    macs = {mac for _, _, mac, _ in ports.values()}
+    for folder in cloud.network.path("/var/lib/neutron/dhcp").iterdir():
+        leases = (line.split(",") for line in (folder / "host").read_text().splitlines())
+        lines |= {f"DHCP gives {lease[0]} {lease[-1]}" for lease in leases if lease[0] in macs}
+        options = (folder / "opts").read_text().splitlines()
+        lines |= {f"DHCP says {sorted(re.split(',', option))}" for option in options}
+    return lines

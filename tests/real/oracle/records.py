@@ -1,0 +1,98 @@
+"""All that OpenStack's APIs list, and the differences between two such listings that a report fails to name."""
+
+import re
+
+LISTS = {
+    "server": ("compute", "/servers/detail?all_tenants=1"),
+    "volume": ("volumev3", "/volumes/detail?all_tenants=1"),
+    "snapshot": ("volumev3", "/snapshots/detail?all_tenants=1"),
+    **{kind: ("network", f"/{kind}s") for kind in ("network", "subnet", "port", "security-group")},
+}
+UNDER_OVN = {kind: ("network", f"/{kind}s") for kind in ("router", "floatingip")}
+# These may differ unnamed: an old value destroys no data, exposes no VM and changes nothing that runs.
+HARMLESS = {
+    "labels": "name description tags metadata OS-EXT-SRV-ATTR:hostname",
+    "times and counters": "created updated created_at updated_at OS-SRV-USG:launched_at revision_number progress",
+    "history": "OS-EXT-SRV-ATTR:reservation_id volume.user_id snapshot.user_id",
+    "for later requests": "volume_image_metadata bootable",
+    "owners' locks": "locked locked_reason",
+}
+# What is under these headings is said to be right.
+RIGHT = ("Added", "Corrected", "No longer withheld", "Marked deleted")
+LASTING = ("Not recovered", "Given a safe value", "Seemingly gone", "Ports whose host enforces")
+_HARMLESS = {field for fields in HARMLESS.values() for field in fields.split()}
+_RULE = ("direction", "ethertype", "protocol", "port_range_min", "port_range_max", "remote_ip_prefix")
+_DOOMED = "delete_on_termination"  # Also harmless once it is cleared.
+_PROTOCOLS = {"6": "tcp", "17": "udp"}
+
+
+def listing(cloud):
+    """{(kind, id): fields}"""
+    lists = LISTS | (UNDER_OVN if cloud.driver.name == "ovn" else {})
+    found = {(kind, row["id"]): row for kind, where in lists.items() for row in cloud.api.get(*where)}
+    rules = {
+        group: [_rule(rule) for rule in row["security_group_rules"]]
+        for (kind, group), row in found.items()
+        if kind == "security-group"
+    }
+    for (kind, resource), row in found.items():
+        if kind == "server":
+            row["addresses"] = [each for network in row["addresses"].values() for each in network]  # Keyed by names.
+            for volume in row["os-extended-volumes:volumes_attached"]:
+                found["volume", volume["id"]][_DOOMED] = volume.pop(_DOOMED)
+            taken = cloud.api.request("GET", "placement", f"/allocations/{resource}")[1]["allocations"]
+            row["allocations"] = {provider: each["resources"] for provider, each in taken.items()}
+        elif kind == "volume":
+            row["attachments"] = [[each[name] for name in ("server_id", "host_name")] for each in row["attachments"]]
+        elif kind == "security-group":
+            row["security_group_rules"] = rules[resource]
+        elif kind == "port":  # Open vSwitch shows what a port's groups pass, and not which groups those are.
+            row["binding:profile"].pop("os_vif_delegation", None)  # Left over from a migration.
+            row["security_groups"] = list({rule for group in row["security_groups"] for rule in rules[group]})
+    return {key: _in_order(row) for key, row in found.items()}
+
+
+def _rule(rule):
+    words = (str(rule[name]) for name in (*_RULE, "remote_group_id"))
+    return " ".join(_PROTOCOLS.get(word, word) for word in words)
+
+
+def _in_order(value):
+    if isinstance(value, dict):
+        return {key: _in_order(value[key]) for key in sorted(value) if key != "links"}
+    return sorted(map(_in_order, value), key=str) if isinstance(value, list) else value
+
+
+def warnings(report):
+    return "".join(part for part in re.split(r"\n(?=\S)", report) if not part.startswith(RIGHT))
+
+
+def lasting(report):
+    """What no later repair takes back."""
+    return "\n".join(part for part in re.split(r"\n(?=\S)", report) if part.startswith(LASTING))
+
+
+def differences(lost, now):
+    """Each with the words by which a report may name it."""
+    for kind, resource in sorted(lost.keys() | now.keys()):
+        old, new = lost.get((kind, resource)), now.get((kind, resource))
+        row = old or new
+        about = f"{kind} {resource} ({row.get('name') or row.get('device_owner')})"
+        if not (old and new):
+            # Of a port that is on no host, only DHCP knows, and by its MAC.
+            yield f"{about} is {'lost' if old else 'extra'}", {resource, row.get("mac_address", resource)}
+            continue
+        # neutron's own ports take their owner from their network.
+        names = {resource, row["network_id"]} if row.get("device_owner", "").startswith("network:") else {resource}
+        for field in sorted((old.keys() | new.keys()) - ({_DOOMED} if not new.get(_DOOMED) else set())):
+            if old.get(field) != new.get(field) and _HARMLESS.isdisjoint((field, f"{kind}.{field}")):
+                yield f"{about}: {field} was {old.get(field)}, and is {new.get(field)}", names
+
+
+def unnamed(lost, now, *reports):
+    said, silent = "".join(map(warnings, reports)), []
+    for difference, names in differences(lost, now):
+        is_named = any(name in said for name in names)
+        print("named:" if is_named else "UNNAMED:", difference)
+        silent += [difference] * (not is_named)
+    return silent
