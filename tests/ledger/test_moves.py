@@ -4,6 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.machine import Change
+from rollcall.replica.decide.provision.placement import PATIENCE_S
 from rollcall.replica.queries import queue
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.verdicts import verdicts
@@ -131,6 +132,12 @@ def test_an_agent_with_no_journal_is_unsure_after_a_start(story):
     assert Reader(racks.desk.world).status().waits[0].endswith(f"unseen: 1, for at most {GAP_S} s (`gap_s`).")
     assert racks.play("lapse").readings() == ["unknown unconfirmed"] * 4
     assert racks.play("call").readings() == GONE
+
+
+def test_a_request_does_not_wait_for_it():
+    desk = after("kill:a start:a call", journal="none").desk
+    asked_at = desk.now
+    assert desk.provision("new").problem.code == "subnet-blocked" and desk.now < asked_at + PATIENCE_S / 2
 
 
 def test_so_is_one_whose_journal_names_the_vm_alone():

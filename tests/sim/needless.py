@@ -49,6 +49,7 @@ class Needless:
         receipts = self.sim.promises.receipts
         if len(receipts.told[request.request]) == 1 and self._is_plain(request):
             waits = not self.truth.registrar(request.subnet) and self._is_within_a_gap(request.subnet)
+            waits |= request.vm.startswith("vm-") and self._is_within_a_gap()  # Rule 7, for an id that is not random.
             figure = "requests not granted within a gap" if waits else "plain requests not granted"
             self._count(figure, answer.outcome != "created")
             if answer.outcome == "lapsed" and not waits and self._is_everyone_up():  # No later era may grant it.

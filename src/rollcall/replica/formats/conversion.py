@@ -9,12 +9,13 @@ An upgrade is a cold start, and its entry comes before that index. So no agent i
 """
 
 from io import BytesIO
-from typing import TYPE_CHECKING, BinaryIO
+from typing import TYPE_CHECKING, BinaryIO, get_args
 
 from rollcall.model.errors import UnknownFormat
 from rollcall.model.protocol import log
-from rollcall.model.travellers import POWER
+from rollcall.model.travellers import POWER, Travels
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.moves.state import Missing, Moves
 from rollcall.replica.formats import from_4, snapshot
 
 if TYPE_CHECKING:
@@ -30,18 +31,23 @@ def _replay(start: BinaryIO | None = None) -> "Replay":
     return Replay(start)
 
 
-def _in_the_air(old: bytes) -> dict[tuple[str, str], str]:
-    """The VMs and ports with a flight open, by that release's own rule. Each comes with its last power."""
-    from rollcall_v04.ledger import flights
+def _moves(old: bytes) -> Moves:
+    """What may be between two hosts, by that release's own rules. An open flight becomes a hold with no time limit."""
+    from rollcall_v04.ledger import flights, traces
     from rollcall_v04.ledger import snapshot as released
 
-    world, found = released.read(BytesIO(old)), {}
-    for table, itineraries in world.state.itineraries.items():
-        for name in sorted({*itineraries, *(key[0] for key in world.troubles.flying[table])}):
-            if flights.is_open(world.state, table, name, rows := world.claims.find(table, (name,))):
+    world = released.read(BytesIO(old))
+    moves = Moves(converted=world.state.index)
+    for table in get_args(Travels):
+        for name in sorted({*world.state.itineraries[table], *(key[0] for key in world.troubles.flying[table])}):
+            rows = world.claims.find(table, (name,))
+            is_traced = table == "vms" and (traces.of(world, name) or traces.witnesses_of(world, name))
+            if is_traced and (left := traces._left_with_no_cause(world, name)):
+                moves.traced[name] = left
+            elif is_traced or flights.is_open(world.state, table, name, rows):
                 is_stopped = table == "vms" and all(claim.row[POWER] == "stopped" for claim in rows)
-                found[table, name] = "stopped" if is_stopped else "running"
-    return found
+                moves.missing[table, name] = Missing("stopped" if is_stopped else "running")
+    return moves
 
 
 def _unknown(what: str) -> UnknownFormat:
@@ -100,4 +106,4 @@ class Conversion:
     def finish(self) -> bytes | None:
         """Call once an entry was not taken. Gives the converted snapshot, if there was an old log."""
         replay, self._replay = self._replay, None
-        return from_4.migrate(old := replay.result(), _in_the_air(old)) if replay else None
+        return from_4.migrate(old := replay.result(), _moves(old)) if replay else None

@@ -7,6 +7,7 @@ import msgspec
 from rollcall.model.machine import DEFAULT_GAP_S
 from rollcall.model.made_up import attribute
 from rollcall.model.request_ids import era_name
+from rollcall.replica.facts.moves.state import Missing, Moves
 from rollcall.replica.facts.requests import released
 from rollcall.replica.facts.requests.state import ERA_ENDED
 from rollcall.replica.formats import frames
@@ -17,7 +18,7 @@ _SECTIONS = {
     "gaps": "cold rolled_back unvouched",
     "fleet": "gateways expired sources last_source round round_wanted seal_call removed_index changed_index",
     "evidence": "untrusted_registrars untrusted_reaches",
-    "moves": "missing converted vanished own_exports",
+    "moves": "missing converted traced vanished own_exports",
     "operator": (
         "roster attested once_attested written_off sealed releases released spared unheard_at_release "
         "listed_since abandoned abandoned_ports decided decided_terms spoken spoken_floor chores"
@@ -41,12 +42,12 @@ _DROPPED_OF_JOBS = "wary heedful revived revived_in rolled_back met_a_vm"
 _STOPPED = 6  # The place of `stopped` among the fields of a `Displaced`.
 
 
-def migrate(old: bytes, in_the_air: dict[tuple[str, str], str]) -> bytes:
+def migrate(old: bytes, moves: Moves) -> bytes:
     counts, packed, *columns = frames.split(memoryview(old)[len(_OLD_MAGIC) :])
     header = msgspec.msgpack.decode(frames.unpack(packed))
     header["proofs"] = {new: header["state"].pop(old) for new, old in _PROOFS.items()}
     header["notes"]["sweeps_from"] = 0 if header["notes"].pop("unswept") else None
-    _migrate_moves(header["state"], in_the_air)
+    _migrate_moves(header["state"], moves)
     _migrate_state(header["state"])
     header["state"]["evidence"]["proved"] = header["proofs"]["tables"].get("vms", [0])[0]
     del header["notes"]["thorough"], header["notes"]["across"]
@@ -68,15 +69,15 @@ def _migrate_state(state: dict[str, Any]) -> None:
     _name_the_era(state)
 
 
-def _migrate_moves(state: dict[str, Any], in_the_air: dict[tuple[str, str], str]) -> None:
-    """An open flight becomes a hold with no time limit. A host has the default `gap_s` until its agent says another."""
+def _migrate_moves(state: dict[str, Any], moves: Moves) -> None:
+    """A host has the default `gap_s` until its agent says another."""
     del state["itineraries"], state["bygone"]
     for records in state["map"]["displaced"].values():
         for record in records:
             stopped = record.pop(_STOPPED)
             record[3] |= stopped
-            in_the_air = in_the_air | stopped
-    state["missing"], state["converted"] = {thing: [power] for thing, power in in_the_air.items()}, state["index"]
+            moves.missing |= {thing: Missing(power) for thing, power in stopped.items()}
+    state |= {"missing": moves.missing, "converted": moves.converted, "traced": moves.traced}
     for id, source in state["sources"].items():
         del source["last_passage"], source["last_numbered"]
         row = state["map"]["reported_hosts"].get(id)

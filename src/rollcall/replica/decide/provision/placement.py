@@ -262,7 +262,7 @@ class Placement:
         if not (source := world.topology.agent(host)):
             return host in (STORM, ANSWERING)
         if source.stage not in ("silent", "lapsed"):
-            return True
+            return not (source.covered and source.holding.is_unsure)  # That lasts longer than a caller waits.
         return bool(source.last_report) and now < self._silent_since.get(host, now) + PATIENCE_S
 
     def _host(self, world: World, subnet: Subnet, job: Job, draft: Draft, now: float, calls: Calls) -> str | Obstacle:

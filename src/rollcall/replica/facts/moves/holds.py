@@ -87,6 +87,7 @@ def give_up(facts: Facts, thing: Traveller, until: int) -> None:
     if later := [each for each in moves.holds.pop(thing, ()) if each.told > until]:
         moves.holds[thing] = later
     moves.missing.pop(thing, None)
+    moves.traced.pop(thing[1], None)
     _touch(facts, thing)
 
 

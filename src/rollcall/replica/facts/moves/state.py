@@ -32,6 +32,7 @@ class Moves(msgspec.Struct):
     holds: dict[Traveller, list[Held]] = {}  # Those that agents report, and no arrival has cancelled.
     missing: dict[Traveller, Missing] = {}  # Held with no time limit. See `holds.miss`.
     converted: int = 0  # What a release had in the air at this index is `missing`, and all else had arrived.
+    traced: dict[str, tuple[int, int, str]] = {}  # The VMs that had a trace then, and when each had vanished.
     waits: dict[str, Wait] = {}  # By host.
     waited: int = 0  # When a wait, or a host's doubt, last ended.
     vanished: dict[str, int] = {}  # By subnet: when one of its addresses last left a host. It may be on another.

@@ -145,6 +145,7 @@ def _rename_vms(facts: Facts, ids: dict[str, str]) -> None:
         facts.claims.touch("vms", (name,))
     travellers: dict[Any, Any] = {("vms", old): ("vms", new) for old, new in ids.items()}
     _rekey(state.operator.abandoned, ids)
+    _rekey(state.moves.traced, ids)
     _rekey(state.moves.missing, travellers)
     for record in chain.from_iterable(state.map.displaced.values()):
         _rekey(record.travellers, travellers)

@@ -213,7 +213,7 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
             claim for vm, claim in last.items() if _why(claim) in ("", "migrated") and world.backup.find("vms", (vm,))
         ]
     if table in ("vms", "ports"):
-        kept += Travels(world.state, world.claims, table, key[0], rows).grounds()
+        kept += Travels(world.state, world.claims, table, key[0], rows).grounds(is_listed=bool(backup))
     if table != "ips":
         return kept
     release = world.state.operator.releases.get(key[0], _NO_RELEASE).proof

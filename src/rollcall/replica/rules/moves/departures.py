@@ -115,13 +115,21 @@ class Travels:
 
     def vanished(self) -> list[Leaving]:
         """Its ends that may be unseen moves: it was not seen deleted since, and no host that has it saw it come."""
-        return [
+        return self._vanished_under_a_release() + [
             left.leaving
             for left in self._ended()
             if left.why in NO_CAUSE
             if not any(each.why == "deleted" and not each.is_surely_before(left) for each in self._visits)
             if not any(each.why is None and not self._is_as_found(each) for each in self._visits)
         ]
+
+    def _vanished_under_a_release(self) -> list[Leaving]:
+        moves = self._state.moves
+        if not (left := self._table == "vms" and moves.traced.get(self._thing[1])):
+            return []
+        came = (self._claims.provenance("vms", visit.first).log_index for visit in self._visits)
+        deleted = (visit.leaving.told for visit in self._visits if visit.why == "deleted")
+        return [] if max([0, *came, *deleted]) > moves.converted else [Leaving(*left)]
 
     def _is_as_found(self, visit: _Visit) -> bool:
         return self._claims.provenance(self._table, visit.first).first
@@ -133,10 +141,10 @@ class Travels:
             return []
         return list({(visit.last.source.id, visit.why): visit.last for visit in sightings}.values())
 
-    def grounds(self) -> list[Claim]:
-        """The rows without which it would no longer be `in_the_air`, or `vanished` beside a copy."""
-        has_copy = any(visit.why is None for visit in self._visits)
-        if not (left := {*self.in_the_air(), *(self.vanished() if has_copy else ())}):
+    def grounds(self, is_listed: bool) -> list[Claim]:
+        """The rows without which it would no longer be `in_the_air`, or `vanished` beside a copy or the backup."""
+        is_kept = is_listed or any(visit.why is None for visit in self._visits)
+        if not (left := {*self.in_the_air(), *(self.vanished() if is_kept else ())}):
             return []
         ends = {(visit.last.source.id, visit.why): visit.last for visit in self._visits if visit.leaving in left}
         return [*ends.values(), *(visit.first for visit in self._visits if self._is_as_found(visit))]

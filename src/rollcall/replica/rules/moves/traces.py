@@ -221,7 +221,7 @@ def _left_with_no_cause(world: World, vm: str) -> Leaving | None:
     """If a host has it, that may be a forgotten copy. This matters only to what the copy lacks."""
     rows = world.claims.find("vms", (vm,))
     holders = [claim.source.host for claim in rows if not claim.ending]
-    if any(claim.ending and claim.ending.why != "changed" for claim in rows):
+    if vm in world.state.moves.traced or any(claim.ending and claim.ending.why != "changed" for claim in rows):
         left = _in_common(travels(world, "vms", vm).vanished())
     else:
         left = Leaving() if _left_unseen(world, vm, rows, holders) else None
