@@ -202,8 +202,9 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
     kept = [claim for claim in ended if unclaimed and _why(claim) == "retired"][-1:]
     if unclaimed and proof.round and (backup or len(ended) < len(rows)):
         kept += {claim.role: claim for claim in ended if _end(claim) >= proof.round}.values()
+    is_listed = bool(backup or (table == "vms" and world.backup.children("attachments", key[0])))
     # Or a reading would go back to the backup's row, and the backup's attachments would be those of a VM never seen.
-    if unclaimed and (backup or (table == "vms" and world.backup.children("attachments", key[0]))):
+    if unclaimed and is_listed:
         kept += [claim for claim in ended if claim.role == "claim"][-1:]
     if table in ("ports", "attachments"):
         kept += [claim for claim in ended if _displaces_the_backup(world, table, claim)]
@@ -213,7 +214,7 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
             claim for vm, claim in last.items() if _why(claim) in ("", "migrated") and world.backup.find("vms", (vm,))
         ]
     if table in ("vms", "ports"):
-        kept += Travels(world.state, world.claims, table, key[0], rows).grounds(is_listed=bool(backup))
+        kept += Travels(world.state, world.claims, table, key[0], rows).grounds(is_listed)
     if table != "ips":
         return kept
     release = world.state.operator.releases.get(key[0], _NO_RELEASE).proof
