@@ -32,3 +32,6 @@ Writing the comparison also showed that a deleted port, network, snapshot or idl
 ## What it does not cover
 
 No call makes routers, floating IPs, QoS or trunks. Its clouds have one cell. nova adds a USB keyboard at a VM's second start even with its true database, so that is left out.
+
+It has been run on only a few seeds, and took 649 s on `2026.2-ovs` at a load of about 85. That run failed on each port's number on its switch, which is new at
+every start and is now left out. Nothing else in the flows differed. Its file is not called `test_…`, and so is not in CI, until it is seen to be steady.

@@ -64,7 +64,8 @@ def wiring(cloud, ports):
                 tag, segment = about.split()
                 lines.add(f"{port} is {'cut off' if tag == '4095' else f'on {segment}'}")
                 lines |= {f"{port} sends from {ip}" for own, ip in allowed if own == mac}
-                lines |= {f"{port} passes {rule}" for rule in firewall(node, port)}
+                # reg5 is the port's number on its switch, which is new at each start.
+                lines |= {re.sub(r",reg5=\w+", "", f"{port} passes {rule}") for rule in firewall(node, port)}
     macs = {mac for _, _, mac, _ in ports.values()}
     for folder in cloud.network.path("/var/lib/neutron/dhcp").iterdir():
         leases = (line.split(",") for line in (folder / "host").read_text().splitlines())
