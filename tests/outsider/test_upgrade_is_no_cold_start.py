@@ -82,7 +82,11 @@ def test_a_request_that_was_open_in_that_copy_is_neither_refused_nor_carried_out
                 ask(connection, "/v1/provision", wish)
             until(lambda: cloud.get(0, "status")[1].get("provisioning"))
             copy_the_store(cloud)
-            start(cloud, "b", "sw")
+            start(cloud, "a", "b", "sw")  # The request's era has ended, so it runs only once all have answered.
+            until(lambda: are_covered(cloud, 3))
+            roll_call(cloud)
+            cloud.kill("a")
+            until(lambda: are_covered(cloud, 2))
             assert (first := provision(cloud, **wish))["host"] == "b", first
             restore_the_store(cloud)
             start(cloud)
