@@ -35,3 +35,6 @@ No call makes routers, floating IPs, QoS or trunks. Its clouds have one cell. no
 
 It has been run on only a few seeds, and took 649 s on `2026.2-ovs` at a load of about 85. That run failed on each port's number on its switch, which is new at
 every start and is now left out. Nothing else in the flows differed. Its file is not called `test_…`, and so is not in CI, until it is seen to be steady.
+
+Seed 11 on `2025.1-ovn` fails one check: a q35 VM gained a `pcie-root-port` at its hard reboot. Probably libvirt added a new spare for one that a hot-plugged
+device had taken, as it would with the true database. No run without a loss has confirmed that, so the check stays as it is.
