@@ -47,6 +47,20 @@ travel as ordinary departures, which the agent's journal keeps until the hold en
 - **Replicas disagreed** about a VM that was held before it had any row, since a lone new row is not judged. The fuzzer found it.
 - **A deleted copy freed the address** of a VM that had left an unsure host, where no registrar bound it. A deletion now speaks for nothing while a host is unsure of VMs.
 - Keeping the rows of every VM that had vanished would have let history grow without bound. A mutation that no longer failed showed it.
+- **Requests waited 10 s on an unsure host** that could not answer in time. They are now refused at once.
+- **The first conversion lost 0.4.0's traces,** since it had trimmed the rows that the net reads. They are now carried over by name.
+
+## Cost
+
+On 147 fresh seeds of `python -m tests.sim.mass` (the `mix` profile, from 241318923172, with 71 restores), no check failed. Seven met `evidence-lost`.
+
+| Share | Before | After |
+| --- | --- | --- |
+| Needed `abandon` | 20.2% | 9.5% |
+| Needless `unknown` reads | 33.6% | 39.2%, and 24.8% outside gaps |
+| Plain requests not granted | 14.0% | 25.1%, and 16.1% outside gaps |
+
+"After" includes the round's other rules, so not all of the change is this rule's. [The ceilings](../tests/sim/test_needless.py) apply only outside gaps.
 
 ## What it gives up
 
