@@ -22,7 +22,7 @@ their reservations until the reports decide. The code is in `facts/eras.py`, `fa
 
 | [Hole](holes-in-the-next-rules.md#eras) | Mended by |
 | --- | --- |
-| 1, 2 | After a cold start, a chosen id is neither granted nor refused until its subnet's reach, or every hypervisor, has answered one roll call |
+| 1, 2 | After a cold start, a chosen id is neither granted nor refused until every hypervisor has answered one roll call |
 | 3 | The promises say what a chosen id lacks. The simulator draws both kinds, and derived VM ids |
 | 4 | `facts/suspension.py`, below |
 | 5 | A request lapses when its port is nowhere, also if another's VM has its VM id. One with a half-made VM lapses once that is deleted |
@@ -51,7 +51,7 @@ The stories differ a little, since callers now repeat a request until its answer
 
 ## Costs
 
-- A request that is open at a mere power cut no longer goes on. It lapses, or stays `uncertain` while a host in its reach is dark.
+- A request that is open at a mere power cut no longer goes on. It lapses, or stays `uncertain` while a hypervisor is dark.
   In CI's 24 seeds, 12 of 125 plain requests with no host silent lapsed, and 9 were refused. Together they broke the ceiling of 16%, so each now has its own.
 - The replica's code did not shrink. Eras took 97 lines off it, and suspension added 136.
 - A retry has a port of its own, so it cannot use the binding that a failed or lapsed request left.
@@ -63,4 +63,6 @@ The stories differ a little, since callers now repeat a request until its answer
 
 - The plan had agents sync when they first see an era. That only helps to notice a restore, and safety no longer rests on noticing.
 - The plan let a client renew an id that it had sent once. But one attempt can be logged in its era and answered in the next.
+- The first build waited only for the subnet's reach, took any other port for proof of another's VM, and derived VM ids that looked random. An independent tester (a model) got a
+  wrong answer from each: with a VM that had changed subnets, one whose port was replaced, and a derived id that a second request named.
 - The converter first named the era by the upgrade's `cold` entry. A store of 0.3.0 does not record which term that was.

@@ -1,6 +1,6 @@
 # A power cut and a prompt `epoch advance` leave requests `uncertain` for good
 
-**Ended by [eras](../eras.md).** Such a request is `lapsed` once the hosts in its reach have answered.
+**Ended by [eras](../eras.md).** Such a request is `lapsed` once every hypervisor has answered.
 The tests are in `tests/ledger/test_eras.py`. What follows describes the earlier rules.
 
 **Found by** an independent tester (a model), part: the record of clients under faults. Two loads with no restore each had 19 such requests.

@@ -1,6 +1,6 @@
 # After a restore, a repeated request still made its VM twice in a subnet with a registrar
 
-**Ended by [eras](../eras.md).** A chosen id waits for every host in its subnet's reach, whatever the registrar says. A random UUID that a caller sends again under a new request id stays the caller's word.
+**Ended by [eras](../eras.md).** A chosen id waits for every hypervisor, whatever the registrar says. A random UUID that a caller sends again under a new request id stays the caller's word.
 The tests are in `tests/ledger/test_eras.py`. What follows describes the earlier rules.
 
 **Found by** an independent tester (a model), part: recording under load, and the newest fixes.

@@ -141,9 +141,19 @@ def test_a_request_of_the_new_era_waits_for_no_silent_host(events):
 
 
 @each_cold_start
-def test_nor_does_a_chosen_id_wait_for_one_that_its_subnet_does_not_reach(events):
-    desk = through(cloud(), events)
-    assert ending(desk, wish(desk, "chosen", subnet="far")) == "created"
+@pytest.mark.parametrize("id", ["ERA-1", "chosen"])
+def test_its_vm_may_have_left_its_subnet_and_lost_its_port(events, id):
+    request = wish(desk := cloud(), id, subnet="far")
+    assert ending(through(desk, events), request) == "uncertain"
+    returns(desk, made(request, ("vms", "ports"), port="plugged-in-since"))
+    assert ending(desk, request) == "uncertain"
+
+
+def test_a_derived_vm_id_passes_for_new_only_in_its_own_request():
+    lost = wish(desk := cloud(), vm="")
+    through(desk, "cold")
+    assert ending(desk, wish(desk, vm=lost.vm)) == "refused vm-id-unproven"
+    assert ending(desk, wish(desk, "ERA-2", vm="")) == "created"
 
 
 @pytest.mark.parametrize("story", ["a range is added again", "a host is named late"])
@@ -303,5 +313,5 @@ def test_but_not_an_attestation():
 def test_derived_ids_never_change():
     """A repeat finds its VM by them, under any later release."""
     request = requests.Provision(request="order-77", vcpus=2, ram_mb=512, subnet="s")
-    assert (vm := vm_for(request)) == "e44fe3ac-dd30-4a6a-91c3-e846bc5144e8"
-    assert port_for(replace(request, vm=vm)) == "13574bb0-657e-88ba-8138-c7b905d1801b"
+    assert (vm := vm_for(request)) == "e44fe3ac-dd30-8ca1-91c3-e846bc5144e8"
+    assert port_for(replace(request, vm=vm)) == "6fbdaee4-ec81-827d-8606-431c749acfc6"

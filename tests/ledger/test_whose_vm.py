@@ -40,7 +40,8 @@ def test_the_queue_does_not_offer_to_delete_somebody_elses_new_vm(host, steps, i
     desk.decide(requests.Roster())
     desk.run(12, obey=False)
     assert not offers_deletion(desk)
-    assert said(desk, request) == "lapsed lapsed" and desk.read("vm", VM) == "live"
+    desk.decide(requests.Abandon(vm=VM))
+    assert said(desk, request) == "uncertain abandoned" and desk.read("vm", VM) == "live"
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

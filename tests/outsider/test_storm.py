@@ -82,7 +82,9 @@ def judge_provisions(storm):
         if outcome in ("created", "refused"):
             assert hosts.get(call.asked["vm"], "") == call.answer["host"], call
             again = cloud.post(outcomes[outcome] % len(cloud.replicas), "provision", **call.asked)[1]
-            assert again == call.answer, "a request's answer changed"
+            assert again == {"request": call.asked["request"], "ignored": False} | call.answer, (
+                "a request's answer changed"
+            )
     assert outcomes["created"]
     return dict(outcomes)
 

@@ -6,7 +6,6 @@ era. Any other id is *chosen*, and says nothing of when it was first sent.
 
 import hashlib
 import re
-import uuid
 
 import msgspec
 
@@ -37,8 +36,15 @@ def _derive(what: str, request: Provision) -> bytes:
 
 
 def vm_for(request: Provision) -> str:
-    """The id that it names, or else one that no other request can have."""
-    return request.vm or str(uuid.UUID(bytes=_derive("vm", canonical(request)), version=4))
+    """The id that it names, or else one of its own. That is no random UUID, so another request must prove it free."""
+    if request.vm:
+        return request.vm
+    digits = _derive("vm", canonical(request)).hex()
+    return f"{digits[:8]}-{digits[8:12]}-8ca1-9{digits[17:20]}-{digits[20:]}"
+
+
+def has_derived_vm(request: Provision) -> bool:
+    return request.vm == vm_for(msgspec.structs.replace(request, vm=""))
 
 
 def port_for(request: Provision) -> str:

@@ -345,7 +345,8 @@ def _in_range(subnet: Subnet, ip: str) -> bool:
 
 
 def _random(vm: str) -> bool:
+    """Or derived from its request, which marks the third group."""
     try:
-        return uuid.UUID(vm).version == 4
+        return uuid.UUID(vm).version == 4 or uuid.UUID(vm).time_hi_version == 0x8CA1
     except ValueError:
         return False

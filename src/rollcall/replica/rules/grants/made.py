@@ -2,10 +2,8 @@
 
 from typing import Literal
 
-from msgspec.structs import replace
-
 from rollcall.model.machine import UNSTARTED
-from rollcall.model.request_ids import OUR_PORT, vm_for
+from rollcall.model.request_ids import OUR_PORT, era_of
 from rollcall.model.rows import VmRow
 from rollcall.model.tables import row_key, unpack_attributes
 from rollcall.replica.facts.fleet import ranges
@@ -23,12 +21,16 @@ def has_trace(world: World, job: Job) -> bool:
 
 
 def is_anothers(world: World, job: Job) -> bool:
-    """The VM with its id is older, or has other ports only. If the id was derived, only another request can have it."""
-    vm = job.request.vm
-    ports = [claim.row.port for claim in world.claims.children_of("ports", vm)]
-    if vm == vm_for(replace(job.request, vm="")):
-        ports = list(filter(OUR_PORT.fullmatch, ports))
-    return job.port not in ports and bool(ports or world.backup.find("vms", (vm,)))
+    """The VM with its id is older than the request, or has another request's port. Any other port may have replaced
+    its own."""
+    vm, claims = job.request.vm, world.claims
+    ports, first_sent = claims.children_of("ports", vm), job.asked if era_of(job.ids[0]) else 0
+    if any(each.row.port == job.port for each in ports):
+        return False
+    is_older = world.backup.find("vms", (vm,)) or any(
+        claims.provenance("ports", each).log_index < first_sent for each in ports
+    )
+    return bool(is_older) or any(OUR_PORT.fullmatch(each.row.port) for each in ports)
 
 
 def has_half_made(world: World, job: Job) -> bool:

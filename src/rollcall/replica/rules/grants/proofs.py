@@ -4,6 +4,7 @@ import re
 from typing import NamedTuple
 
 from rollcall.model.commands import command
+from rollcall.model.request_ids import has_derived_vm
 from rollcall.model.requests import Provision
 from rollcall.model.rows import IpRow, SubnetRow, may_hide_clients
 from rollcall.model.tables import ANY_SUBNET, Key
@@ -328,7 +329,7 @@ def check_vm_id(world: World, job: Job) -> Obstacle | None:
 
 def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
     """Nothing names the id, but one that a caller thought of may be that of a VM which nobody has reported."""
-    if _RANDOM_UUID.fullmatch(vm := job.request.vm):
+    if _RANDOM_UUID.fullmatch(vm := job.request.vm) or has_derived_vm(job.request):
         return None
     verdict, windows = verdicts.judge(world, "vms", (vm,)), world.cover.anywhere("hypervisor", table="vms")
     next_step = "Use a random UUID (version 4) as its id, and this as its name; or see `rollcall queue`."

@@ -38,18 +38,14 @@ def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
             message = f"VM {vm} is not shown to be this request's and whole, nor to be gone: {verdict.because}"
             next_step = f"See `{command('explain', 'vm', vm)}`. If it is half made, delete it."
             return Obstacle(CODE, message, next_step, verdict.waiting_for)
-    return _unanswered(world, job.request.subnet)
+    return _unanswered(world)
 
 
-def _unanswered(world: World, name: str) -> Obstacle | None:
-    """None if every hypervisor, or else everyone in this subnet's reach, has answered one roll call of this era."""
-    cold, windows = world.state.gaps.cold, absences.anywhere(world, "vms")
-    if absences.last_proof(world, windows, "vms").round > cold:
+def _unanswered(world: World) -> Obstacle | None:
+    """None if every hypervisor has answered one roll call of this era. A VM may have left its subnet's reach."""
+    windows = absences.anywhere(world, "vms")
+    if absences.last_proof(world, windows, "vms").round > world.state.gaps.cold:
         return None
-    if (subnet := world.topology.subnet(name)) and world.cover.trusts_reach(subnet):
-        windows = world.cover.reach(subnet)
-        if absences.last_proof(world, windows, "ips", name).round > cold:
-            return None
     silent = windows.missing + windows.attested
     next_step = "Restore those hosts, or `rollcall retire` them. One that is off keeps its VMs." * bool(silent)
     if UNLISTED in silent:
@@ -67,7 +63,7 @@ def may_be_a_repeat(world: World, job: Job, *, granting: bool) -> Obstacle | Non
 
 def _is_new_to_a_new_store(world: World, job: Job, granting: bool) -> bool:
     """In the era of the rebuild only another store can have served it. A grant then takes the word of its subnet's
-    registrar that none did, or the operator's that the subnet is new, as it does for the address."""
+    registrar or reach that none did, or the operator's that the subnet is new, as it does for the address."""
     state, claims, subnet = world.state, world.claims, world.topology.subnet(job.request.subnet)
     if state.gaps.may_hide_grants or state.gaps.rolled_back:
         return False
@@ -75,4 +71,6 @@ def _is_new_to_a_new_store(world: World, job: Job, granting: bool) -> bool:
         return False
     if not (granting and subnet):
         return True
-    return subnet.name in state.map.added_subnets or verdicts.trusted_registrar(world, subnet) is not None
+    if subnet.name in state.map.added_subnets or verdicts.trusted_registrar(world, subnet):
+        return True
+    return absences.last_proof(world, world.cover.reach(subnet), "ips", subnet.name).round > state.gaps.cold
