@@ -1,5 +1,7 @@
 # A derived VM id passes for a random one, and is made again
 
+**Fixed.** A derived id is no longer a version 4 UUID, so another request that names it must prove it free. The test passes.
+
 **Found by** an independent tester (a model), by reading the rules of [eras](../eras.md), and shown on real processes. Open.
 
 **How it shows.** A request with no `vm` makes a VM on b. The store is restored from before that, and b is silent. After `epoch advance`, a request of the new era

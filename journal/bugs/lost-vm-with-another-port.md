@@ -1,5 +1,7 @@
 # A lost request misjudges its VM once that has another port
 
+**Fixed.** A repeat waits for every hypervisor, and only an older port or another request's shows that a VM is not its own. The test passes.
+
 **Found by** an independent tester (a model), by reading the rules of [eras](../eras.md), and shown on real processes. Open.
 
 **How it shows.** A request makes a VM. Its owner replaces the VM's port with one in another subnet. The first host's agent restarts, and the store is

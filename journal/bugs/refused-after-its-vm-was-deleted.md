@@ -1,5 +1,7 @@
 # A lost request is refused, though the store has seen the VM that it made
 
+**Fixed.** Before any refusal, the leader looks for the request's whole VM, also among rows that have ended. The test passes.
+
 **Found by** an independent tester (a model) under load, with seed 9108. Open.
 
 **How it shows.** A request with a chosen id makes a VM. The store is restored from before that, and hears of the VM and its port. The VM is then deleted.

@@ -69,7 +69,6 @@ def hosts_of(cloud, vm):
     return [host for host in "ab" for cells in cloud.tables(host).get("vms", []) if cells["vm"] == vm]
 
 
-@bug("lost-vm-with-another-port")
 def test_a_request_does_not_lapse_while_its_vm_runs_with_another_port(tmp_path):
     with made_after_the_copy(tmp_path, vm="web") as (cloud, wish, _):
         if not CONTROL:
@@ -78,7 +77,6 @@ def test_a_request_does_not_lapse_while_its_vm_runs_with_another_port(tmp_path):
         assert outcome_of(cloud, wish) in ("created", "uncertain")
 
 
-@bug("lost-vm-with-another-port")
 def test_a_chosen_id_does_not_double_a_vm_that_has_left_its_first_subnet(tmp_path):
     with made_after_the_copy(tmp_path, request="order-77") as (cloud, wish, first):
         if not CONTROL:
@@ -88,7 +86,6 @@ def test_a_chosen_id_does_not_double_a_vm_that_has_left_its_first_subnet(tmp_pat
         assert len(hosts_of(cloud, first["vm"])) == 1
 
 
-@bug("derived-id-passes-for-random")
 def test_a_derived_vm_id_is_not_made_again_under_a_second_request_id(tmp_path):
     """In the control, the caller has named the VM."""
     with made_after_the_copy(tmp_path, subnet="wide", host="b", vm="web" * CONTROL) as (cloud, wish, first):

@@ -1,16 +1,11 @@
 """See journal/bugs/refused-after-its-vm-was-deleted.md. In the control, the request's id has an era."""
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import CONTROL, SUBNET, provision, request_id, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
-BUG = "journal/bugs/refused-after-its-vm-was-deleted.md"
 
-
-@pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason=BUG)
 def test_a_lost_request_is_not_refused_once_the_store_has_seen_its_vm(tmp_path):
     with rebuilt(tmp_path, {"a": ("hypervisor", {"subnets": [SUBNET]})}, {"subnets": [SUBNET]}) as cloud:
         with setting_up():

@@ -191,9 +191,11 @@ class Placement:
         draft.state, own = (job.asked, job.tries), Calls()
         ruling = self._step(world, job, draft, now, own)
         granting = bool(ruling and isinstance(ruling.effects[0], Granted))
-        if ruling and (doubt := repeats.may_be_a_repeat(world, job, granting=granting)):
+        if ruling and not job.host and made.whole(world, job):  # A history that is lost has made it.
+            ruling = resolve(world, job)
+        elif ruling and (doubt := repeats.may_be_a_repeat(world, job, granting=granting)):
             waits = self._may_pass(world, doubt, now) and not self._is_outwaited(draft, now)
-            ruling = None if waits and not made.whole(world, job) else resolve(world, job)
+            ruling = None if waits else resolve(world, job)
         if ruling:
             draft.look_at, draft.calls = now, None  # If it still waits at the next plan, the ruling was void.
             return [ruling]
