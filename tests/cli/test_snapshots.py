@@ -105,6 +105,8 @@ def test_a_restore_goes_back_but_keeps_the_members_the_revocations_and_the_highe
     cluster.await_agents()
     eventually(lambda: cluster.json(f"get vm {made['vm']}")["state"] == "live", 60)
     eventually(lambda: all(role.startswith("working") for role in roles(cluster)), 60)
+    assert "no-roster" in [item["cause"] for item in cluster.json("queue")]  # The lost history may have added a host.
+    cluster.run("roster confirm backup/hosts.csv")
     with loaded(cluster) as load:
         load.goes_on()
     assert made["ip"] not in [load.outcomes[vm].ip for vm in load.created()]
