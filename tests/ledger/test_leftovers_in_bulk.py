@@ -7,11 +7,10 @@ from rollcall.replica.queries import queue
 from tests.ledger.desk import rows
 from tests.ledger.test_conflict_classes import cloud, drafted, twins
 
-KNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/leftover-passes-for-running.md")
 LEFTOVER = {"power": "migrating-out", "leftover": "true"}
 
 
-@pytest.mark.parametrize("left", [{"power": "stopped"}, pytest.param(LEFTOVER, marks=KNOWN)], ids=str)
+@pytest.mark.parametrize("left", [{"power": "stopped"}, LEFTOVER], ids=str)
 def test_the_first_plan_on_offer_keeps_the_only_copies_that_run(left):
     names = [f"m{n:02}" for n in range(11)]
     definitions = rows(vms=[{"vm": name, "host": "a"} | left for name in names])

@@ -53,7 +53,7 @@ class Reshuffles:
             if set(stores := [str(number) for number in sorted(now.voting | now.spares)]) != set(gateway.stores):
                 gateway.stores = stores
                 if gateway.core:
-                    gateway.core.uplink.follow(stores, gateway.steady)
+                    gateway.core.uplink.follow(stores, [], gateway.steady)
         swaps = [record.why for record in sim.promises.answers.witness.memory()["audit"].members]
         for name, why in {"spares promoted": "not work", "votes spread": "zone", "voters changed": "asked"}.items():
             sim.counts[name] = max(sim.counts[name], sum(why in each for each in swaps))

@@ -10,6 +10,7 @@ from rollcall.replica.facts.rows import cards
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries.lookups import Lookups
+from rollcall.replica.rules.conflicts.troubles import power_of
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
 from rollcall.replica.rules.world import World
@@ -120,7 +121,7 @@ def _where(found: Sides, test: Callable[[Claim], bool]) -> list[str]:
 
 def _like(rows: Lookups, table: str, key: Key, found: Sides) -> Like:
     if table == "vms":
-        powers = [claim.row.power for claims in found.values() for claim in claims if claim.row.power != "stopped"]
+        powers = [power for claims in found.values() for power in map(power_of, claims) if power != "stopped"]
         return "stopped-duplicates" if powers == ["running"] and len(found) > 1 else "duplicate-vms"
     if table == "ips":
         held = _where(found, lambda claim: claim.role == "claim")
@@ -162,7 +163,7 @@ def kept_by(world: World, cause: Cause, rule: str) -> str | None:
         listed = _in_the_backup(world, cause)
         named = listed if rule == "backup" or not listed else [side for side in cause.sides if side not in listed]
     elif rule == "running":
-        named = _where(cause.sides, lambda claim: claim.row.power == "running")
+        named = _where(cause.sides, lambda claim: power_of(claim) == "running")
     else:  # A binding alone is nothing to keep.
         named = _where(cause.sides, lambda claim: claim.role == "claim")
         if rule == "registrar":

@@ -17,7 +17,7 @@ from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.queue.items import Line, blocking, command, make_item, some
 from rollcall.replica.queries.scopes import scope_of
 from rollcall.replica.queries.steps import Steps
-from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, Name, Place, places
+from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, Name, Place, places, power_of
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
@@ -146,7 +146,7 @@ def _first_sides(world: World, cause: Cause) -> list[str]:
     if cause.table == "vms":
         sides.sort(
             key=lambda side: min(
-                (each.row.power == "stopped", each.row.power != "running") for each in cause.sides[side]
+                (power_of(each) == "stopped", power_of(each) != "running") for each in cause.sides[side]
             )
         )
     return sides[:MOST_SIDES]

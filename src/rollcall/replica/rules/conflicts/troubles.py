@@ -81,11 +81,13 @@ def is_shared(address: IpRow, backup: list[IpRow]) -> bool:
     return all(row.shared == "true" for row in listed or [address])
 
 
-def _migration_pair(claims: list[Claim[VmRow]]) -> bool:
+def power_of(copy: Claim[VmRow]) -> str:
     """A definition that a finished migration left behind is a stopped copy like any other."""
-    powers = {
-        "stopped" if unpack_attributes(claim.row.attributes).get("leftover") else claim.row.power for claim in claims
-    }
+    return "stopped" if unpack_attributes(copy.row.attributes).get("leftover") else copy.row.power
+
+
+def _migration_pair(claims: list[Claim[VmRow]]) -> bool:
+    powers = set(map(power_of, claims))
     moving = any(power.startswith("migrating") for power in powers)
     return len(claims) == len(powers) == len({c.source.id for c in claims}) == 2 and moving and "stopped" not in powers
 
