@@ -254,7 +254,9 @@ def ask(connection, path, body=None, headers=()):
 class Load:
     """One caller for each replica. It provisions, contending for addresses, and reads what anyone was granted."""
 
-    def __init__(self, cloud, subnets):
+    def __init__(self, cloud, subnets, with_eras=False):
+        """After a cold start, an id with no era waits for every silent hypervisor."""
+        self._with_eras = with_eras
         self._cloud, self._subnets, self._stop = cloud, subnets, threading.Event()
         self.provisions, self.reads, self.granted, self._index = [], [], [], 0
         self._threads = [threading.Thread(target=self._call, args=[number]) for number in cloud.replicas]
@@ -282,6 +284,8 @@ class Load:
         while not self._stop.wait(0.1):
             subnet, prefix = dice.choice(self._subnets)
             wish = {"request": uuid.uuid4().hex, "vm": uuid.uuid4().hex, "vcpus": 1, "ram_mb": 1, "subnet": subnet}
+            if self._with_eras and (era := ask(writes, "/v1/era"))[0] == 200:
+                wish["request"] = f"{era[1]}-{wish['request']}"
             if dice.random() < 0.5:
                 wish["ip"] = f"{prefix}.200.{1 + len(self.granted) // 4 % 250}"
             answer = ask(writes, "/v1/provision", wish)[1]
