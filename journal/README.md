@@ -117,6 +117,7 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [outside-check](outside-check.md) | What did checks written from the documents alone find? |
 | [record-under-load](record-under-load.md) | What did clients see under load and faults, and what may the checker excuse? |
 | [record-through-changes-of-members](record-through-changes-of-members.md) | What did clients see while replicas were added, removed and moved under faults? |
+| [record-through-restores](record-through-restores.md) | What did clients see through restores and power cuts, with eras? |
 | [finds-rerun](finds-rerun.md) | Which of the scripts that show bugs of 0.3.0 still do? |
 | [drill-simulated-machines](drill-simulated-machines.md) | How can machines be simulated and faults still be real? |
 | [drill-observer-effect](drill-observer-effect.md) | How is the drill kept from slowing what it times? |
