@@ -65,4 +65,5 @@ The stories differ a little, since callers now repeat a request until its answer
 - The plan let a client renew an id that it had sent once. But one attempt can be logged in its era and answered in the next.
 - The first build waited only for the subnet's reach, took any other port for proof of another's VM, and derived VM ids that looked random. An independent tester (a model) got a
   wrong answer from each: with a VM that had changed subnets, one whose port was replaced, and a derived id that a second request named.
+- Derived ids hashed the request's id together with its terms, so [other terms passed for a new request](bugs/lost-request-with-other-terms.md).
 - The converter first named the era by the upgrade's `cold` entry. A store of 0.3.0 does not record which term that was.

@@ -1,6 +1,6 @@
 # A lost request id, sent again with other terms, makes a second VM
 
-**Found by** an independent tester (a model), on libvirt. Open.
+**Found by** an independent tester (a model), on libvirt. Fixed, except for a named VM whose port has been replaced.
 
 **How it shows.** Save a snapshot, provision `order-94`, restore, and let every host answer. Then send `order-94` with another size, name or random `vm`.
 It makes a second VM beside the first, and the first terms now get `request-reused`. An id with an era gets `lapsed`, "It has no VM", while its VM runs,
@@ -11,6 +11,14 @@ that was edited meanwhile, or draws `vm` anew at each attempt.
 
 **Cause.** `vm_for` and `port_for` hash the id together with the terms, so no report shows that the id alone was used.
 
-**What would end it.** Take part of the port's id from the request id alone, and the rest from the terms. A port that matches only in the first part means `request-reused`.
+**What ended it.** 56 bits of a port's id, and of a derived VM id, now come from the request id alone. `facts/rows/marks.py` finds reported ids by that mark.
+While one from other terms may live, the request is not granted, refused or lapsed, and gets `request-reused`.
 
-**Tests.** The first two in tests/ledger/test_after_a_snapshot.py. Their controls send the same terms.
+The mark is in the middle of the id. At the start it would give two ports one tap name, and at the end one MAC. Deriving the whole port from the id
+would need no index, but would tell other terms `created` of a VM that is not as they asked.
+
+**What no report shows.** A VM that the caller named, and whose port has been replaced, has no mark left. Under another `vm` its id still passes for new,
+and that test is expected to fail. To end it, the VM's own row would have to carry the mark.
+The index catches up in one step at the first chosen or earlier id after a start or a compaction. That was not timed on a large fleet.
+
+**Tests.** tests/ledger/test_after_a_snapshot.py.

@@ -3,8 +3,9 @@
 import pytest
 
 from rollcall.model import requests
+from rollcall.model.errors import BadInput
 from tests.ledger.desk import new_id
-from tests.ledger.test_eras import answer, cloud, ending, entry_for, made, returns, through, wish
+from tests.ledger.test_eras import HOSTS, answer, cloud, ending, entry_for, made, returns, through, wish
 
 
 def known(bug, *values):
@@ -24,8 +25,8 @@ def restored(id, **terms):
     ("first", "again"),
     [
         ({}, {}),
-        known("lost-request-with-other-terms", {}, {"name": "web"}),
-        known("lost-request-with-other-terms", {"vm": new_id("first")}, {"vm": new_id("again")}),
+        ({}, {"name": "web"}),
+        ({"vm": new_id("first")}, {"vm": new_id("again")}),
     ],
     ids=["same terms", "another name", "another random vm id"],
 )
@@ -36,10 +37,49 @@ def test_a_chosen_id_never_doubles_a_living_vm(first, again):
     assert desk.world.claims.count("vms") == 1
 
 
-@pytest.mark.parametrize("again", [{}, known("lost-request-with-other-terms", {"name": "web"})], ids=str)
-def test_an_id_whose_vm_runs_has_not_lapsed(again):
-    desk, first = restored("ERA-1")
-    assert answer(desk, wish(desk, first.request, vm="", **again)).outcome != "lapsed"
+def assert_reused(desk, request):
+    with pytest.raises(BadInput) as raised:
+        answer(desk, request)
+    assert raised.value.code == "request-reused" and desk.world.claims.count("vms") == 1
+
+
+@pytest.mark.parametrize("id", ["ERA-1", "order-77"])
+@pytest.mark.parametrize("vm", ["", "web"])
+@pytest.mark.parametrize("again", [{"name": "web"}, {"ram_mb": 10**9}, {"vm": "other"}], ids=str)
+def test_an_id_whose_vm_runs_keeps_its_first_terms(id, vm, again):
+    desk, first = restored(id, vm=vm)
+    assert_reused(desk, wish(desk, first.request, **{"vm": vm} | again))
+    assert ending(desk, first) == "created"
+
+
+@pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("order-77", "created")])
+@pytest.mark.parametrize("port", ["", "plugged-in-since"])
+def test_other_terms_do_nothing_until_the_first_vm_is_shown_to_be_gone(id, at_last, port):
+    first = wish(desk := cloud(), id, vm="")
+    again = wish(desk, first.request, vm="", name="web")
+    assert ending(through(desk, "cold objection advance"), again) == "uncertain"
+    returns(desk, lost := made(first, port=port))
+    assert_reused(desk, again)
+    desk.world.claims.compact()
+    assert_reused(desk, again)
+    desk.report("a", removed=lost, why="deleted")
+    desk.run(3)
+    assert ending(desk, again) == at_last
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lost-request-with-other-terms.md")
+def test_a_named_vm_with_another_port_is_not_doubled_under_another_vm_id():
+    first = wish(desk := cloud(), "order-77")
+    returns(through(desk, "cold objection advance"), made(first, port="plugged-in-since"))
+    desk.commit(entry_for(desk, wish(desk, "order-77", vm=new_id("again"))))
+    desk.run(5)
+    assert desk.world.claims.count("vms") == 1
+
+
+def test_a_new_store_sees_other_terms_in_a_binding():
+    first = wish(desk := cloud(HOSTS[1:]), "order-77", vm="")
+    desk.report("sw", made(first, ("ips",), "sw"))
+    assert ending(desk, wish(desk, "order-77", vm="", name="web")) == "uncertain"
 
 
 @pytest.mark.parametrize("has_a_vm", [False, known("added-subnet-cannot-return", True)])

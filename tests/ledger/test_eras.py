@@ -313,5 +313,5 @@ def test_but_not_an_attestation():
 def test_derived_ids_never_change():
     """A repeat finds its VM by them, under any later release."""
     request = requests.Provision(request="order-77", vcpus=2, ram_mb=512, subnet="s")
-    assert (vm := vm_for(request)) == "e44fe3ac-dd30-8ca1-91c3-e846bc5144e8"
-    assert port_for(replace(request, vm=vm)) == "6fbdaee4-ec81-827d-8606-431c749acfc6"
+    assert (vm := vm_for(request)) == "e44fe3ac-417e-8ca1-9a8c-9633d03144e8"
+    assert port_for(replace(request, vm=vm)) == "8a1138a9-417e-810e-8a8c-9633d0354661"

@@ -13,6 +13,8 @@ from rollcall.model.addresses import canonical_ip
 from rollcall.model.requests import Provision
 
 OUR_PORT = re.compile(r"\w{8}-\w{4}-8\w{3}-8\w{3}-\w{12}")  # As `port_for` makes them.
+DERIVED_LENGTH, VERSION_AT = 36, 14  # A derived id is a UUID of version 8.
+_MARKED = re.compile(r"\w{8}-(\w{4})-8\w{3}-[89](\w{3})-(\w{7})\w{5}")
 _WITH_ERA = re.compile("(era[0-9a-f]{16})-")
 
 
@@ -35,12 +37,27 @@ def _derive(what: str, request: Provision) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode((what, given), order="sorted")).digest()[:16]
 
 
+def mark_of(request_id: str) -> str:
+    """The digits that all ids derived from it share, whatever the terms."""
+    return hashlib.sha256(msgspec.msgpack.encode(("mark", request_id))).hexdigest()[:14]
+
+
+def mark_in(derived: str) -> str:
+    """Empty for any other id."""
+    return "".join(found.groups()) if (found := _MARKED.fullmatch(derived)) else ""
+
+
+def _marked(digits: str, request: Provision, kind: str) -> str:
+    """The mark is in the middle, since a tap's name comes from a port's first digits and its MAC from the last."""
+    mark = mark_of(request.request)
+    return f"{digits[:8]}-{mark[:4]}-8{kind}{mark[4:7]}-{mark[7:]}{digits[27:]}"
+
+
 def vm_for(request: Provision) -> str:
     """The id that it names, or else one of its own. That is no random UUID, so another request must prove it free."""
     if request.vm:
         return request.vm
-    digits = _derive("vm", canonical(request)).hex()
-    return f"{digits[:8]}-{digits[8:12]}-8ca1-9{digits[17:20]}-{digits[20:]}"
+    return _marked(_derive("vm", canonical(request)).hex(), request, "ca1-9")
 
 
 def has_derived_vm(request: Provision) -> bool:
@@ -50,4 +67,4 @@ def has_derived_vm(request: Provision) -> bool:
 def port_for(request: Provision) -> str:
     """So a port, or a binding to it, shows which request made it."""
     digits = _derive("port", request).hex()
-    return f"{digits[:8]}-{digits[8:12]}-8{digits[13:16]}-8{digits[17:20]}-{digits[20:]}"
+    return _marked(digits, request, f"{digits[13:16]}-8")

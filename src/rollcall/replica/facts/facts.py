@@ -15,6 +15,7 @@ from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.requests.reserved import Reserved
 from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.macs import Macs
+from rollcall.replica.facts.rows.marks import Marks
 from rollcall.replica.facts.rows.reported import Notes
 from rollcall.replica.facts.rows.volume_names import VolumeNames, backend_ids
 from rollcall.replica.facts.state import State
@@ -48,6 +49,7 @@ class Facts:
         self.topology = Topology(state)
         self.claims = Claims(state, self.topology, notes or Notes())
         self.macs = Macs(self.claims)
+        self.marks = Marks(self.claims)
         self.backup = Backup(self.topology)
         self.joins = Joins(self.backup.columns, state.backup.matches)
         self.renamed_reports: dict[int, tuple[Report, Joins, Report]] = {}  # Of expected entries. See `renaming`.

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from rollcall.model.request_ids import era_of
 from rollcall.model.requests import Provision
 from rollcall.model.views import Problem, Provisioned
-from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.rules.grants import made, repeats
 from rollcall.replica.rules.world import World
@@ -23,6 +23,8 @@ def answer(world: World, request: Provision) -> Provisioned:
     job = job or outcomes.new_job(state, request)
     if found := made.whole(world, job):
         return outcomes.created(request, found[0], job.port, found[1], job.proof if found[1] == job.ip else "")
+    if repeats.is_reused(world, job):
+        raise terms.reused(request.request)
     if obstacle := repeats.may_have_a_vm(world, job):
         steps = obstacle.next_step, _AGAIN, "" if era_of(request.request) else _WITH_AN_ERA
         told = {"message": f"{obstacle.message}.", "next_step": " ".join(filter(None, steps))}

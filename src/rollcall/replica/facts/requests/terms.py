@@ -95,12 +95,16 @@ def is_forgotten(state: State, request: Provision | Decision) -> bool:
     return is_known or _is_spent(state, id, isinstance(request, Decision))
 
 
+def reused(id: str) -> BadInput:
+    message = f"The id {id} was first sent with other terms. Nothing was changed."
+    next_step = "Send the first terms again to learn their outcome, or use a new id."
+    return BadInput(message, code="request-reused", next_step=next_step)
+
+
 def check(state: State, request: Provision | Decision) -> None:
     id = request.id if isinstance(request, Decision) else request.request
     if is_reused(state, request):
-        message = f"The id {id} was first sent with other terms. Nothing was changed."
-        next_step = "Send the first terms again to learn their outcome, or use a new id."
-        raise BadInput(message, code="request-reused", next_step=next_step)
+        raise reused(id)
     if is_forgotten(state, request):
         message = f"The id {id} was used so long ago that its outcome is no longer kept. This repeat changed nothing."
         raise BadInput(message, code="request-forgotten", next_step="Look at what exists now. To act, use a new id.")

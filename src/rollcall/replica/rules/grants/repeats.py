@@ -26,6 +26,21 @@ def ports(world: World, job: Job) -> list[str]:
     return [job.port, released.port_for(vm)]
 
 
+def _of_other_terms(world: World, job: Job) -> list[str]:
+    """The VMs and ports that were derived from its id, but not from its terms."""
+    return [name for name in world.marks.find(job.ids[0]) if name not in (job.port, job.request.vm)]
+
+
+def _may_live(verdict: verdicts.Verdict) -> bool:
+    return verdict.state != "absent" and bool(verdict.row or verdict.reason == "moving")
+
+
+def is_reused(world: World, job: Job) -> bool:
+    """A history that is lost has served its id with other terms, and what that made is not shown to be gone."""
+    parts = ((table, (name,)) for name in _of_other_terms(world, job) for table in ("ports", "vms"))
+    return any(world.claims.find(*part) and _may_live(verdicts.judge(world, *part)) for part in parts)
+
+
 def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
     """None once the reports prove that it has none. An order of an ended era makes none after that."""
     if closed := proofs.open_for_business(world):
@@ -33,11 +48,12 @@ def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
     vm = job.request.vm
     parts = [("ports", port) for port in ports(world, job)] + [("vms", vm)] * (not made.is_anothers(world, job))
     for table, name in parts:
-        verdict = verdicts.judge(world, table, (name,))
-        if verdict.state != "absent" and (verdict.row or verdict.reason == "moving"):
+        if _may_live(verdict := verdicts.judge(world, table, (name,))):
             message = f"VM {vm} is not shown to be this request's and whole, nor to be gone: {verdict.because}"
             next_step = f"See `{command('explain', 'vm', vm)}`. If it is half made, delete it."
             return Obstacle(CODE, message, next_step, verdict.waiting_for)
+    if is_reused(world, job):
+        return Obstacle(CODE, "Its id has made a VM with other terms", "Send those again.")
     return _unanswered(world)
 
 
@@ -67,7 +83,8 @@ def _is_new_to_a_new_store(world: World, job: Job, granting: bool) -> bool:
     state, claims, subnet = world.state, world.claims, world.topology.subnet(job.request.subnet)
     if state.gaps.may_hide_grants or state.gaps.rolled_back:
         return False
-    if any(claims.find("ports", (port,)) or claims.bindings_to(port, since=0) for port in ports(world, job)):
+    known = ports(world, job) + _of_other_terms(world, job)
+    if is_reused(world, job) or any(claims.find("ports", (id,)) or claims.bindings_to(id, since=0) for id in known):
         return False
     if not (granting and subnet):
         return True
