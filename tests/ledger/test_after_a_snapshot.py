@@ -8,11 +8,6 @@ from tests.ledger.desk import new_id
 from tests.ledger.test_eras import HOSTS, answer, cloud, ending, entry_for, made, returns, through, wish
 
 
-def known(bug, *values):
-    reason = f"journal/bugs/{bug}.md"
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
 def restored(id, **terms):
     """The lost history served this request, and every host has answered since."""
     request = wish(desk := cloud(), id, **{"vm": ""} | terms)
@@ -82,7 +77,7 @@ def test_a_new_store_sees_other_terms_in_a_binding():
     assert ending(desk, wish(desk, "order-77", vm="", name="web")) == "uncertain"
 
 
-@pytest.mark.parametrize("has_a_vm", [False, known("added-subnet-cannot-return", True)])
+@pytest.mark.parametrize("has_a_vm", [False, True])
 def test_a_subnet_that_the_restore_lost_can_be_added_again(has_a_vm):
     lost = made(wish(desk := cloud(), vm="", subnet="extra"))
     lost["ips"] = [("extra", "10.9.0.5", *row[2:]) for row in lost["ips"]]
@@ -90,3 +85,18 @@ def test_a_subnet_that_the_restore_lost_can_be_added_again(has_a_vm):
     returns(desk, lost if has_a_vm else None)
     desk.decide(requests.AddSubnet(subnet="extra", network="x", cidr="10.9.0.0/24"))
     assert ending(desk, wish(desk, "ERA-2", vm="", subnet="extra")) == "created"
+
+
+def test_a_subnet_that_has_been_used_is_added_with_its_own_range_and_no_seal():
+    """`a` is silent, and may have more of its addresses."""
+    lost = made(wish(desk := cloud(HOSTS[1:]), vm="", subnet="extra"), host="b")
+    lost["ips"] = [("extra", "10.9.0.5", *row[2:]) for row in lost["ips"]]
+    desk.report("b", lost)
+    assert desk.decide(requests.AddSubnet(subnet="extra", network="x", cidr="10.8.0.0/24")).code == "subnet-exists"
+    desk.decide(requests.AddSubnet(subnet="extra", network="x", cidr="10.9.0.0/24"))
+    assert ending(desk, wish(desk, "ERA-2", vm="", subnet="extra")) == "refused subnet-blocked"
+    desk.decide(requests.Attest(hosts=["a"]))
+    desk.run(3)
+    assert ending(desk, wish(desk, "chosen", vm="", subnet="extra")) == "uncertain"
+    assert ending(desk, wish(desk, "ERA-3", vm="", subnet="extra", ip="10.9.0.5")) == "refused ip-taken"
+    assert ending(desk, wish(desk, "ERA-4", vm="", subnet="extra")) == "created"

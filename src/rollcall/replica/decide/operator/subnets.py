@@ -4,7 +4,7 @@ from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.rows import SubnetRow
-from rollcall.model.tables import make_row
+from rollcall.model.tables import ANY_SUBNET, make_row
 from rollcall.replica.decide.operator.common import Result, need_rebuild
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.effects import Ruling
@@ -59,13 +59,25 @@ def _check_within(row: SubnetRow) -> None:
             raise BadInput(f"{word!r} is not a pool of {row.cidr}.", next_step="Write it as FIRST-LAST.")
 
 
+def _has_its_addresses(world: World, row: SubnetRow) -> bool:
+    """Its range has every address that is reported under its id."""
+    claims, extent = world.claims, ranges.extent(row)
+    return row.subnet != ANY_SUBNET and all(
+        each.ending or ranges.holds(extent, each.row.ip)
+        for each in claims.at("ips", claims.addresses_in([row.subnet]).tolist())
+    )
+
+
 def add_subnet(world: World, what: requests.AddSubnet, ruling: Ruling) -> Result:
+    """If addresses name its id, as after a restore that lost it, its range is not new. So it gets no seal."""
     need_rebuild(world)
     topology = world.topology
     fields = {"subnet": what.subnet, "network": what.network, "cidr": what.cidr, "racks": " ".join(what.racks)}
     attributes = {"gateway_ip": " ".join(what.gateways), "allocation_pools": " ".join(what.pools)}
+    if is_used := what.subnet in world.claims.notes.subnet_numbers:
+        attributes[proofs.USED_BEFORE] = "true"
     row = SubnetRow._make(make_row("subnets", fields | attributes))
-    if topology.subnet(what.subnet) or what.subnet in world.claims.notes.subnet_numbers:
+    if topology.subnet(what.subnet) or (is_used and not _has_its_addresses(world, row)):
         raise Refused(f"Subnet id {what.subnet} is in use.", code="subnet-exists", next_step="Choose another id.")
     if unknown := [rack for rack in what.racks if rack not in topology.racks]:
         raise Refused(f"No agent is known in rack {unknown[0]}.", code="no-such-host")
@@ -79,5 +91,9 @@ def add_subnet(world: World, what: requests.AddSubnet, ruling: Ruling) -> Result
             message = f"{new} overlaps {old}, subnet {other.name} of the same network."
             raise Refused(message, code="subnet-overlaps", next_step="Choose another range.")
     ruling.addresses, ruling.networks = row.cidr, [row.network]
-    ruling.effects += effects.SubnetAdded(row), effects.Sealed([row.subnet])
-    return f"Added subnet {what.subnet}, {new}, to network {what.network}", 1
+    ruling.effects.append(effects.SubnetAdded(row))
+    summary = f"Added subnet {what.subnet}, {new}, to network {what.network}"
+    if is_used:
+        return f"{summary}. It has been used before, so it is not sealed", 1
+    ruling.effects.append(effects.Sealed([row.subnet]))
+    return summary, 1

@@ -25,6 +25,7 @@ from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_vo
 from rollcall.replica.rules.world import World
 
 _RANDOM_UUID = re.compile("[0-9a-f]{8}-?[0-9a-f]{4}-?4[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}", re.IGNORECASE)
+USED_BEFORE = "used_before"  # An attribute of an added subnet.
 
 
 class Obstacle(NamedTuple):
@@ -205,6 +206,12 @@ def _answered_since(world: World, host: str, index: int) -> bool:
     return any(source.round > index for source in world.topology.sources.get(host, ()))
 
 
+def was_added_unused(world: World, subnet: Subnet) -> bool:
+    """By the operator's word, only this store has ever given out its addresses."""
+    row = world.state.map.added_subnets.get(subnet.name)
+    return row is not None and not ranges.listed(row, USED_BEFORE)
+
+
 def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
     """A seal may rest on the word that a host is off or gone. Once it is on again, its first report must come first."""
     state = world.state
@@ -217,7 +224,7 @@ def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
             )
             next_step = "Restore it, attest that it is off (`rollcall attest`), or add a range (`rollcall subnet add`)."
             return Obstacle("subnet-blocked", message, world.cover.remedy(subnet)[1] or next_step, silent)
-    if (state.operator.once_attested or state.map.excused) and subnet.name not in state.map.added_subnets:
+    if (state.operator.once_attested or state.map.excused) and not was_added_unused(world, subnet):
         reach, excused = world.cover.reach(subnet), state.map.excused
         owing = (host for host in reach.missing if host in excused and not _answered_since(world, host, excused[host]))
         if back := tuple(

@@ -88,6 +88,6 @@ def _is_new_to_a_new_store(world: World, job: Job, granting: bool) -> bool:
         return False
     if not (granting and subnet):
         return True
-    if subnet.name in state.map.added_subnets or verdicts.trusted_registrar(world, subnet):
+    if proofs.was_added_unused(world, subnet) or verdicts.trusted_registrar(world, subnet):
         return True
     return absences.last_proof(world, world.cover.reach(subnet), "ips", subnet.name).round > state.gaps.cold
