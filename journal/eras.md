@@ -67,3 +67,10 @@ The stories differ a little, since callers now repeat a request until its answer
   wrong answer from each: with a VM that had changed subnets, one whose port was replaced, and a derived id that a second request named.
 - Derived ids hashed the request's id together with its terms, so [other terms passed for a new request](bugs/lost-request-with-other-terms.md).
 - The converter first named the era by the upgrade's `cold` entry. A store of 0.3.0 does not record which term that was.
+
+## A request that names a stranger's VM
+
+Once a replaced port no longer proved a VM to be another's, two of the simulator's seeds never ended: an unsaved request named a VM that no request had made.
+A lost history can branch off only at a cold start, so the store now keeps where each era ended, and a VM that it saw before then is another's. That ends `medium` 12.
+In `long` 5 the cold start comes before the VM's first report, and no message tells the two stories apart. `uncertain` is right there, so the
+simulator's check of progress now lets such a request wait: after a cold start, if it names a living VM that neither the backup nor any request accounts for.

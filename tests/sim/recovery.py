@@ -2,6 +2,7 @@
 
 from rollcall.model import requests
 from rollcall.model.machine import Change
+from rollcall.model.request_ids import era_name, era_of
 from rollcall.replica.log.core.messages import Standing
 from rollcall.replica.log.core.overrides import NoOverride
 from rollcall.replica.log.core.waiting import OVERRIDE
@@ -36,13 +37,22 @@ class Recovery:
 
     def _under_way(self, reader):
         sim, status, hosts = self.sim, reader.status(), reader.hosts()
-        waiting = [*sim.clients.waiting, *self.operator.waiting, *self.plane.moving]
+        waiting = [id for id, entry in sim.clients.waiting.items() if not self._is_undecidable(entry.request)]
+        waiting += [*self.operator.waiting, *self.plane.moving]
         waiting += ["a provision"] * status.provisioning + ["the rebuild"] * (not status.settled) + status.waits
         for agent in sim.survivors():
             view = hosts.get(agent.host)
             if not view or view.status != "covered" or view.attested or _takes_no_commands(view):
                 waiting.append(agent.host)
         return waiting + [plan.plan for plan in reader.plans() if plan.state == "running"]
+
+    def _is_undecidable(self, request):
+        """It names a stranger's VM that is newer than the backup. A lost history may as well have made that for it."""
+        promises, history, vm = self.sim.promises, self.sim.promises.history, request.vm
+        had_a_gap = history.parent or sum(entry.kind == "cold" for entry in history.log.values()) > 1
+        may_be_lost = had_a_gap and era_of(request.request) != era_name(history.era)
+        is_a_strangers = ("vms", (vm,)) in self.truth.lives and not promises.receipts.makings_of(vm)
+        return may_be_lost and is_a_strangers and all(row[0] != vm for row in self.sim.backup.get("vms", ()))
 
     def discrepancies(self, reader):
         """Each way in which the store does not say exactly what a data plane at rest holds."""

@@ -11,6 +11,8 @@ from rollcall.replica.facts.state import State
 def begin(facts: Facts, nonce: bytes) -> None:
     """The state may be an old copy. So no agent is reachable until it reports again, and no open job goes on."""
     state, gaps = facts.state, facts.state.gaps
+    if state.epoch.signed is not None:
+        gaps.ended[gaps.era] = state.index
     gaps.era, gaps.cold, gaps.may_hide_grants = era_name(nonce), state.index, state.epoch.signed is not None
     gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
     _end_jobs(state)

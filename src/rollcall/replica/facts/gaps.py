@@ -29,3 +29,4 @@ class Gaps(msgspec.Struct):
     list_in_doubt: bool = False  # The list of hosts rests on a roster or a retirement that is suspended.
     returned: dict[str, int] = {}  # Hosts that were said to be off, gone or not to exist: when each came back.
     last_return: int = 0
+    ended: dict[str, int] = {}  # Where each era since the rebuild ended. Only there can a lost history branch off.

@@ -20,11 +20,18 @@ def has_trace(world: World, job: Job) -> bool:
     return bool(world.claims.find("ports", (job.port,)))
 
 
+def _made_nothing_before(world: World, job: Job) -> int:
+    """What this history has not saved of a request happened in one that branched off: for an id with an era, where
+    that ended."""
+    era, ended = era_of(job.ids[0]), world.state.gaps.ended
+    return (era and (job.asked or ended.get(era))) or min(ended.values(), default=0)
+
+
 def is_anothers(world: World, job: Job) -> bool:
     """The VM with its id is older than the request, or has another request's port. Any other port may have replaced
     its own."""
     vm, claims = job.request.vm, world.claims
-    ports, first_sent = claims.children_of("ports", vm), job.asked if era_of(job.ids[0]) else 0
+    ports, first_sent = claims.children_of("ports", vm), _made_nothing_before(world, job)
     if any(each.row.port == job.port for each in ports):
         return False
     is_older = world.backup.find("vms", (vm,)) or any(

@@ -1,0 +1,17 @@
+"""A request that the store has not saved names a VM that no request made. See journal/eras.md."""
+
+import pytest
+
+from tests.ledger.test_eras import cloud, ending, made, returns, through, wish
+
+
+@pytest.mark.parametrize("events", ["cold", "cold cold"])
+@pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("chosen", "refused vm-exists")])
+@pytest.mark.parametrize("seen_before", [True, False])
+def test_only_a_vm_from_before_the_cold_start_is_surely_anothers(events, id, at_last, seen_before):
+    request = wish(desk := cloud(), id)
+    strangers = made(request, port="eth0")
+    if seen_before:
+        desk.report("a", strangers)
+    returns(through(desk, events), strangers)
+    assert ending(desk, request) == (at_last if seen_before else "uncertain")
