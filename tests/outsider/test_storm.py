@@ -1,5 +1,6 @@
 """Judges what clients saw of a `Storm`. ROLLCALL_STORMS=FIRST:COUNT chooses the seeds."""
 
+import json
 import os
 import shutil
 import signal
@@ -107,6 +108,13 @@ def judge_exports(storm):
     return len(storm.exports)
 
 
+def may_be_held(storm):
+    """An agent of 0.3.0 names no machine. So what its successor's first report lacks is held, and the queue says so."""
+    items = json.loads(storm.cloud.cli("queue", "--json")) if storm.recorded_from else []
+    hosts = {word for item in items if item["cause"] == "displaced" for word in item["commands"][0].split()}
+    return [vm.name for vm in storm.vms.values() if vm.fate == "delete" and vm.host in hosts]
+
+
 def judge_the_end(storm):
     cloud = storm.cloud
     unrecorded = {call.asked["vm"] for call in storm.provisions if call.sent < storm.recorded_from}
@@ -122,7 +130,8 @@ def judge_the_end(storm):
     traced = [vm for vm in traced if vm.changed_at < time.monotonic()]  # Not every storm changes VMs.
     traced = [vm for vm in traced if vm.host != CLONED or shown[vm.name]["state"] != "absent"]
     unknown = {name: r["reason"] for name, r in shown.items() if r["state"] == "unknown"}
-    assert unknown == {"v0": "conflict"} | {vm.name: "unconfirmed" for vm in traced}
+    held = {name: "moving" for name in may_be_held(storm) if unknown.get(name) == "moving"}
+    assert unknown == {"v0": "conflict"} | {vm.name: "unconfirmed" for vm in traced} | held
     assert all(shown[name]["labels"] == f"of {name}" for name in storm.listed)
     recorded = Counter(record["why"] for record in cloud.get(0, "audit", kind="decision", limit=1000)[1])
     for call in storm.decisions:
