@@ -43,6 +43,11 @@ travel as ordinary departures, which the agent's journal keeps until the hold en
 
 - **A copy that stood there from the first report never counted as "seen again".** But a round trip between two reports leaves the same rows, and 2 of the first 60 seeds then needed `abandon`.
   Now such a copy counts once it has run and ended.
+- **A copy that was deleted before the departure counted as "seen again",** unless a roll call lay between them. So `+b=migrating-in b! a>`, and `b! a>` with two copies,
+  read `absent` once the hold was over. A trap had shown it, and was given a hold that never expires. An independent tester (a model) found that.
+  Now a copy that nobody saw land counts only if it ended surely after the departure, and that trap has no hold.
+  Asking that of every sighting failed 87 of 319 tests, since a plain `a> +b b!` then needs `abandon`. Asking it of every first report's copy did the same to round trips,
+  so such a copy is doubted only if the row that left was in a first report too.
 - **A retired host's row counted as seen again,** however old its last word was. It must now have been heard after the call before the departure.
 - **Replicas disagreed** about a VM that was held before it had any row, since a lone new row is not judged. The fuzzer found it.
 - **A deleted copy freed the address** of a VM that had left an unsure host, where no registrar bound it. A deletion now speaks for nothing while a host is unsure of VMs.
@@ -66,4 +71,7 @@ On 147 fresh seeds of `python -m tests.sim.mass` (the `mix` profile, from 241318
 
 Safety rests on `gap_s`. With a false one, a deleted twin now passes for the VM, where a migration id used to prevent that. An export to a host that the VM never reached is no longer a trace of a VM
 that was seen deleted or written off. And an agent's restart loses the departures that no store had saved, unless the machine has a journal, so the net misses those.
+Only the hold covers a twin that was seen to come and is deleted, even just before the departure (`+b b! a>`), or an old copy of a VM that was seen to come.
+The same goes for a stopped copy that is deleted during the flight (`a> call +b=stopped b!`). It is surely later, and looks like a VM that arrived and was shut down
+between two scans. So its trap keeps a hold, and has lost its check at a `gap_s` of 0.
 A VM whose arrival and deletion are both lost so [needs `abandon`](bugs/evidence-lost.md), which the file of departures had spared.

@@ -62,12 +62,18 @@ def test_a_vm_that_vanishes_while_migrating_out_is_moving(then):
         f"{LEAVES} kill:b +b start:b call b? call",
         f"{LEAVES} +b b=migrating-out call b? +c call c? call",
         "a=migrating-out +b=migrating-in b=running slow:a a? call b? call tell:a call",
-        "a=migrating-out +b=migrating-in call a? b! call",
+        "a=migrating-out +b=migrating-in call a? call b! call",
         "a=migrating-out call a! call",
     ],
 )
 def test_and_needs_no_cause_for_its_later_deletion(story):
     assert Racks({"a": on("a")}).play(story).readings() == GONE
+
+
+@pytest.mark.parametrize("end", ["a? b!", "slow:b b! a? tell:b"])
+def test_unless_what_was_deleted_may_be_an_arrival_that_was_called_off(end):
+    """The store is told the same in both, and in the second the VM lives."""
+    assert Racks({"a": on("a")}).play(f"a=migrating-out +b=migrating-in call {end} call").readings() == MOVING
 
 
 def test_nor_any_to_be_live_or_abandoned():

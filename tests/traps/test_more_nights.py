@@ -99,7 +99,7 @@ def in_flight_after_a_failed_arrival(n):
 def in_flight_after_its_arrival_was_called_off(n):
     n.start().report("b", n.victim("b", "migrating-in"))
     n.leaves("b", "deleted", "migrating-in")
-    n.leaves("a", "migrated", held=True)
+    n.leaves("a", "migrated")
     n.traces_go()
 
 
@@ -142,7 +142,7 @@ def in_flight_after_being_deleted_and_made_again(n):
     n.traces_go()
     n.desk.roll_call()
     n.desk.decide(requests.Release())
-    n.desk.report("b", passed=n.victim("b"), why="migrated", holding=HELD)
+    n.desk.report("b", passed=n.victim("b"), why="migrated", first_told=1)
 
 
 def vanished_with_an_export_left(n):

@@ -106,12 +106,18 @@ class Travels:
         return max(visit.leaving.after, self._claims.provenance(self._table, visit.last).log_index)
 
     def _is_copy(self, visit: _Visit, left: _Visit) -> bool:
-        """Nobody saw it come, and it stood beside the other at a roll call. But a round trip between two reports
-        looks the same, so once it has run and ended it is taken for the thing itself."""
+        """Nobody saw it land: it stood beside the other from its host's first report, or was still migrating in.
+
+        Once it has run and has ended surely after the other left, it is taken for the thing itself. If the other was
+        seen to come, that order is not needed, since a round trip between two reports looks the same.
+        """
         origin = self._claims.provenance(self._table, visit.first)
         power = visit.first.row[POWER] if self._table == "vms" else ""
         stood_beside = origin.first and origin.log_index <= left.leaving.after and power != "migrating-in"
-        return stood_beside and (visit.why is None or power == visit.power == "stopped" != left.power)
+        if stood_beside and (visit.why is None or power == visit.power == "stopped" != left.power):
+            return True
+        were_two = stood_beside and self._is_as_found(left)
+        return (were_two or visit.power == "migrating-in") and not left.is_surely_before(visit)
 
     def vanished(self) -> list[Leaving]:
         """Its ends that may be unseen moves: it was not seen deleted since, and no host that has it saw it come."""
