@@ -17,6 +17,11 @@ FIGURES = {
     # No safe store could answer these, since a VM that it cannot know of may be in the air. They are what that costs.
     "requests not granted within a gap": "requests within a gap",
     "unknown reads within a gap": "reads of gone VMs within a gap",
+    # What a caller meets, within a gap or not.
+    "all plain requests not granted": "all plain requests",
+    "all plain requests not granted, with no host silent": "all plain requests, with no host silent",
+    "all unknown reads": "all reads of VMs at rest",
+    "all unknown reads, with no host silent": "all reads of VMs at rest, with no host silent",
 }
 
 
@@ -52,6 +57,7 @@ class Needless:
             waits |= request.vm.startswith("vm-") and self._is_within_a_gap()  # Rule 7, for an id that is not random.
             figure = "requests not granted within a gap" if waits else "plain requests not granted"
             self._count(figure, answer.outcome != "created")
+            self._count("all plain requests not granted", answer.outcome != "created")
             if answer.outcome == "lapsed" and not waits and self._is_everyone_up():  # No later era may grant it.
                 self.sim.counts[f"{figure}, with no host silent"] -= 1
                 self.sim.counts["plain requests that lapsed, with no host silent"] += 1
@@ -78,6 +84,7 @@ class Needless:
             left_at = self.sim.plane.left_at.get(name[1][0], -inf)
             waits = name not in self.truth.lives and self._is_within_a_gap(since=left_at)
             self._count("unknown reads within a gap" if waits else "unknown reads", reading.state == "unknown")
+            self._count("all unknown reads", reading.state == "unknown")
 
     def recovered(self):
         """At the end of a seed."""
