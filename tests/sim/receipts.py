@@ -31,6 +31,7 @@ class Told(NamedTuple):
     answer: object
     at: float
     history: object
+    is_saved: bool
 
 
 class Receipts:
@@ -76,19 +77,21 @@ class Receipts:
         self.made.setdefault(id, []).append(Made(tables, box, self.sim.clock.now, issue))
         return sent
 
-    def telling(self, request, answer):
+    def telling(self, request, answer, is_saved):
         """A caller gets an answer that ends its wait. Returns whether it is the first of this history."""
         history, earlier = self.sim.promises.history, self.told.setdefault(request.request, [])
         last = earlier[-1].answer if earlier and earlier[-1].history is history else None
         if last == answer:
+            earlier[-1] = earlier[-1]._replace(is_saved=is_saved or earlier[-1].is_saved)
             return False
-        is_worked_out = era_of(request.request) != era_name(history.era)  # From the reports, at each repeat.
+        # With no saved outcome, the reports decide afresh at each repeat.
+        is_worked_out = last and not earlier[-1].is_saved and era_of(request.request) != era_name(history.era)
         if last and not (is_worked_out and last.outcome in ("created", "lapsed")):
             raise Violation("refusal", f"one request got two answers: {last} and {answer}")
         facts = {"thing": ("vms", (request.vm,)), "request": request}
         if answer.outcome != "uncertain" and not self.sim.promises.owed.is_outside(facts["thing"]):
             getattr(self, f"_check_{answer.outcome}")(request, answer, history, facts)
-        earlier.append(Told(answer, self.sim.clock.now, history))
+        earlier.append(Told(answer, self.sim.clock.now, history, is_saved))
         return not last
 
     def _check_refused(self, request, answer, history, facts):
