@@ -4,6 +4,10 @@ One entry for each design decision: the problem, what was tried, and why the win
 day; current ones are in [docs/performance.md](../docs/performance.md). Options that were built and lost are in
 [experiments/](../experiments). Each bug, fixed or open, has a file in [bugs/](bugs): who found it, how it showed, its cause, the fix, its test and its cost.
 
+These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effects](effects.md), [dated signs of life](dated-signs-of-life.md),
+[owners](owners.md), [made-up ids](made-up-ids.md), [unread is a doubt](unread-is-a-doubt.md), [cold starts](rejoin-and-cold-start.md),
+[members](members.md), [the last converter](last-converter.md) and [safe values in the repair](safe-by-default.md).
+
 | Entry | Question |
 | --- | --- |
 | **The rules of evidence** | |
@@ -124,8 +128,6 @@ day; current ones are in [docs/performance.md](../docs/performance.md). Options 
 | [generating-estates](generating-estates.md) | How is an estate generated in parts? |
 | [against-0.3.0](against-0.3.0.md) | What is faster and what is slower than in the last release? |
 | [cost-of-the-guards](cost-of-the-guards.md) | What do the roll calls and syncs that close wrong answers cost? |
-| [finds-rerun](finds-rerun.md) | Which bugs of 0.3.0 do its testers' scripts still show? |
-| [record-under-load](record-under-load.md) | What did clients see under faults, and what does the checker of that record excuse? |
 | [roofline](roofline.md) | How far is each phase of a rebuild from what the hardware allows? |
 | [many-machines](many-machines.md) | What do separate machines show that one hides? |
 | [the-storm-on-many-machines](the-storm-on-many-machines.md) | Where did a rebuild's time go on 200 machines? |

@@ -71,3 +71,14 @@ At f874442 the other ten scripts of real-clouds were right unchanged, with their
 **Why ovs_guest_address_is_released cannot pass unchanged.** Its set-up asks for 10.0.0.60 beside a guest with no filter, no lease and no ARP entry. Only the backup says that this guest
 has 10.0.0.50 and no more. Had its controller given it 10.0.0.60 a minute after the backup, every report would be the same, and the grant would be that address's second.
 The script newer_guest_with_unknown_address demands the refusal for that very reason. So the set-up needs the operator's `seal`, in the control too. What the script checks is unchanged.
+
+## After eras and holds
+
+A copy of the scripts declares `gap_s = 0` for each `exec` source. On it 188 of 196 were right, in one run with no controls. Three of the others need the adaptations above, which this copy lacked.
+
+| Script | Why | Then |
+| --- | --- | --- |
+| `restart_drops_departure`, `retried_migration_reads_absent` | Their VM is between hosts, so a gap of 0 is a false word. It read `absent` | Right with `gap_s = 15` |
+| `upgrade_from_first_release` | Its old agents did not connect with that setting | Right unchanged |
+| `leftovers_plan_cuts_off_newer_vm` | Its second request counts on the binding that a failed one left. Each request now has its own port, so it gets `ip-taken` | Not adapted. Its case is unchecked |
+| `restore_refuses_request_that_made_vm` | Its set-up wants `created` at the first repeat after a cold start, and gets `uncertain` | Not adapted. Its case is unchecked |

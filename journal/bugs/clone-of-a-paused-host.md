@@ -46,6 +46,8 @@ that very run reports again, or `abandon HOST`. The same hardware no longer coun
 | Transient VMs, volumes, exports or bindings come back later | Doubt until they do. With over 10,000 rows of the last three, one command |
 | They stay away, or a VM that ran is deleted before it has started again | One command for all such hosts, which the queue prints |
 
+The storm that follows an upgrade from 0.3.0 met that last cost once: a VM vanished before its upgraded agent's first report. Its judge now allows that where the queue names the host.
+
 **What stays assumed.** A VM that the first machine gains while it is cut off is in no report, so nothing holds it. docs/promises.md states that.
 
 **Tests.** `test_what_a_new_run_of_the_kernel_lacks_is_held` and the three after it, in `tests/ledger/test_second_machine.py`.

@@ -6,7 +6,9 @@ from tests.ledger.test_eras import cloud, ending, made, returns, through, wish
 
 
 @pytest.mark.parametrize("events", ["cold", "cold cold"])
-@pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("chosen", "refused vm-exists")])
+@pytest.mark.parametrize(
+    ("id", "at_last"), [("ERA-1", "lapsed"), ("era0123456789abcdef-1", "uncertain"), ("chosen", "uncertain")]
+)
 @pytest.mark.parametrize("seen_before", [True, False])
 def test_only_a_vm_from_before_the_cold_start_is_surely_anothers(events, id, at_last, seen_before):
     request = wish(desk := cloud(), id)
@@ -15,3 +17,11 @@ def test_only_a_vm_from_before_the_cold_start_is_surely_anothers(events, id, at_
         desk.report("a", strangers)
     returns(through(desk, events), strangers)
     assert ending(desk, request) == (at_last if seen_before else "uncertain")
+
+
+def test_a_namesake_that_was_deleted_says_nothing_of_the_vm_that_lives():
+    request = wish(desk := cloud())
+    desk.report("a", namesake := made(request, port="eth0"))
+    desk.report("a", removed=namesake)
+    returns(through(desk, "cold"), made(request, port="eth1"))
+    assert ending(desk, request) == "uncertain"

@@ -21,10 +21,9 @@ def has_trace(world: World, job: Job) -> bool:
 
 
 def _made_nothing_before(world: World, job: Job) -> int:
-    """What this history has not saved of a request happened in one that branched off: for an id with an era, where
-    that ended."""
-    era, ended = era_of(job.ids[0]), world.state.gaps.ended
-    return (era and (job.asked or ended.get(era))) or min(ended.values(), default=0)
+    """Up to its era's end, this history has all that a request did. Any store may have served a chosen id."""
+    era = era_of(job.ids[0])
+    return (job.asked or world.state.gaps.ended.get(era, 0)) if era else 0
 
 
 def is_anothers(world: World, job: Job) -> bool:
@@ -35,7 +34,7 @@ def is_anothers(world: World, job: Job) -> bool:
     if any(each.row.port == job.port for each in ports):
         return False
     is_older = world.backup.find("vms", (vm,)) or any(
-        claims.provenance("ports", each).log_index < first_sent for each in ports
+        claims.provenance("ports", each).log_index < first_sent for each in ports if not each.ending
     )
     return bool(is_older) or any(OUR_PORT.fullmatch(each.row.port) for each in ports)
 
