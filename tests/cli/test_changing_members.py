@@ -110,10 +110,11 @@ class Load:
 
     async def _provision(self, client):
         while True:
-            vm = str(uuid.uuid4())
-            wanted = requests.Provision(request=vm, vm=vm, vcpus=1, ram_mb=1, subnet="large")
+            vm, era = str(uuid.uuid4()), (await client.status(allow_stale=False)).era
+            wanted = requests.Provision(request=f"{era}-{vm}", vm=vm, vcpus=1, ram_mb=1, subnet="large")
             while (result := await client.provision(wanted)).outcome == "uncertain":
-                pass
+                if (await client.status(allow_stale=False)).era != era:
+                    break  # It was open through a power cut, so it now waits for the dark host.
             self.outcomes[vm] = result
             if self.ending:
                 return

@@ -107,9 +107,9 @@ def test_a_restore_goes_back_but_keeps_the_members_the_revocations_and_the_highe
     eventually(lambda: all(role.startswith("working") for role in roles(cluster)), 60)
     assert "no-roster" in [item["cause"] for item in cluster.json("queue")]  # The lost history may have added a host.
     cluster.run("roster confirm backup/hosts.csv")
-    later = cluster.json(PROVISION)  # Its id names the era. A chosen one may wait for the dark host.
-    assert later["outcome"] == "created" and later["ip"] != made["ip"]
-    assert cluster.json(f"get vm {later['vm']}")["state"] in ("live", "unknown")
+    with loaded(cluster) as load:
+        load.goes_on()
+    assert made["ip"] not in [load.outcomes[vm].ip for vm in load.created()]
 
 
 def test_a_replica_with_no_disk_knows_its_cluster_from_its_credentials(tmp_path):
