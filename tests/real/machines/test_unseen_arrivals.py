@@ -2,13 +2,12 @@
 
 import subprocess
 
-from rollcall.agent.departures import DEPARTURES_FILE
 from tests.machines.samples import Guest
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.lab.nodes import wait_for
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import boot, migrate, virsh
-from tests.real.machines.test_agent import hypervisor
+from tests.real.machines.test_agent import domains, hypervisor
 from tests.real.machines.test_plain_libvirt import roll_call, state
 
 A = Guest(11)
@@ -55,20 +54,19 @@ def test_a_vm_that_returned_onto_its_leftover_is_absent_once_deleted(hv1, hv2):
 
 
 def test_a_vm_that_passed_through_a_host_whose_agent_then_restarted_is_absent_once_deleted(hv1, hv2):
+    """The restart loses the visit, which no store has heard of. That the VM was seen again must be enough."""
     boot(hv1, A)
     with Site({hv1: hypervisor(), hv2: hypervisor()}) as site:
         with setting_up():
-            kept = site.folder / "hv2/state" / DEPARTURES_FILE
             hv2.run("ip", "route", "add", "blackhole", site.controller.address)
             try:
                 for origin, target in ((hv1, hv2), (hv2, hv1)):
                     subprocess.run(migrate(origin, target, A, "--persistent", "--undefinesource"), check=True)
-                wait_for("its note", lambda: b"migrated" in kept.read_bytes())
+                wait_for("it to have left", lambda: A.vm not in domains(hv2))
                 if not CONTROL:
                     hv2.stop("agent")
                     site.start_agent(hv2)
             finally:
                 hv2.run("ip", "route", "del", "blackhole", site.controller.address)
-            wait_for("its report", lambda: b"migrated" not in kept.read_bytes())
             delete(site, hv1)
         assert state(site, "vm", A.vm) == "absent"
