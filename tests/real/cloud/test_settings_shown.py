@@ -53,6 +53,12 @@ class Subnets(Guests):
         for name in MODES:
             self.api.call("PUT", "network", f"/subnets/{self.subnets[name]}", {"subnet": {"enable_dhcp": False}})
         wait_for("DHCP to end", lambda: not any(map(self.is_served, MODES)))
+        # neutron's agent kills dnsmasq first, and needs its server to start the next one.
+        wait_for("dnsmasq to be back for IPv6", lambda: all(map(self.has_dnsmasq, MODES)))
+
+    def has_dnsmasq(self, name):
+        commands = self.cloud.network.run("ps", "-ww", "-eo", "comm,args").splitlines()
+        return any(each.startswith("dnsmasq") and f"/{self.networks[name]}/host" in each for each in commands)
 
     def is_served(self, name):
         return f"--dhcp-range=set:subnet-{self.subnets[name]}," in self.cloud.network.run("ps", "-ww", "-eo", "args")
