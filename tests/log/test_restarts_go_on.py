@@ -113,3 +113,23 @@ def test_acknowledging_without_a_sync_is_caught_at_once(monkeypatch):
     monkeypatch.setattr(FakeFolder, "sync", lambda self, name: None)
     with pytest.raises(Violation, match="lacks committed"):
         write_through_a_power_cut(cluster, leader)
+
+
+def test_a_snapshot_that_was_kept_for_a_transfer_is_removed_once_that_has_ended():
+    cluster, (leader, wiped, _) = started(3, compact_every=10)
+
+    def snapshots():
+        return [name for name in leader.folder.names() if name.endswith(".snapshot")]
+
+    for _ in range(60):
+        assert cluster.commit(leader)
+    cluster.network.withheld = {(wiped.number, Chunk)}
+    restart(wiped, FakeFolder())
+    assert cluster.clock.run(5, leader.node.raft.leading.snapshots_in_use)
+    for _ in range(12):
+        assert cluster.commit(leader)
+    leader.store.compact_at = 10**9
+    cluster.clock.run(0.5)
+    assert len(snapshots()) == 2
+    cluster.network.withheld = set()
+    assert recovers(cluster) and cluster.clock.run(5, lambda: len(snapshots()) == 1)

@@ -74,6 +74,7 @@ class Node:
         self._loading: Chase | None = Chase()  # Until this store has caught up.
         self._told: dict[int, LogStatus | None] = {}  # By client.
         self._adoptions: list[Adopt] = []
+        self._spared: list[Snapshot] = []  # Older than the log's, but in use when that was adopted.
         self._new_reads: list[tuple[int, int]] = []  # A client, and its id for the read.
         self._reads: dict[int, list[tuple[int, int]]] = {}  # By the token of their batch.
         self._token = 0
@@ -92,6 +93,7 @@ class Node:
         if self.member.listed_by is None:
             self.member.listed_by = clock
         self._watch_store()
+        self._remove_spared()
         self.raft.tick()
 
     def from_peer(self, envelope: Envelope) -> None:
@@ -177,11 +179,19 @@ class Node:
         base = log.back_from(snapshot.index, member.tuning.trailing_bytes)
         floor = log.back_from(snapshot.index, max(member.tuning.catch_up_bytes, snapshot.size))
         base = min([base, *(need for need in (leading.needs() if leading else []) if need >= floor)])
-        in_use = leading.snapshots_in_use() if leading else []
-        if self._feed and self._feed.restoring:
-            in_use.append(self._feed.restoring)
         log.trim(snapshot, base)
-        member.jobs.submit(Trim(snapshot, base, in_use))
+        self._spared = self._snapshots_in_use()
+        member.jobs.submit(Trim(snapshot, base, self._spared))
+
+    def _snapshots_in_use(self) -> list[Snapshot]:
+        sent = self.raft.leading.snapshots_in_use() if self.raft.leading else []
+        return [*sent, self._feed.restoring] if self._feed and self._feed.restoring else sent
+
+    def _remove_spared(self) -> None:
+        if self._spared and not (self.member.installing or self._snapshots_in_use()):
+            self._spared, log = [], self.member.log
+            if log.snapshot:
+                self.member.jobs.submit(Trim(log.snapshot, log.base, []))
 
     def override(self, keep_own: bool = False) -> str:
         """Lets any majority of running replicas go on with the best log among them. Says what will happen.
