@@ -13,3 +13,13 @@ None has a test or a known cause. All were noted by models, in the project's own
 | A lab's three neutron switch agents logged "Switch connection timeout" at set-up | Once, on an overloaded machine |
 | test_bulk.py's churn test ran out of its 600 s, in the middle of its reads | Once, at a load of over 100 on 32 cores |
 | A VM that was stopped just after its create left its request `uncertain` | Once. Twelve tries with an `exec` source were all `created`, four of them with the agent killed. It is `uncertain`, as documented, if the create broke off, or if the machine shows no address for the stopped VM. libvirt was not tried |
+
+## Known since eras and holds, with no test yet
+
+| Kind | What | How it is known |
+| --- | --- | --- |
+| Wrong answer | A replaced store made a chosen id's VM, whose port was then replaced. The new store refuses a repeat with `vm-exists` | A second reader's script |
+| Harm | An agent extension of neutron that no source reads was first switched on after the dump. The repair does not notice | By reading |
+| Harm, perhaps | A q35 VM gained a `pcie-root-port` | [Seed 11 of OpenStack's oracle](../openstack-oracle.md) |
+| Needless doubt | While a roster is suspended, even a rack whose cables are whole is blocked | A script |
+| Stall | A new revocation while the `credentials` folder hangs would block the store and its gateways | By reading |
