@@ -107,6 +107,8 @@ reach had answered or was attested.
 
 ## Where two answers are right
 
+- What came and went during a cut of under 10 s may show, within the usual lag, once that heals. The connection can outlive the cut, and then
+  delivers each report in turn. The checker first ruled that out, and so failed a right `conflict` once in many runs of the same estate.
 - What a silent agent has never reported may be `unconfirmed` or `unreachable`.
 - A VM or port that an agent saw deleted may be `absent` or `unconfirmed` while another host is silent.
 - A deleted VM may be `absent` or `unknown` if what was deleted may have been [a copy](copies-and-counts.md): its arrival never ran, a

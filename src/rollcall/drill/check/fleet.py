@@ -54,6 +54,7 @@ class Host:
     unsure: frozenset[str] = frozenset()  # The tables of which it says that it may hold more than it reports.
     lapses: list[Span] = field(default_factory=list)  # Its agent may have missed what came and went.
     down: list[Span] = field(default_factory=list)  # It surely could not be heard.
+    bridged: list[Span] = field(default_factory=list)  # Cuts that its connection may have outlived.
     troubled: list[Span] = field(default_factory=list)  # It was down, or slow, or about to be.
     vouched: list[Span] = field(default_factory=list)  # An operator attested or retired it.
     retired: list[Act] = field(default_factory=list)  # The commands that may have made the store drop its rows.
@@ -77,6 +78,11 @@ class Host:
 
     def up_during(self, start: float, end: float) -> bool:
         return start <= end and any(a <= end and start <= b for a, b in self.up)
+
+    def may_have_told(self, start: float, end: float, by: float) -> bool:
+        """A report written in that span may have arrived `by` then. TCP sends again what a short cut swallowed."""
+        late = start <= end and any(a <= end and start <= b <= by for a, b in self.bridged)
+        return late or self.up_during(start, min(end, by))
 
     def vouched_during(self, start: float, end: float) -> bool:
         return any(a <= end and start <= b for a, b in self.vouched)
@@ -256,6 +262,8 @@ class Fleet:
                 self.hosts[name].troubled.append((start[0], latest))
                 if fault == "cut" and start[0] == 0:
                     self.hosts[name].dials = earliest
+                elif fault == "cut" and earliest - start[1] < LAG_S:
+                    self.hosts[name].bridged.append((start[1], earliest))
                 if fault in ("blind", "kill_agent") or (start[0] <= self.settled and fault != "slow"):
                     self.hosts[name].lapses.append((start[0], latest + LAG_S))
                 if fault not in ("slow", "blind"):

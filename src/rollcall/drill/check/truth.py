@@ -49,7 +49,7 @@ class Life:
 
     def may_be_held(self, view: View) -> bool:
         """The store's latest report from the host may have this row."""
-        heard = self.host.up_during(max(self.born, view.fresh(self.host)), min(self.gone, view.done))
+        heard = self.host.may_have_told(max(self.born, view.fresh(self.host)), self.gone, by=view.done)
         return heard and self.gone > 0 and not view.surely_dropped(self.host)
 
     def surely_held(self, view: View) -> bool:
@@ -61,7 +61,7 @@ class Life:
     def may_be_current(self, view: View) -> bool:
         """It was there, on a host that could be heard, within the allowed lag."""
         start = max(self.born, view.horizon - 2 * self.host.delay)
-        return self.host.up_during(start, min(self.gone, view.done)) and self.gone > 0
+        return self.host.may_have_told(start, self.gone, by=view.done) and self.gone > 0
 
 
 def first_gap(lives: list[Life], start: float) -> float:
