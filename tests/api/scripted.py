@@ -52,6 +52,8 @@ def status(**changes):
         "hosts_whole": True,
         "returning": False,
         "backup_foreign": [],
+        "next_backup": "",
+        "next_backup_missing": [],
         "waits": [],
         "hosts": {"expected": 2},
         "rows": {"vms": 3},

@@ -11,6 +11,7 @@ from rollcall.replica.facts.state import State
 
 OWNERS = {
     "epoch": ("ledger/order", "facts/fleet/sessions", "ledger/apply"),
+    "standby": ("ledger/standby", "ledger/backup"),
     "gaps": ("facts/suspension", "facts/fleet/sessions", "ledger"),
     "backup": ("ledger/backup", "ledger/order", "facts/rows/renaming"),
     "fleet": ("facts/suspension", "facts/fleet", "facts/moves", "facts/rows/changes", "facts/rows/renaming", "ledger"),

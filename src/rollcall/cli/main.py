@@ -27,6 +27,7 @@ COMMANDS = {
         "agent": "setup.agent",
         "override": "setup.override",
     },
+    "Stand by": {"standby": "standby.standby"},
     "Rebuild": {
         "doctor": "doctor.doctor",
         "backup": "backup.app",
@@ -75,7 +76,7 @@ COMMANDS = {
     },
     "Rehearse": {"drill": "drill.drill", "fleet": "drill.fleet"},
 }
-_WITH_SCRATCH_FILES = ("backup", "doctor", "export", "rebuild", "report", "snapshot", "verify")
+_WITH_SCRATCH_FILES = ("backup", "doctor", "export", "rebuild", "report", "snapshot", "standby", "verify")
 _PLACES = {name: (section, place) for section, commands in COMMANDS.items() for name, place in commands.items()}
 
 

@@ -87,7 +87,7 @@ def _lines() -> Iterator[procedure.OnStatus]:
     yield show
 
 
-def _tell_read(backup: "Backup") -> None:
+def tell_read(backup: "Backup") -> None:
     for line in (f"Read the backup: {counts(backup.rows)}.", *backup.notes):
         say(line, stderr=True)
 
@@ -111,11 +111,14 @@ def rebuild(
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Fence the fleet, collect its reports, merge the backup, and wait until it is settled. Safe to run again."""
+    """Fence the fleet, collect its reports, merge the backup, and wait until it is settled. Safe to run again.
+
+    A standby has its backup already.
+    """
     began, client = time.monotonic(), connect(config)
     hosts = procedure.read_roster(roster, unchecked=unchecked, exact_ids=exact_ids) if roster else None
     terms = procedure.Terms(hosts, observe, replace, trust, unchecked, exact_ids)
-    procedure.read_and_order(client, backup or [], terms, _tell_read)
+    procedure.read_and_order(client, backup or [], terms, tell_read)
     with _bars() if sys.stderr.isatty() else _lines() as show:
         status = procedure.wait_settled(client, timeout_s=timeout, on_status=show)
     seconds, status = time.monotonic() - began, with_scopes(client, procedure.check_backup(status))

@@ -56,7 +56,8 @@ def new_generation(status: Status, key: Ed25519PrivateKey, above: int = 0) -> Si
 
 
 def _generation(status: Status, key: Ed25519PrivateKey, backup_epoch: int) -> Signed:
-    if status.generation > backup_epoch:  # The very same document, so that running this again renews nothing.
+    if status.phase != "standby" and status.generation > backup_epoch:
+        # The very same document, so that running this again renews nothing.
         return sign(Generation(status.generation, status.store, status.generation_signed_at), key)
     return new_generation(status, key, above=backup_epoch)
 
@@ -88,7 +89,7 @@ class Terms:
     exact_ids: bool = False  # Spaces around an id are a part of it.
 
 
-_USUAL = Terms()
+USUAL = Terms()
 
 
 def read_and_order(
@@ -149,7 +150,7 @@ class _Early:
             self.begun[0].close()
 
 
-def order(client: Client, backup: "Backup | None", terms: Terms = _USUAL) -> None:
+def order(client: Client, backup: "Backup | None", terms: Terms = USUAL) -> None:
     """For a backup that has been read already."""
     name, blocks, epoch = (backup.id, backup.blocks, backup.epoch) if backup else ("", [], 0)
     with Upload(client, min(len(blocks), UPLOADS_AT_ONCE)) as lanes:  # They open while the order is on its way.
@@ -177,7 +178,12 @@ def _order(
     rows: dict[str, int] | None = None,
 ) -> Status:
     key = None if terms.observe else operator_key(client.config)
-    unsigned = requests.Rebuild(
+    order = msgspec.structs.replace(unsigned_order(terms, name, parts, epoch, hosts), read_as=read_as, rows=rows or {})
+    return begin(client, status, key, order, None if read_as else terms.roster)
+
+
+def unsigned_order(terms: Terms, name: str, parts: int, epoch: int, hosts: list[str]) -> requests.Rebuild:
+    return requests.Rebuild(
         generation=None,
         backup=name,
         parts=parts,
@@ -186,13 +192,10 @@ def _order(
         host_sample=hosts[:: math.ceil(len(msgspec.json.encode(hosts)) / SAMPLE_BYTES)],
         trust=terms.trust,
         replace=terms.replace,
-        read_as=read_as,
-        rows=rows or {},
     )
-    return _begin(client, status, key, unsigned, None if read_as else terms.roster)
 
 
-def _begin(
+def begin(
     client: Client,
     status: Status,
     key: Ed25519PrivateKey | None,

@@ -71,6 +71,8 @@ class Rebuild(Request, frozen=True, kw_only=True):
     replace: bool = False  # Drop the store's backup for this one, or for none.
     rows: dict[Text, Annotated[int, Meta(ge=0, lt=2**40)]] = {}  # Roughly, by table. Replicas make room by it.
     read_as: Text = ""  # Its passing name, if it had one. Parts sent under that name count.
+    standby: bool = False  # With no generation: keep this backup, in place of the last, for a later rebuild.
+    taken_at: Annotated[float, Meta(ge=0, lt=2**35)] = 0  # For a standby: the backup's date, in Unix time.
     after: After = 0
 
 

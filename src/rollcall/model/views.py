@@ -12,7 +12,7 @@ from rollcall.model.tables import Tables
 State = Literal["live", "unknown", "absent", "reserved"]
 ScopeState = Literal["blocked", "open", "complete"]
 HostStatus = Literal["silent", "blind", "declined", "clone", "connected", "reported", "covered", "retired"]
-Phase = Literal["empty", "observing", "rebuilding", "settled", "rolled-back"]
+Phase = Literal["empty", "observing", "standby", "rebuilding", "settled", "rolled-back"]
 MAX_FOUND = 100  # By one search.
 
 
@@ -171,6 +171,9 @@ class Status(View, kw_only=True):
     hosts_whole: bool = False  # Every rack is accounted for, by its cables or by a roster.
     returning: bool = False  # It is settled but for a few hosts that were covered, and are coming back from a silence.
     backup_foreign: list[str] = []  # The evidence, if the backup seems to be of another cloud.
+    backup_taken_at: float = 0  # In Unix time, if a standby took it.
+    next_backup: str = ""  # One that a standby is being sent,
+    next_backup_missing: list[int] = []  # and its parts that are still to come.
     waits: list[str] = []  # For whatever may be between two hosts. Each ends by itself, within a `gap_s`.
     notices: list[str] = []  # What needs the operator, each with the next step.
 

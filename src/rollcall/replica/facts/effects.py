@@ -12,6 +12,7 @@ from rollcall.model.rows import HostRow, SubnetRow
 from rollcall.model.signed import Signed
 from rollcall.model.tables import Key
 from rollcall.model.views import Problem
+from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.moves.state import Wait
 from rollcall.replica.facts.operator import Chore, Release
 from rollcall.replica.facts.requests.state import Phase
@@ -106,6 +107,10 @@ class BackupNamed(Message, frozen=True):
     read_as: str
 
 
+class BackupAwaited(Message, frozen=True):
+    next: Next
+
+
 class Matched(Message, frozen=True):
     words: list[tuple[str, str, str | None]]  # A column, a made-up id, and the backup's. None takes a word back.
     sources: list[int]  # Whose rows they may rename.
@@ -113,6 +118,16 @@ class Matched(Message, frozen=True):
 
 class Renamed(Message, frozen=True):
     sources: list[str]
+
+
+# Standing by.
+
+
+class StoodBy(Message, frozen=True):
+    """It lasts until `Advanced`."""
+
+
+OfStandby = StoodBy
 
 
 # Hosts.
@@ -305,14 +320,14 @@ class SweepEnded(Message, frozen=True):
 OfSweeps = SweepBegan | SweepEnded
 OfDecisions = Spoke | ChoreBegan | Sliced | Concluded
 OfTheOrder = Ordered | Advanced | Renewed | SessionsBegan | Revoked
-OfTheBackup = BackupDropped | BackupNamed | Matched | Renamed
+OfTheBackup = BackupDropped | BackupNamed | BackupAwaited | Matched | Renamed
 OfHosts = Attested | Readmitted | Retired | RacksRetired | Listed | RosterEnded | MachinesAbandoned
 OfResources = (
     Sealed | SubnetAdded | AddressesReleased | SubnetsReleased | AttachmentsReleased | KindDeclared | Abandoned
 )
 OfPlans = PlanBegan | StretchBegan | StepSent | PlanLapsed | PlanEnded
 OfJobs = Granted | OrderSent | CreateUnheard | Requeued | Doubted | Succeeded | Failed | Dismissed | JobAbandoned
-OfTheOperator = OfDecisions | OfTheOrder | OfTheBackup | OfHosts | OfResources
+OfTheOperator = OfDecisions | OfTheOrder | OfTheBackup | OfStandby | OfHosts | OfResources
 Effect = LeaveGiven | Called | SessionEnded | Proved | Audited | OfSweeps | OfTheOperator | OfPlans | OfJobs
 
 

@@ -16,6 +16,7 @@ from rollcall.replica.facts.operator import Operator
 from rollcall.replica.facts.plans import Plans
 from rollcall.replica.facts.proofs import Evidence
 from rollcall.replica.facts.requests.state import Requests
+from rollcall.replica.facts.standby import Standby
 
 
 class News(Struct):
@@ -34,6 +35,7 @@ class State(Struct):
     terms: list[tuple[int, int, bytes]] = []  # First index, term and nonce.
 
     epoch: Epoch = field(default_factory=Epoch)
+    standby: Standby = field(default_factory=Standby)
     gaps: Gaps = field(default_factory=Gaps)
     backup: BackupState = field(default_factory=BackupState)
     fleet: Fleet = field(default_factory=Fleet)
@@ -49,6 +51,10 @@ class State(Struct):
     def raise_barrier(self) -> None:
         """For a change that any ruling may depend on. Those that agents can cause must be rare."""
         self.news = News(self.index)
+
+    @property
+    def stands_by(self) -> bool:
+        return self.standby.since > 0
 
     @property
     def awaits_vouching(self) -> bool:

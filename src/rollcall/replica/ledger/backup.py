@@ -1,12 +1,16 @@
 """Taking in a backup, part by part, and dropping the one before it."""
 
+from msgspec.structs import replace
+
 from rollcall.model import requests
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.backup import parts
 from rollcall.replica.facts.backup.held import held_rows
+from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.facts.rows import renaming
+from rollcall.replica.facts.standby import MAX_ARRIVALS, Arrival
 
 
 def record(facts: Facts, effect: effects.OfTheBackup) -> None:
@@ -24,11 +28,15 @@ def record(facts: Facts, effect: effects.OfTheBackup) -> None:
             facts.claims.columns.foresee({table: count * 9 // 8 for table, count in rows.items()})  # Some come twice.
         case effects.BackupNamed():
             backup.id, backup.parts, backup.read_as = effect.id, effect.parts, effect.read_as
-            backup.index = facts.state.index
+            backup.index, backup.taken_at = facts.state.index, 0
             backup.missing = set(range(backup.parts + bool(backup.read_as))) - facts.backup.parts.keys()
             if not backup.missing:
                 _finish(facts)
             facts.backup_changed()
+        case effects.BackupAwaited(awaited):
+            blocks = backup.next.blocks if backup.next and backup.next.id == awaited.id else {}
+            backup.next = replace(awaited, blocks={n: block for n, block in blocks.items() if n < awaited.parts})
+            _take_if_whole(facts, backup.next)
         case effects.Matched(words, sources):
             for column, id, listed in words:
                 if listed is None:
@@ -42,7 +50,11 @@ def record(facts: Facts, effect: effects.OfTheBackup) -> None:
 
 def add(facts: Facts, part: entries.BackupPart) -> None:
     state = facts.state
-    if (is_last := part == parts.last_part(state)) or parts.wanted(state, part.backup, part.number):
+    if (coming := state.backup.next) and part.backup == coming.id:
+        if parts.wanted(state, part.backup, part.number):
+            coming.blocks[part.number] = part.block
+            _take_if_whole(facts, coming)
+    elif (is_last := part == parts.last_part(state)) or parts.wanted(state, part.backup, part.number):
         if requests.is_being_read(state.backup.id):
             orders = [each.order for each in state.operator.pending.values()] + [c.order for c in state.operator.chores]
             if any(order and order.read_as == part.backup and part.number >= order.parts for order in orders):
@@ -56,6 +68,26 @@ def add(facts: Facts, part: entries.BackupPart) -> None:
             _finish(facts)
             facts.backup_changed()
     facts.effects.finished.append(entries.part_id(part.backup, part.number))
+
+
+def _take_if_whole(facts: Facts, coming: Next) -> None:
+    """In one entry, so that there is no moment at which a rebuild would find half a backup."""
+    state, standby = facts.state, facts.state.standby
+    if coming.id != state.backup.id or state.backup.missing:
+        if len(coming.blocks) < coming.parts:
+            return
+        record(facts, effects.BackupDropped([], {}))
+        for number, block in sorted(coming.blocks.items()):
+            facts.backup.add(number, block)
+        record(facts, effects.BackupNamed(coming.id, coming.parts, ""))
+    state.backup.next, state.backup.taken_at, standby.cut = None, coming.taken_at, coming.cut
+    arrivals = [each for each in standby.arrivals if each.index >= coming.cut]
+    standby.arrivals = [*arrivals, Arrival(state.index, state.at)][-MAX_ARRIVALS:]
+    state.raise_barrier()
+
+
+def give_up_next(facts: Facts) -> None:
+    facts.state.backup.next = None
 
 
 def _finish(facts: Facts) -> None:

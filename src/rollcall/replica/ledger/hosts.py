@@ -53,6 +53,17 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
             displaced.give_up(facts, host)
 
 
+def forget_words(facts: Facts) -> None:
+    """That a host is off, or that the list of hosts is whole, may be months old when the rebuild comes."""
+    state, known = facts.state, facts.state.map
+    hosts = [*known.roster_hosts, *state.operator.attested]
+    known.observed_hosts |= known.roster_hosts
+    known.roster_hosts, known.pulled_before_roster = {}, {}
+    state.operator.roster, state.operator.attested = False, {}
+    for host in hosts:
+        facts.topology.locate(host)
+
+
 def _enrol(facts: Facts, row: HostRow) -> None:
     """A host that was retired is waited for again."""
     state = facts.state

@@ -4,7 +4,7 @@ from rollcall.model.signed import Signed
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.ledger import gaps
+from rollcall.replica.ledger import gaps, standby
 
 
 def record(facts: Facts, effect: effects.OfTheOrder) -> None:
@@ -50,6 +50,7 @@ def _ask_the_blind(facts: Facts) -> None:
 def _advance(facts: Facts, effect: effects.Advanced) -> None:
     state, epoch = facts.state, facts.state.epoch
     gaps.note_advance(facts)
+    standby.end(facts)
     epoch.ordered, epoch.signed, epoch.has_settled = True, effect.signed, False
     epoch.generation, epoch.highest_generation = effect.generation, max(epoch.highest_generation, effect.generation)
     epoch.secret = epoch.secret or effect.secret  # So that whoever remembers this generation has a receipt.

@@ -43,7 +43,9 @@ def written(entry: entries.Entry) -> entries.Entry:
 
 
 def _expect_part(facts: Facts, part: entries.Entry) -> None:
-    if isinstance(part, entries.BackupPart) and parts.wanted(facts.state, part.backup, part.number):
+    if not isinstance(part, entries.BackupPart) or parts.is_of_the_next(facts.state, part.backup):
+        return
+    if parts.wanted(facts.state, part.backup, part.number):
         facts.backup.expect(part.number, part.block)
 
 

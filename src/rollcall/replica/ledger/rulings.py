@@ -4,7 +4,7 @@ from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import effects, entries, news
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.ledger import backup, decisions, hosts, jobs, order, plans, resources, trimming
+from rollcall.replica.ledger import backup, decisions, hosts, jobs, order, plans, resources, standby, trimming
 
 
 def take(facts: Facts, judged: entries.Judged) -> None:
@@ -31,6 +31,8 @@ def _record(facts: Facts, effect: effects.Effect) -> None:
         order.record(facts, effect)
     elif isinstance(effect, effects.OfTheBackup):
         backup.record(facts, effect)
+    elif isinstance(effect, effects.OfStandby):
+        standby.record(facts, effect)
     elif isinstance(effect, effects.OfHosts):
         hosts.record(facts, effect)
     elif isinstance(effect, effects.OfResources):

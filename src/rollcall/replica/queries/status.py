@@ -163,6 +163,8 @@ def _phase(world: World) -> Phase:
     state = world.state
     if state.gaps.rolled_back or not state.epoch.ordered:
         return "rolled-back" if state.gaps.rolled_back else "empty"
+    if state.stands_by:
+        return "standby"
     return "observing" if not state.epoch.signed else "settled" if is_settled(world) else "rebuilding"
 
 
@@ -240,6 +242,9 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         backup=state.backup.id,
         backup_parts=state.backup.parts,
         backup_missing=sorted(state.backup.missing),
+        backup_taken_at=state.backup.taken_at,
+        next_backup=state.backup.next.id if state.backup.next else "",
+        next_backup_missing=state.backup.next.missing if state.backup.next else [],
         hosts=counts,
         rows={table: world.claims.count(table) for table in COLUMNS},
         scopes=scopes,

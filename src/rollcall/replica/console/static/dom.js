@@ -34,7 +34,7 @@ export const explainLink = (kind, id, within = "") => link("explain", { kind, id
 // Each tone has a sign of its own, so colour never carries a meaning alone.
 const TONES = {
   good: ["live", "complete", "covered", "settled", "created"],
-  partial: ["open", "reported", "connected", "rebuilding", "observing", "reserved", "changed"],
+  partial: ["open", "reported", "connected", "rebuilding", "observing", "standby", "reserved", "changed"],
   doubt: ["unknown", "blind", "unfenced", "turned-away", "disputed"],
   bad: ["blocked", "silent", "clone", "declined", "rolled-back", "refused-command"],
 };

@@ -25,6 +25,7 @@ const MEANINGS = {
 const CALM = ["covered", "reported", "connected", "retired"];
 const PHASES = {
   empty: "No rebuild has been ordered.",
+  standby: "Standing by: nobody is fenced, and nothing opens until a rebuild.",
   observing: "Only looking: nobody is fenced, and nothing can open.",
   rebuilding: "Collecting reports and calling the roll.",
   "rolled-back": "This store is an old copy, and provisions nothing.",

@@ -6,7 +6,7 @@ from functools import partial
 from rollcall.model import requests
 from rollcall.model.errors import RollcallError
 from rollcall.model.views import Problem
-from rollcall.replica.decide.operator import lateness, volumes
+from rollcall.replica.decide.operator import lateness, standby, volumes
 from rollcall.replica.decide.operator.abandon import abandon
 from rollcall.replica.decide.operator.approvals import apply_plan
 from rollcall.replica.decide.operator.common import Result
@@ -49,6 +49,7 @@ def carry_out(id: str, who: str, why: str, act: Callable[[Ruling], Result | Chor
 
 def _act(world: World, pending: Pending, ruling: Ruling) -> Result | Chore:
     if pending.decision:
+        standby.admit(world, pending.decision.what)
         lateness.admit(world, pending.decision, ruling)
     match what := pending.decision.what if pending.decision else pending.order:
         case requests.Rebuild():

@@ -9,7 +9,7 @@ from rollcall.model.errors import Refused
 from rollcall.model.signed import Generation, Signed, canonical_serial, contents
 from rollcall.model.tables import Key
 from rollcall.replica.columns.column import view
-from rollcall.replica.decide.operator import lateness
+from rollcall.replica.decide.operator import lateness, standby
 from rollcall.replica.decide.operator.common import Result, need_rebuild
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.backup import parts
@@ -57,11 +57,15 @@ def check(world: World, order: requests.Rebuild) -> None:
     """Every reason to refuse it."""
     state = world.state
     lateness.check(state, order.after, [lateness.ORDER])
+    if state.epoch.signed and order.standby:
+        raise Refused("The rebuild is under way, so the store keeps its backup.", code="already-ordered")
     if _changes_backup(world, order):
         _check_backup(world, order)
+    standby.check(world, order, _changes_backup(world, order))
     if state.epoch.signed and not order.generation:
         raise Refused("The rebuild is under way, so it is too late to only observe.", code="already-ordered")
-    if order.generation and not state.epoch.signed and state.backup.id and not (order.backup or order.replace):
+    is_observed = state.backup.id and not (state.epoch.signed or state.stands_by)
+    if order.generation and is_observed and not (order.backup or order.replace):
         raise Refused(
             "The store has a backup that was only observed, and this order names none. Nothing was changed.",
             code="observed-backup",
@@ -81,6 +85,8 @@ def begin(world: World, order: requests.Rebuild, secret: bytes, ruling: Ruling) 
     if other_backup := _changes_backup(world, order):
         backup = order.backup
     ruling.effects.append(effects.Ordered(order.backup_epoch, not state.epoch.ordered, backup if order.trust else None))
+    if order.standby:
+        return standby.take(world, order, ruling)
     if other_backup:
         ruling.effects += [] if is_sequel else [effects.BackupDropped(_released_rows(world), order.rows)]
         count = 1 if requests.is_being_read(backup) else order.parts

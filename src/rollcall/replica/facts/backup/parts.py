@@ -10,13 +10,21 @@ from rollcall.replica.facts import entries
 from rollcall.replica.facts.state import State
 
 
+def is_of_the_next(state: State, backup: str) -> bool:
+    return state.backup.next is not None and backup == state.backup.next.id
+
+
 def belongs(state: State, backup: str, number: int) -> bool:
+    if (coming := state.backup.next) and backup == coming.id:
+        return 0 <= number < coming.parts
     if requests.is_being_read(state.backup.id):
         return backup == state.backup.id and 0 <= number < requests.MAX_PARTS
     return backup in (state.backup.id, state.backup.read_as or state.backup.id) and 0 <= number < state.backup.parts
 
 
 def wanted(state: State, backup: str, number: int) -> bool:
+    if (coming := state.backup.next) and backup == coming.id:
+        return belongs(state, backup, number) and number not in coming.blocks
     return belongs(state, backup, number) and (number in state.backup.missing or number >= state.backup.parts)
 
 
@@ -35,6 +43,8 @@ def last_part(state: State) -> entries.BackupPart | None:
 
 def would_finish(state: State, entry: entries.Entry) -> bool:
     if not isinstance(entry, entries.BackupPart) or requests.is_being_read(state.backup.id):
+        return False
+    if is_of_the_next(state, entry.backup):
         return False
     is_own = belongs(state, entry.backup, entry.number) and state.backup.missing == {entry.number}
     return is_own or entry == last_part(state)

@@ -3,6 +3,20 @@
 import msgspec
 
 
+class Next(msgspec.Struct):
+    """A standby's next backup. The present one stays until this is whole, since its sender may be lost at any time."""
+
+    id: str
+    parts: int
+    taken_at: float
+    cut: int  # See `facts.standby`.
+    blocks: dict[int, bytes] = {}
+
+    @property
+    def missing(self) -> list[int]:
+        return [number for number in range(self.parts) if number not in self.blocks]
+
+
 class BackupState(msgspec.Struct):
     id: str = ""
     trusted: str = ""  # The id of one that the operator vouches for, however foreign it seems.
@@ -14,6 +28,8 @@ class BackupState(msgspec.Struct):
     unrenamed: set[int] = set()  # Sources whose rows may still go by the joins before. See `renaming`.
     renamed: int = 0  # When any last were renamed.
     matches: dict[str, dict[str, str]] = {}  # The operator's, by column and made-up id. "": it is not in the backup.
+    taken_at: float = 0  # In Unix time, if a standby took it.
+    next: Next | None = None
 
     @property
     def is_in(self) -> bool:

@@ -129,6 +129,8 @@ def why_not_counting(world: World) -> str:
         return f"this store was rolled back: {state.gaps.rolled_back} remembers a later history"
     if not state.epoch.ordered:
         return "no rebuild has been ordered"
+    if state.stands_by:
+        return "the store only stands by, which proves nothing"
     return "the backup is not all in yet" if state.epoch.signed else "the rebuild only observes, which proves nothing"
 
 

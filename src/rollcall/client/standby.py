@@ -1,0 +1,47 @@
+"""Giving a standby its backup. It is safe to repeat, and the last backup stays until this one is whole."""
+
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from rollcall.client import Client, rebuild
+from rollcall.client.upload import Upload
+from rollcall.common.display import clock
+from rollcall.model.errors import BadInput, Refused
+
+if TYPE_CHECKING:
+    from rollcall.backup import Backup
+
+CLOCKS_APART_S = 300
+
+
+def written_at(paths: Sequence[Path]) -> float:
+    """Of the oldest of a backup's tables and dumps."""
+    from rollcall.backup.folder import Contents
+
+    contents = Contents()
+    for path in paths:
+        contents.add(path)
+    if not (files := [*contents.dumps, *(path for _, path in contents.tables)]):
+        raise BadInput("a standby needs a backup with at least one table")
+    return min(path.stat().st_mtime for path in files)
+
+
+def stand_by(client: Client, backup: "Backup", taken_at: float, terms: rebuild.Terms = rebuild.USUAL) -> None:
+    """`taken_at` is a Unix time. This needs no signing key."""
+    if not 0 < taken_at < time.time() + CLOCKS_APART_S:
+        raise BadInput(
+            f"the backup cannot be of {clock(taken_at) or 1970}", next_step="Check the clocks, or give --taken-at."
+        )
+    hosts = [row[0] for row in rebuild.listed_hosts(backup)]
+    order = rebuild.unsigned_order(terms, backup.id, len(backup.blocks), backup.epoch, hosts)
+    order = replace(order, standby=True, taken_at=taken_at, rows=backup.rows)
+    rebuild.begin(client, client.status(allow_stale=False), None, order, terms.roster)
+    if (status := client.status(allow_stale=False)).next_backup == backup.id:
+        with Upload(client, min(len(backup.blocks), rebuild.UPLOADS_AT_ONCE)) as lanes:
+            lanes.send(backup.id, backup.blocks, status.next_backup_missing)
+    if client.status(allow_stale=False).backup != backup.id:
+        raise Refused("Another backup has taken this one's place.", code="other-backup")

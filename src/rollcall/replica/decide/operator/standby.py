@@ -1,0 +1,73 @@
+"""What a standby takes: each night's backup, and the few decisions that keep its picture of the cloud true."""
+
+from rollcall.model import requests
+from rollcall.model.errors import Refused
+from rollcall.replica.decide.operator.common import Result
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.backup.state import Next
+from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.rules.world import World
+
+ALLOWED = requests.RollCall, requests.Revoke, requests.Retire, requests.Abandon, requests.Match
+FEWEST_ROWS = 10  # A table with fewer can halve in a day.
+
+
+def admit(world: World, what: requests.Act) -> None:
+    comes_with_an_order = isinstance(what, requests.Roster) and what.order and (what.order.generation or what.observed)
+    if world.state.stands_by and not (isinstance(what, ALLOWED) or comes_with_an_order):
+        raise Refused(
+            "This store stands by, and that is for a rebuild. Nothing was changed.",
+            code="standby",
+            next_step="If the database is lost, run `rollcall rebuild` first.",
+        )
+
+
+def check(world: World, order: requests.Rebuild, changes_backup: bool) -> None:
+    state = world.state
+    if order.standby:
+        if order.generation or requests.is_being_read(order.backup) or not (order.backup and order.taken_at):
+            raise Refused("A standby takes a whole backup with its date, and no generation.", code="bad-order")
+        _check_successor(world, order)
+    elif state.stands_by and not order.generation and changes_backup:
+        raise Refused(
+            "This store stands by, and would rebuild from a backup that was only meant to be looked at.",
+            code="standby",
+            next_step="To make it the standby's backup, give it to `rollcall standby`.",
+        )
+    elif order.generation and state.backup.next and not (state.backup.id or order.backup or order.replace):
+        raise Refused(
+            "The standby's only backup never arrived whole. Nothing was changed.",
+            code="no-backup",
+            next_step="Give one with --backup. To go without, add --replace-backup.",
+        )
+
+
+def _check_successor(world: World, order: requests.Rebuild) -> None:
+    """A nightly job goes on after the loss. Its dump of an empty or restored database must not cost the good one."""
+    if order.taken_at < (taken_at := world.state.backup.taken_at) and not order.replace:
+        raise Refused(
+            f"This backup is {(taken_at - order.taken_at) / 3600:,.1f} h older than the last, which stays.",
+            code="older-backup",
+            next_step="To go back to it, add --replace-backup.",
+        )
+    shrunk = []
+    for table in ("vms", "ports", "ips", "volumes", "attachments"):
+        listed, running = len(world.backup.columns.keys[table]), world.claims.count(table)
+        if 2 * (count := order.rows.get(table, 0)) < min(listed, running) >= FEWEST_ROWS:
+            shrunk.append(f"It has {count:,} rows of {table}. The last had {listed:,}, and agents report {running:,}.")
+    if shrunk and not order.trust:
+        raise Refused(
+            "This backup lacks most of the cloud, so the standby keeps the last one.",
+            code="shrunken-backup",
+            evidence=shrunk,
+            next_step="Check the database and the backup job. If the backup is right, add --trust-backup.",
+        )
+
+
+def take(world: World, order: requests.Rebuild, ruling: Ruling) -> Result:
+    state = world.state
+    ruling.effects += [] if state.stands_by else [effects.StoodBy()]
+    if not state.standby.arrivals or (order.backup, order.taken_at) != (state.backup.id, state.backup.taken_at):
+        cut = max((each.index for each in state.standby.arrivals if each.at < order.taken_at), default=0)
+        ruling.effects.append(effects.BackupAwaited(Next(order.backup, order.parts, order.taken_at, cut)))
+    return f"Standing by, with backup {order.backup[:16]}", 0
